@@ -17,7 +17,8 @@ No user acts on these, so [docs/](../README.md#documentation) gives only their e
 A day is cut if it lacks three or more hours that its weekday's other dates all have: hours after 05:00, or any if it has 20 to 80% of their total. They must be worth 50 rows at its own rate.
 A weekday's only date is held against its like days and that weekday of the other period.
 First dates with under 80% of their weekday's usual total are days if `--since` names the first, or the period is whole weeks or months with them.
-If it is so without them, one with under 20% is late rows, unless it begins a month, and the others are cut. If neither, those with under half are cut.
+Months may lack their first day, if the next has half its usual total. A date that `--since` or `--until` names, under a week from the rest, is of the period even with under 5%.
+If the period is whole without the thin first dates, one with under 20% is late rows, unless it begins a month, and the others are cut. If neither, those with under half are cut.
 With a cut day no rise is listed, if the earlier period lacks a whole date of one of this period's weekdays.
 
 ## Changes

@@ -30,6 +30,7 @@ Independent review (model-run) showed that it took true counts for amounts, and 
 | Ten outages on Tuesday, while 60 stations lack Sunday | 10 listed | 4 |
 | Every station lacks a day, and not all the same | 100 closures, 5 outages and 5 surges | 38, 0 and 0 |
 
+One unit also suits no network with unequal fares. With 100 and 900 cents on the bike trips, a day's outage was missed at four of the five busiest stations.
 The wrong guess was that most labels cannot have a closure at once. A strike does that, and so does a last day that not all have reported.
 
 **Not built.** Dividing always by the measured lumps would count the variation of large true counts twice, and lower every score of a busy network. Summing rows beside values tells nothing, since a row of a table of counts is many events.

@@ -1,6 +1,6 @@
 # A month with one Monday fewer was reported as "Monday has 18% fewer taps"
 
-Status: fixed. Cases: pages-3.
+Status: open in part. Cases: pages-3.
 
 **Found by** independent testing of the pages (model-run), on planted months and on real bike trips. Each Monday was 3.5% busier.
 
@@ -95,6 +95,8 @@ Independent review of that fix (model-run) found these.
 | A real fortnight from Thanksgiving gave a Thursday +25% for a true -38%, and no anomaly. b34adea was right. | Any first date under 20% was late rows. | No amount tells the two apart, so the calendar does (`calendar._start`). Thin first dates are days if `--since` names them, or the period is whole weeks or months with them. They are late only if it is so without them. Otherwise days are not compared. |
 | Late rows of 30% and 25% on two dates gave Subscribers -21%, and two anomalies. | Only one date, before whole weeks, could be in doubt. | Up to six can, before any period. |
 | Stripped of its hours, a report had "from 48,864" for a true 29,580. | `expected` still allowed for a calendar that the page no longer knew. | `strip` takes it from the modes that it keeps, as `export` does. |
+| A January without service on the 1st was not compared, and `anomalies` set its Thursdays and Fridays aside. | It was no whole month, and from the 6th it was whole weeks. | Months may lack their first day, if the next has half a day. With a fifth, late rows made a day in 4 more of 338 periods of four weeks. |
+| Commuters' four weeks up to Thanksgiving had "3 Thursdays after 4", and -16% for a true -37%. b34adea was right. | A date under 5% at an end was a stray, whatever was asked for. | It is of the period if `--since` or `--until` names it. |
 
 Periods from each day of 2014's bike trips, as right / not compared / counted wrongly:
 
@@ -109,11 +111,16 @@ Periods from each day of 2014's bike trips, as right / not compared / counted wr
 | 7 | 30% and 25% | 10 / 62 / 282 | 8 / 338 / 8 |
 | 30 | 30% | 20 / 6 / 305 | 4 / 310 / 17 |
 
-**Tests.** `holidays_that_begin...` and `other_thin_starts...` in tests/tensor/test_cut_days.py; `begins_with_a_holiday...` and `a_holiday_that_since_names...` in tests/cli/test_uneven_days.py; `without_its_mode_of_days...` in tests/client/test_doubtful_changes.py.
+**Tests.** `holidays_that_begin...`, `other_thin_starts...`, `a_few_rows_at_either_end...` and `a_month_without_service...` in tests/tensor/test_cut_days.py; `begins_with_a_holiday...`, `if_until_names_it` and `a_holiday_that_since_names...` in tests/cli/test_uneven_days.py; `without_its_mode_of_days...` in tests/client/test_doubtful_changes.py.
 
 **Cost.** A period that is neither whole weeks nor months gets no comparison of days if it begins with under half a day: about 5% of those in 2014, and nearly all that have late rows.
+An `--until` one day too late makes a day of stray rows on that date, if they have over a third of its hours: in about 5% of periods, with strays of 0.5% of a day.
 
-**Limits.** A holiday under 20% that is followed by whole weeks has the same rows as late ones, and is no day unless `--since` names it or it begins a month. Late rows that complete whole weeks count as days.
+**What failed.** We also kept an unnamed date under 5% wherever it completed whole weeks or months. That mended 1 or 2 of about 340 periods of commuters' trips.
+With late rows of 2%, wrong counts rose from 8 to 252 of 353 periods of 13 days, and from 0 to 6 of 336 of 30 days.
+
+**Limits.** A holiday under 5% at either end is no day unless `--since` or `--until` names it. `the_quietest_holiday_is_a_day_at_either_end...` is expected to fail.
+A holiday under 20% that is followed by whole weeks has the same rows as late ones, and is no day unless `--since` names it or it begins a month. Late rows that complete whole weeks count as days.
 A week that is cut in the afternoon, with a few late rows before its start, is taken for cut: its first weekday is not judged, and that is said. `a_week_that_is_cut_in_utc...` is expected to fail.
 By reading, the report takes a day with a hole in the middle of a period for a whole one,
 and `anomalies` counts the last night of a format 1 fortnight as a day where that result's input cannot be read. A test that was written to show false anomalies from that found none, and is kept.

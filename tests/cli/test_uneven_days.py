@@ -243,3 +243,13 @@ def test_a_week_that_is_cut_in_utc_keeps_its_days_beside_late_rows(cluster):
     late = taps()[:3].assign(time=[first - hours * HOUR for hours in (2, 5, 7)])
     rows = pd.concat([late, period(first, 168, 1)])
     assert NOT_COMPARED not in what_changed(warm(cluster, period(first - WEEK, 168), rows))
+
+
+@pytest.mark.filterwarnings("error::elastic_cp.DaysLeftOut")
+def test_the_quietest_holiday_is_a_day_if_until_names_it(cluster):
+    rows = pd.concat([taps("2025-03-21", 13, seed=1), taps("2025-04-03", 1, scale=0.03)])
+    earlier = fit(taps(days=14), 3, modes=BY_HOUR, cluster=cluster)
+    opening = what_changed(fit(rows, warm_start=earlier, cluster=cluster, until="2025-04-03"))
+    assert re.search(r"Thursday has [\d,]+ fewer", opening) and "calendars differ" not in opening
+    found = anomalies(earlier, rows, ["station", "weekday"], until="2025-04-03")
+    assert [each.labels for each in found] == [{"station": None, "weekday": 3}]

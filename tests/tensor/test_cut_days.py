@@ -1,11 +1,19 @@
 """Which dates are days of the period, from their hours and their rows."""
 
-from datetime import date
+from datetime import date, timedelta
 from itertools import zip_longest
 
 import pytest
 
-from elastic_cp.tensor.calendar import EPOCH, Day, cut_weekdays, partial_days, slight_days, weekday_hours
+from elastic_cp.tensor.calendar import (
+    EPOCH,
+    Day,
+    asked_for,
+    cut_weekdays,
+    partial_days,
+    slight_days,
+    weekday_hours,
+)
 
 MONDAY = 4
 ALL_DAY, UNTIL_21 = (1 << 24) - 1, (1 << 21) - 1
@@ -72,9 +80,46 @@ def test_holidays_that_begin_whole_weeks_or_months_are_days(first, days, weekday
         ("2014-11-26", 15, [0.07, 0.1], [0], []),
         ("2014-11-27", 10, [0.1], [], [0]),
         ("2015-01-01", 15, [0.1], [], [0]),
+        ("2014-09-02", 29, [0.1], [0], []),
+        ("2014-09-02", 29, [0.3], [], [0]),
     ],
 )
 def test_other_thin_starts_are_late_rows_or_in_doubt(first, days, shares, late, doubtful):
     own = from_date(first, days, *shares)
     assert [day - own[0][0] for day in slight_days(own)] == late
     assert [day - own[0][0] for day in partial_days(own)] == doubtful
+
+
+def ending_with(share, days):
+    return (*days[:-1], (days[-1][0], taps(ALL_DAY, round(1000 * share))))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few late rows look the same")
+@pytest.mark.parametrize(
+    ("first", "days", "weekdays"), [("2014-11-27", 14, 7), ("2015-01-01", 31, 7), ("2014-05-26", 26, 5)]
+)
+def test_the_quietest_holiday_is_a_day_at_either_end_of_whole_weeks_or_months(first, days, weekdays):
+    opened = from_date(first, days, 0.03, weekdays=weekdays)
+    closed = ending_with(0.03, from_date(first, days, weekdays=weekdays))
+    for own in (opened, closed, ending_with(0.03, opened)):
+        assert not slight_days(own) and not partial_days(own)
+
+
+@pytest.mark.parametrize(("first", "days"), [("2014-09-15", 16), ("2014-11-27", 14), ("2015-01-01", 31)])
+def test_a_few_rows_at_either_end_are_a_day_if_they_are_asked_for(first, days):
+    own = ending_with(0.03, from_date(first, days, 0.03))
+    since, until = (EPOCH + timedelta(day) for day in (own[0][0], own[-1][0]))
+    assert own[0][0] not in slight_days(asked_for(own, (since, None)))
+    assert own[-1][0] not in slight_days(asked_for(own, (None, until)))
+    assert not slight_days(asked_for(own, (since, until)))
+
+
+def test_reset_clocks_on_the_date_that_is_asked_for_make_no_day():
+    own = ((0, taps(ALL_DAY, 30)), *from_date("2014-09-15", 14))
+    assert slight_days(asked_for(own, (EPOCH, None))) == (0,)
+
+
+@pytest.mark.parametrize(("first", "days", "weekdays"), [("2014-01-02", 30, 5), ("2014-01-02", 30, 7)])
+def test_a_month_without_service_on_its_first_day_keeps_the_quiet_days_after_it(first, days, weekdays):
+    own = from_date(first, days, 0.55, 0.7, weekdays=weekdays)
+    assert not slight_days(own) and not partial_days(own)

@@ -51,7 +51,7 @@ class Day(NamedTuple):
     amount: float
     """The sum of the sizes of their values, so that a table of counts weighs what its single events would."""
     is_asked_for: bool = False
-    """`--since` names it, so its rows are not late."""
+    """`--since` or `--until` names it, so its rows are no strays."""
 
 
 class Rescaling(NamedTuple):
@@ -63,6 +63,8 @@ class Rescaling(NamedTuple):
     """From Monday, the later number of dates over the earlier. It is 1 where either has none."""
 
 
+Span = tuple[date | None, date | None]
+"""`--since` and `--until`."""
 DayHours = tuple[tuple[int, Day], ...]
 """Days in order."""
 WeekdayHours = tuple[tuple[int, int], ...]
@@ -110,9 +112,9 @@ def joined_hours(days: Iterable[tuple[int, Day]]) -> DayHours:
     return tuple(sorted(joined.items()))
 
 
-def asked_from(days: DayHours, since: date | None) -> DayHours:
-    first = since and (since - EPOCH).days
-    return tuple((day, own._replace(is_asked_for=day == first)) for day, own in days)
+def asked_for(days: DayHours, span: Span) -> DayHours:
+    named = {(end - EPOCH).days for end in span if end}
+    return tuple((day, own._replace(is_asked_for=day in named)) for day, own in days)
 
 
 def slight_days(days: DayHours) -> tuple[int, ...]:
@@ -194,11 +196,17 @@ def _counted(days: DayHours) -> list[int]:
 
 
 def _without_outliers(days: DayHours) -> DayHours:
-    """A few late rows and reset clocks make dates before and after the period. A holiday lies within it."""
+    """A few late rows and reset clocks make dates before and after the period.
+
+    A holiday lies within it, or is asked for, has a day's hours and is less than a week from it.
+    """
     most = [0.0] * DAYS_A_WEEK
     for day, own in days:
         most[_weekday(day)] = max(most[_weekday(day)], own.amount)
     first, *_, last = [day for day, own in days if own.amount >= _STRAY * max(most)] * 2
+    near = {day for day, own in days if own.is_asked_for and first - DAYS_A_WEEK < day < last + DAYS_A_WEEK}
+    asked = near and near.intersection(_counted(days))
+    first, last = min([first, *asked]), max([last, *asked])
     return tuple(
         (day, own) for day, own in days if first <= day <= last or own.amount >= _STRAY * most[_weekday(day)]
     )
@@ -221,7 +229,7 @@ def _start(days: DayHours) -> tuple[int, bool]:
 
     Thin first dates may be holidays or late rows, and no amount tells which. So the period begins with the
     first of them from which it is whole weeks or months. Nothing is settled if there is none, or if that
-    would pass over the first of a month.
+    would pass over the first of a month. Months may lack their first day, if the next has half a day.
     """
     amounts, dates = {day: own.amount for day, own in days}, _counted(days) or [days[0][0]]
 
@@ -235,7 +243,8 @@ def _start(days: DayHours) -> tuple[int, bool]:
         return dates[0], True
     for count, start in enumerate(dates[: len(thin) + 1]):
         own = _counted(tuple(each for each in days if each[0] >= start))
-        if own and _is_a_whole_period(own, dates[len(thin)]):
+        has_half = not count and not is_under(_HALF, start)
+        if own and _is_a_whole_period(own, dates[len(thin)], may_lack_first=has_half):
             return start, not any(_begins_a_month(day) for day in thin[:count])
     return dates[len(list(itertools.takewhile(functools.partial(is_under, _HALF), thin)))], False
 
@@ -245,7 +254,7 @@ def _is_scant(day: int, amounts: dict[int, float]) -> bool:
     return amounts[day] < _PART[0] * amounts.get(day + DAYS_A_WEEK, 0)
 
 
-def _is_a_whole_period(dates: list[int], gaps_from: int) -> bool:
+def _is_a_whole_period(dates: list[int], gaps_from: int, *, may_lack_first: bool = False) -> bool:
     """Weeks or months, of the weekdays that it has. From `gaps_from` on, it may lack dates."""
     served, first, last = set(map(_weekday, dates)), dates[0], dates[-1]
     own = {*dates, *(day for day in range(gaps_from, last) if _weekday(day) in served)}
@@ -253,7 +262,8 @@ def _is_a_whole_period(dates: list[int], gaps_from: int) -> bool:
         return True
     months = np.array([first, last], "datetime64[D]").astype("datetime64[M]") + np.arange(2)
     span = range(*months.astype("datetime64[D]").astype(int))
-    return own == {day for day in span if _weekday(day) in served}
+    due = [day for day in span if _weekday(day) in served]
+    return own == set(due) or (may_lack_first and own == set(due[1:]))
 
 
 def _begins_a_month(day: int) -> bool:

@@ -96,6 +96,10 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     def may_drop_rows(self) -> bool:
         return bool(self.drop_incomplete or self.leave_out or self.since or self.until)
 
+    @property
+    def span(self) -> tuple[date | None, date | None]:
+        return self.since, self.until
+
     def unused_lists(self, seen: "Seen") -> list[str]:
         return [name for name, _ in self.leave_out if name not in seen.lists]
 

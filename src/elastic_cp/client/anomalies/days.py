@@ -34,15 +34,15 @@ class Timeline:
     """Counts by day and hour. Days are counted from a Monday, and within one week if there are no dates."""
 
     days: dict[int, Array]
-    since: datetime.date | None = None
+    span: calendar.Span = (None, None)
 
     @staticmethod
-    def of(hours: Margin, since: datetime.date | None) -> "Timeline":
+    def of(hours: Margin, span: calendar.Span) -> "Timeline":
         days: dict[int, Array] = {}
         for hour, count in zip(hours.labels[0].to_list(), hours.sums.tolist(), strict=True):
             if count:
                 days.setdefault(hour // HOURS_A_DAY, np.zeros(HOURS_A_DAY))[hour % HOURS_A_DAY] += count
-        return Timeline(dict(sorted(days.items())), since)
+        return Timeline(dict(sorted(days.items())), span)
 
     @staticmethod
     def of_week(week: Array) -> "Timeline":
@@ -66,7 +66,7 @@ class Timeline:
             (day - shift, calendar.Day(_bits(own), round(own.sum()), own.sum()))
             for day, own in self.days.items()
         )
-        return [day + shift for day in choose(calendar.asked_from(days, self.since))]
+        return [day + shift for day in choose(calendar.asked_for(days, self.span))]
 
     def by_weekday(self) -> list[dict[int, Array]]:
         """A slight day is part of its weekday's first, as the night after a week that began at dawn is."""

@@ -2,7 +2,6 @@
 
 import warnings
 from collections.abc import Sequence
-from datetime import date
 from typing import Any
 
 import msgspec
@@ -16,7 +15,7 @@ from elastic_cp.client.anomalies.scores import CLOSED, LEAST_DAY_SCORE
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import DAY_NAMES, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
+from elastic_cp.tensor.calendar import DAY_NAMES, HOURS_A_DAY, HOURS_A_WEEK, Span, named_weekdays
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import InputOptions
 
@@ -39,17 +38,17 @@ def findings(
     margin: Margin,
     results: Sequence[ResultFolder],
     inputs: Sequence[Margin | None],
-    since: date | None,
+    span: Span,
 ) -> list[Anomaly]:
     """Worst first. `inputs` has the margin of each result's own input, where that could be read."""
     if not margin.sums.any():
         raise InputError("the input has no entries")
     clock, labels = asked.clock, (each.to_arrow() for each in margin.labels)
     axes = [Axis.of(results[0], mode, seen) for mode, seen in zip(asked.modes, labels, strict=False)]
-    now = counted(margin, axes, clock, since)
+    now = counted(margin, axes, clock, span)
     models = [modelled(result, axes, clock, now) for result in results]
     earlier = [
-        counted(own, axes, clock, _since(result)) if own else model
+        counted(own, axes, clock, _span(result)) if own else model
         for own, model, result in zip(inputs, models, results, strict=True)
     ]
     is_judged, are_whole = _whole_days(now, earlier)
@@ -90,8 +89,8 @@ def findings(
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 
 
-def _since(result: ResultFolder) -> date | None:
-    return msgspec.convert(result.summary.options, InputOptions).since
+def _span(result: ResultFolder) -> Span:
+    return msgspec.convert(result.summary.options, InputOptions).span
 
 
 def _name_the_doubts(judged: Judged) -> None:

@@ -5,7 +5,6 @@ An earlier period's counts are those of its own input where that can still be re
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from datetime import date
 from typing import Any
 
 import numpy as np
@@ -17,7 +16,7 @@ from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
+from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Span, Time, hours_of
 from elastic_cp.tensor.factor_files import require_a_match
 from elastic_cp.tensor.margins import Clock, Margin
 
@@ -59,13 +58,13 @@ class Period:
     has_true_hours: bool = True
 
 
-def counted(margin: Margin, axes: Sequence[Axis], clock: Clock | None, since: date | None) -> Period:
+def counted(margin: Margin, axes: Sequence[Axis], clock: Clock | None, span: Span) -> Period:
     slots = clock.slots if clock else 1
     places = [axis.places(labels.to_arrow()) for axis, labels in zip(axes, margin.labels, strict=False)]
     places.append(margin.labels[-1].values if clock else np.zeros(1, np.int64))
     cells = np.zeros([*(len(axis.labels) + 1 for axis in axes), slots])
     np.add.at(cells, np.ix_(*places), margin.sums if clock else margin.sums[..., None])
-    timeline = Timeline.of(margin.hours, since) if margin.hours else None
+    timeline = Timeline.of(margin.hours, span) if margin.hours else None
     weekdays = timeline.counts() if timeline else np.zeros(DAYS_A_WEEK)
     return Period(_by_day(cells[(slice(-1),) * len(axes)], slots), timeline, weekdays)
 

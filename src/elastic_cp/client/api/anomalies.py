@@ -64,7 +64,7 @@ def anomalies(
         else:
             margin = cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
         inputs = [_own_margin(each, asked, cluster) for each in results]
-        return findings(asked, margin, results, inputs, options.since)
+        return findings(asked, margin, results, inputs, options.span)
 
 
 def _own_margin(result: ResultFolder, asked: Question, cluster: Cluster | None) -> Margin | None:

@@ -22,7 +22,7 @@ from elastic_cp.protocol.load import rewrites, room, shuffling
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.protocol.load.listing import check_readers, readers
 from elastic_cp.tensor import needs
-from elastic_cp.tensor.calendar import asked_from, partial_days, slight_days, weekday_hours
+from elastic_cp.tensor.calendar import asked_for, partial_days, slight_days, weekday_hours
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards, threads_for
 from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.receipts import Receipts
@@ -86,7 +86,7 @@ async def load(view: View, inputs: Inputs) -> None:
         view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem)), view.confirm()
     )
     terms = list(itertools.chain(*measured.values()))
-    days = asked_from(built[0].seen.hours, spec.options.since)
+    days = asked_for(built[0].seen.hours, spec.options.span)
     layout = Layout(
         epoch=view.epoch.number,
         schema=_resolve_label_types(inputs.schema, saved),
