@@ -47,6 +47,8 @@ So such giants now come whole, if that takes no more entries than their pieces w
 
 At 10,000 times two of three fits were still 4 and 10% below the planted model, and at a million times all were far short. So a fit now ends as `stopped` where the other labels hold under 3e-4 of the counts, are not faint, and have more to explain than the giant (`solvers/drowning.py`). An event says why, as it now does beside giant slices. On 24 ordinary tensors with a hub of 15 to 10,000 times the rest, no fit, verdict or count of exchanges changed. The tests are `test_training_keeps_the_patterns_beside_a_giant_station` and `test_a_station_drowns_the_others_only_if_it_is_vast_and_has_less_to_explain`.
 
+That rule took plain noise for something to explain, as an independent review (model-run) found: beside a fare with 99.99% of the counts, two fits at their optimum ended as `stopped`. Whole counts must now also stand three deviations out of their noise, by Pearson's statistic, and both converge on the real programs. Fractions tell nothing of their noise, so they still stop. So does a right fit beside such a label whose others do have patterns. The test is `test_a_vast_label_does_not_drown_others_that_hold_only_noise`.
+
 **Open.** Beside such a station of 50 to 100 times the others, the annealing search misses patterns, and training does not always find them. Three of ten fits said "converged" 6 to 13% below the planted model, and the real programs 0.498 for 0.524, as at b34adea. `test_the_search_finds_every_pattern_beside_a_station_of_100_times_the_others` is expected to fail.
 
 | Tried | Result | Why it is not in |

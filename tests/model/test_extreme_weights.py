@@ -139,6 +139,22 @@ def test_a_station_drowns_the_others_only_if_it_is_vast_and_has_less_to_explain(
     assert any(found) == drowns
 
 
+@pytest.mark.parametrize("grid", [(1, 1, 1), (8, 1, 1), (2, 2, 1)])
+@pytest.mark.parametrize(("patterns", "unit", "drowns"), [(0, 1, False), (1, 1, True), (1, 1e-3, True)])
+def test_a_vast_label_does_not_drown_others_that_hold_only_noise(patterns, unit, drowns, grid):
+    random = np.random.default_rng(0)
+    sizes = [random.lognormal(0, 0.6, (size, 1)) for size in (200, 24, 9)]
+    means = full(sizes)
+    means[..., 1:] *= 0.2 / means[..., 1:].mean()
+    means[..., 0] *= 2e4 / means[..., 0].mean()
+    means[::2, ::2, 1:] *= 1 + patterns
+    means[1::2, ::2, 1:] *= 1 - patterns
+    tensor = partitioned(random.poisson(means) * float(unit), grid)
+    problem = tensor.problem(Settings(rank=3))
+    found = [is_drowned(problem, block, tensor.block_margins(i)) for i, block in enumerate(tensor.blocks)]
+    assert any(found) == drowns
+
+
 def eight_modes(cells):
     cells = np.column_stack([np.unique(each, return_inverse=True)[1] for each in cells.T])
     tensor = Partitioned(cells, np.ones(len(cells)), cells.max(axis=0) + 1, (3, *[1] * 7))

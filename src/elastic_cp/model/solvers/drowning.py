@@ -5,7 +5,7 @@ come back more slowly than any gauge can show.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -21,6 +21,8 @@ SWAMPED = 0.1
 """Of all counts. A label is a giant if the others hold less, and the null model's deviance is less too."""
 LEAST_REST = 3e-4
 """Of all counts. Where a giant label leaves the others less, the search loses their patterns."""
+DEVIATIONS = 3.0
+"""By which a pattern stands out of the counts' noise."""
 CHUNK = 1 << 20
 
 
@@ -53,7 +55,22 @@ def _is_drowned_by_label(problem: Problem, block: Block, margins: Sequence[Array
     deviances = null_deviances(block, margins, problem.totals.absolute, mode)
     light = margins[mode] < margins[mode].max()
     counts = margins[mode][light].sum() * problem.grid[mode] / problem.blocks
-    return bool(deviances[light].sum() > max(deviances[~light].sum(), 10 * FAINT * counts))
+    is_at_stake = deviances[light].sum() > max(deviances[~light].sum(), 10 * FAINT * counts)
+    return bool(is_at_stake) and not _is_noise(block, margins, problem.totals.absolute, mode, light)
+
+
+def _is_noise(block: Block, margins: Sequence[Array], total: float, mode: int, labels: Array) -> bool:
+    """Whether these labels hold whole counts that are no further from the null model than chance puts them.
+
+    Under that model, `((x - m)**2 - x) / m` has a mean of 0 and a variance of 2 in any cell, however sparse.
+    """
+    excess = _null_totals(margins, total, mode)[labels].sum()
+    for at, x, ratios in _beside_null(block, margins, total, mode):
+        if (x[labels[at]] % 1).any():
+            return False
+        excess += ((x - 1) * ratios - 2 * x)[labels[at]].sum()
+    cells = math.prod(block.sizes) * labels.mean()
+    return bool(excess < DEVIATIONS * math.sqrt(2 * cells))
 
 
 def null_deviances(block: Block, margins: Sequence[Array], total: float, mode: int | None = None) -> Array:
@@ -62,14 +79,26 @@ def null_deviances(block: Block, margins: Sequence[Array], total: float, mode: i
     In float32 a giant's rounding would pass for a pattern.
     """
     mode = block.slice_mode if mode is None else mode
+    deviances = _null_totals(margins, total, mode)
+    for at, x, ratios in _beside_null(block, margins, total, mode):
+        deviances += np.bincount(at, x * (np.log(ratios) - 1), len(deviances))
+    return deviances
+
+
+def _null_totals(margins: Sequence[Array], total: float, mode: int) -> Array:
     shares = [np.asarray(each, np.float64) / total for each in margins]
-    deviances = total * shares[mode] * math.prod(each.sum() for n, each in enumerate(shares) if n != mode)
+    return total * shares[mode] * math.prod(each.sum() for n, each in enumerate(shares) if n != mode)
+
+
+def _beside_null(
+    block: Block, margins: Sequence[Array], total: float, mode: int
+) -> Iterator[tuple[Array, Array, Array]]:
+    """In chunks: the entries' labels in this mode, their values, and those over the null model's."""
+    shares = [np.asarray(each, np.float64) / total for each in margins]
     for first in range(0, len(block.values), CHUNK):
         x = block.values[first : first + CHUNK].astype(np.float64)
         slices = np.searchsorted(block.starts, first + np.arange(len(x)), "right") - 1
         labels = list(block.indices[first : first + CHUNK].T)
         labels.insert(block.slice_mode, slices)
         m = total * math.prod(each[at] for each, at in zip(shares, labels, strict=True))
-        ratios = np.divide(x, m, out=np.ones_like(x), where=(x > 0) & (m > 0))
-        deviances += np.bincount(labels[mode], x * (np.log(ratios) - 1), len(deviances))
-    return np.asarray(deviances)
+        yield labels[mode], x, np.divide(x, m, out=np.ones_like(x), where=(x > 0) & (m > 0))
