@@ -59,4 +59,6 @@ Independent review (model-run) found both.
 | Under `--time-format unix`, hire dates such as 19840312 were shown if one was 0. | As seconds they are five days of 1970, and no other reading was tried. | A format of numbers fits any number, so either reading hides them. |
 | Weeks such as `w/c 31 Mar 2025` were hidden. | Words before a date made it unreadable, and such dates are hidden. | It is read, and judged as any other. So are `7th January 1975` and `07Jan75`, which were shown. `W02 Jan 2024` is no date. |
 
+A second review named more spellings that were shown: `March 12th 1984`, `Mar. 12, 1984`, `12 Mar 84`, `1984-Mar-12` and `D12 Mar 1984`. English months are now read in any of the three orders. As a cost, hours that are written like `12 Mar 08` are hidden.
+
 Dates with months' names in another language stay hidden. **Tests:** `peoples_dates_as_numbers...` and `dates_among_words...` in tests/client/test_what_labels_give_away.py.

@@ -120,7 +120,7 @@ An `--until` one day too late makes a day of stray rows on that date, if they ha
 With late rows of 2%, wrong counts rose from 8 to 252 of 353 periods of 13 days, and from 0 to 6 of 336 of 30 days.
 
 **Limits.** A holiday under 5% at either end is no day unless `--since` or `--until` names it. `the_quietest_holiday_is_a_day_at_either_end...` is expected to fail.
-A holiday under 20% that is followed by whole weeks has the same rows as late ones, and is no day unless `--since` names it or it begins a month. Late rows that complete whole weeks count as days.
+A holiday under 20% that is followed by whole weeks has the same rows as late ones, and is no day unless `--since` names it or it begins a month. Late rows that complete whole weeks or months count as days: in 11 of 338 periods of four working weeks with closed holidays and late rows of 10%, against 1 before.
 A week that is cut in the afternoon, with a few late rows before its start, is taken for cut: its first weekday is not judged, and that is said. `a_week_that_is_cut_in_utc...` is expected to fail.
 By reading, the report takes a day with a hole in the middle of a period for a whole one,
 and `anomalies` counts the last night of a format 1 fortnight as a day where that result's input cannot be read. A test that was written to show false anomalies from that found none, and is kept.

@@ -35,10 +35,15 @@ LEAST_RUN, LONGEST_STEP = 3, 3
 MOST_READ = 10_000
 _MAY_BE_A_DAY = r"^(19|20)\d{6}$|\d[-/. ]\w+[-/., ]+\d\d|[A-Za-z]{3} \d\d?,? \d{4}"
 _CLOCK = r"(?:\D+\d\d?){0,3}\D*$"
+_MONTH = (
+    "(?i:(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(?:uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?)"
+)
 _RESPELLINGS = {
     r"(\d)(?i:st|nd|rd|th)\b": r"\1",
-    r"^(?:.*[^\pL\d])?(\d\d?)\W*([A-Za-z]{3,})\W*(\d{4})" + _CLOCK: r"\1 \2 \3",
-    r"^(\d\d?)([A-Za-z]{3})(\d\d)$": r"\1-\2-\3",
+    r"^(?:.*[^\pL\d]|D)?(\d\d?)\W*([A-Za-z]{3,})\W*(\d{4})" + _CLOCK: r"\1 \2 \3",
+    rf"^(\d\d?)\W*{_MONTH}\W*(\d\d)$": r"\1-\2-\3",
+    rf"^(?:\D*\W)?{_MONTH}\W*(\d\d?)(?: [\d:]{{8}})?\W+((?:19|20)?\d\d)$": r"\2-\1-\3",
+    rf"^(\d{{4}})\W*{_MONTH}\W*(\d\d?)$": r"\3-\2-\1",
     r"^\D*(\d{4})\D+(\d\d?)\D+(\d\d?)" + _CLOCK: r"\1/\2/\3",
     r"^\D*(\d\d?)\D+(\d\d?)\D+(\d{4})" + _CLOCK: r"\1/\2/\3",
 }
