@@ -15,8 +15,10 @@ Cases: a later find
 |---|---|
 | Keep the previous backup too | The second night loses that. |
 | Refuse a backup with fewer files than the last | The weekly script deletes its job, so an empty cluster is ordinary. |
-| Read `/etc/fstab` in the script | It would repeat the product's rules in shell. |
+
+We first left `/etc/fstab` out of the script, so as not to repeat the product's rules in shell. A test of the fix (model-run) then had old `files/` under the bare point, as after a move to another disk, and the backup was replaced.
+The script now also asks `findmnt` about each folder above the data (`test_earlier_files_under_a_point_that_fstab_names_replace_no_backup`).
 
 **Test.** `tests/cluster/test_backups.py`: `what_lies_under_a_bare_mount_point_replaces_no_backup` and the one after it run the script as printed.
 
-**Cost and limits.** A ledger host that has yet to join cannot be backed up. A worker on a new disk, under a mount point that nothing names, or beside old `files/` that its disk used to hide, looks like a sound one. So the manual says to keep several days' backups.
+**Cost and limits.** A ledger host that has yet to join cannot be backed up. A worker on a new disk, or under a mount point that nothing names, looks like a sound one. So the manual says to keep several days' backups.

@@ -15,3 +15,6 @@ Cases: later finds
 **Tests.** `a_disk_that_is_mounted_below_a_bare_mount_point...` and `a_replacement_that_can_join...` in `tests/cluster/test_unmounted_ledger.py`, and `input_on_a_disk_below...` in `test_mount_points.py`. The testers' scripts pass on real machines, the replacement's with an id of its own.
 
 **Cost.** A replacement that is cloned with its predecessor's id still needs `no-disk`, as `status` says. A host whose system was installed anew knows its disk from `fstab` alone.
+
+**The fix let a folder that is bound onto itself pass for another disk.** A test of it (model-run) made such a bind under a bare mount point, as systemd's `ReadWritePaths` does, and a lone host founded a second ledger.
+A mount that shows just what lay there anyway no longer counts, for the ledger or for input. Test: `test_a_folder_that_is_bound_onto_itself_hides_no_missing_disk`.

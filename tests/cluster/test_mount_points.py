@@ -254,3 +254,15 @@ def test_a_dead_data_disk_does_not_hinder_a_listing(data, monkeypatch):
 def test_a_mistyped_line_of_fstab_hinders_nothing(data, point):
     (data.parent / "fstab").write_text(f"UUID=2 {point} xfs nofail\nUUID=1 {data}{DISK[0]} xfs nofail\n")
     assert node(data).unmounted([]) == [str(data / "a disk")]
+
+
+@pytest.mark.parametrize(("device", "is_missed"), [("8:1", True), ("8:2", False)])
+def test_a_folder_that_is_bound_onto_itself_hides_no_missing_disk(data, device, is_missed):
+    """As systemd's `ReadWritePaths` does."""
+    (data.parent / "fstab").write_text(f"UUID=1 {data}{DISK[0]} xfs nofail 0 2\n")
+    bound = f"{data}{DISK[0]}/week"
+    table = f"1 0 8:1 / / rw - ext4 /dev/sda rw\n2 1 {device} {bound} {bound} rw - ext4 /dev/sda rw\n"
+    (data.parent / "mounts").write_text(table)
+    week = data / "a disk" / "week"
+    assert bool(mount_points.missing_disk(week, None)) == is_missed
+    assert bool(reader_of(data)._listing(ListInputs((str(week),)), str).unmounted) == is_missed

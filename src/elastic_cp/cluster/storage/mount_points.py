@@ -105,7 +105,8 @@ def missing_disk(folder: Path, notes: Path | None) -> str:
     """The bare mount point above the folder, if its disk is not given up. It may be noted in `notes`."""
     real, mounts, expected = os.path.realpath(folder), whereabouts.mounts(), _in_fstab()
     known = expected | (_noted_in(notes / _NOTE) if notes else set())
-    above = (each for each in known if whereabouts.lies_under(real, each, mounts))
+    disks = mounts.keys() - whereabouts.bound_to_themselves()
+    above = (each for each in known if whereabouts.lies_under(real, each, disks))
     points = {each for each in above if each in expected or os.path.isdir(each)}
     bare = (
         each

@@ -103,7 +103,8 @@ class Reader:
                 raise
             if not cause.is_fault:
                 real = os.path.realpath(cause.path)
-                is_above = partial(whereabouts.lies_under, real, mounted=at_first)
+                disks = at_first.keys() - whereabouts.bound_to_themselves()
+                is_above = partial(whereabouts.lies_under, real, mounted=disks)
                 for point in filter(is_above, [*missed, *self._host.unmounted([])]):
                     return m.Listing(trouble=self._not_mounted(point, cause.path), outside=outside)
             return m.Listing(trouble=self._trouble(cause, roots.values()), outside=outside)
@@ -115,6 +116,7 @@ class Reader:
         points = sorted({*missed, *self._host.unmounted(list(roots.values()))}) if roots else []
         names: dict[str, str] = {}
         throughout = at_first.keys() & whereabouts.mounts() if at_first else set()
+        throughout -= whereabouts.bound_to_themselves() if points else set()
         for pattern in roots if points else ():
             names = reach.leads_into(pattern, points, self._host.data_folders, throughout) | names
         return tuple(self._not_mounted(point, names[point]) for point in sorted(names))

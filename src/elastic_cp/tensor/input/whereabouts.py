@@ -63,6 +63,21 @@ def mounts() -> dict[str, str]:
     return found
 
 
+def bound_to_themselves() -> set[str]:
+    """The mounts that show just what lay there anyway, as a service's sandbox makes them."""
+    shown, found = dict[str, tuple[bytes, str]](), set()
+    for point, device, root, _, _ in sorted(_mount_table(), key=lambda row: row[0]):
+        own = device, os.path.normpath(unescaped(root))
+        if above := max((each for each in shown if is_within(point, each)), key=len, default=None):
+            beneath = os.path.normpath(os.path.join(shown[above][1], os.path.relpath(point, above)))
+            if own != (shown[above][0], beneath):
+                found.discard(point)
+            elif above != point:
+                found.add(point)
+        shown[point] = own
+    return found
+
+
 def mounted_from() -> dict[str, str]:
     """As `mounts`, but a server's folder is named too, as spelled here. Automounters are left out."""
     found = {}
