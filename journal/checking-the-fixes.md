@@ -52,6 +52,20 @@ Their fixes went to five new testers, who made 23 finds.
 | Figures | A holiday at a period's start was dropped as late rows. Three more were new faults, and two tests had been weakened. | |
 | The stopping rule | Giants on a split grid ended 6% lower, which was new. A giant station, and `huber` on amounts of money, ended far short. | The main job, within -0.01% to +0.16% of `b34adea` in 12 comparisons |
 
+Three last testers took the whole product at `2cfea12`, and found 25 bugs. Four more checks of those fixes found at least 17.
+
+| Part | Broken | Held | Not tried |
+|---|---|---|---|
+| The core under faults | One dead data disk failed every job. A stock line of `/etc/fstab` stalled all. Three layouts of links and shares. | Five recorded runs, with 127 faults, 181 jobs and 1,008 recomputed exports; 127 rounds of random mount faults; 48 deletes beside uploads | S3; over 12 machines; real NFS |
+| The operator's tools | On etcd 3.5.16 a plain `resume` lost a job. The backup of a bare folder replaced the good one. Wrong advice for full and missing disks. Ten in all. | Two upgrades; about 14 restores; disk swaps; drains; a rolling upgrade of etcd | systemd; etcd above 3.5.16 |
+| Clients and connectors | A file of midnights turned hours into dates. A shared last day counted twice. Listed labels stayed in. Timetables were refused. Ten in all. | About 700 cases beside `b34adea`, most against pandas: dialects, types, frames, S3, other writers | Faults; real Delta and Iceberg writers |
+| The fixes of the input | Six, of which four were new faults | The finder's first eight scripts | |
+| The fixes of the figures | The unit for cents hid outages in true counts, and was undone. A January without its first day lost its calendar. | The same taps, weeks later, showed no change in 20 of 20 pairs | `anomalies --cluster` |
+| The fixes of the fits | The quick measure kept the most overfitted rank. True divergence under `huber` was saved. A hub on a split grid. | About 40 Poisson fits, the same or better; 17 choices of rank, with 10 kills | Large tensors |
+| The fixes of disks and the ledger | The backup beside earlier files. A bind of the bare folder passed for a disk. | The upgrade, a drain, a backup and a restore on plain machines | |
+
+The fixes of these last finds have had their finders' scripts run again, but no new tester. Two testers had read an earlier tester's write-ups, against their brief, so their choice of faults was not wholly their own.
+
 ## Changed tests
 
 The second readers found the changed tests and adapted scripts that they read as strict as before, but for these:
@@ -71,6 +85,7 @@ The second readers found the changed tests and adapted scripts that they read as
 - The script that replaces hosts in turn passes only with the manual's new steps. One that goes by `alive` alone is not protected.
 - A change to the simulator's model moved a rank's invented error out of reach of the rule that it should have tested. It was restored.
 - `storage-14` and `operator-9` staged only by timing, and `clients-1` and `clients-19` waited for requests that are no longer sent. Their adapted copies show the bug on `b34adea` and are right now.
+- `pages-4` subtracts a figure that may now be null. Its adapted copy skips those, and would pass if all were null.
 - The script for a submission while the machine's own nodes start still fails unchanged: the client waits 30 s for them, and the script starts them only after it has given up. Its adapted copy is weaker.
 
 ## The recorded check

@@ -17,6 +17,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A disk from before a restore won a plain `resume`, and the jobs since the restore were lost](an-old-disk-won-a-plain-resume.md) |  |
 | [A silent machine's own disk passed for the folder that the others mount from a server](an-own-disk-passed-for-the-servers-folder.md) |  |
 | [`anomalies` takes each cent for an event](anomalies-takes-cents-for-counts.md) |  |
+| [A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice](faint-tables-beyond-poisson.md) | fits-12 |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
 | [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
 | [Logs under bare mount points won a plain `resume`, and jobs were lost](logs-under-bare-mount-points-won-a-plain-resume.md) |  |
@@ -26,6 +27,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
 | [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
 | [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
+| [A month with one Monday fewer was reported as "Monday has 18% fewer taps"](the-calendar-was-reported-as-a-change.md) |  |
 | [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
 
 ## No fix exists
@@ -41,6 +43,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A backup of a bare mount point replaced the good one](a-backup-of-a-bare-folder-replaced-the-good-one.md) |  |
 | [Disks that were full for a moment, before the first version, failed a job as too large](a-briefly-full-disk-failed-a-job-as-too-large.md) |  |
 | [A broken connection began an uploaded file anew](a-broken-connection-began-an-upload-anew.md) |  |
 | [An `on_status` that asked the cluster anything hung the export, and so did closing a Cluster under another thread](a-callback-hung-the-export.md) | clients-6 |
@@ -73,11 +76,13 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A late trial gathered samples after its search had ended, and met an internal error](a-late-trial-gathered-samples-after-its-search.md) |  |
 | [A leader that outlived a restore of the ledger deleted restored files, and ran no job that had gone back](a-leader-outlived-a-ledger-that-went-back.md) | restore-4, operator-9, history-8 |
 | [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) |  |
+| [The manual's replacement began with a drain, which a ledger host without nodes refuses](a-ledger-host-without-nodes-had-no-steps-for-its-replacement.md) |  |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
 | [Under a log link, `predictive_fit` was 0.1 to 0.4 too low on real trips](a-log-links-predictive-fit-was-far-too-low.md) |  |
 | [A lost greeting hid which machine was cut off](a-lost-greeting-hid-a-cut.md) |  |
 | [A machine that was started on another cluster's data directory joined this one](a-machine-joined-on-another-clusters-directory.md) |  |
 | [Nothing showed a ledger member that was out while the others served](a-member-that-was-out-went-unreported.md) |  |
+| [A job stayed stalled for 40 s after a hung listing was mended](a-mended-listing-was-noticed-late.md) |  |
 | [A missing mount was forgotten, or excused whatever it had been](a-missing-mount-was-excused-whatever-it-had-been.md) |  |
 | [A stall of a moment let a later large job take the place of one that was running](a-moments-stall-reordered-the-queue.md) |  |
 | [A node that was away at a scrub kept its damaged copies for 12 more hours](a-node-that-was-away-missed-its-scrub.md) |  |
@@ -94,9 +99,11 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [One row from a reset clock hid a week's dates](a-reset-clock-hid-a-weeks-dates.md) |  |
 | [A restarted job was held to all of its earlier epochs](a-restart-kept-its-fruitless-epochs.md) |  |
 | [A result in S3 failed under threads, and as an unnamed object](a-result-in-s3-failed-under-threads.md) | clients-18 |
+| [A `resume` in the middle of an upgrade of etcd left the ledger on one disk](a-resume-during-an-etcd-upgrade-left-one-member.md) |  |
 | [With a ridge, a log link on sparse data "converged" at several times a constant model's objective](a-ridge-collapsed-a-sparse-log-link.md) |  |
 | [A rolling restart failed an upload](a-rolling-restart-failed-an-upload.md) | storage-8 |
 | [A round id as R writes it was refused in a sorted file](a-round-id-from-r-was-refused.md) |  |
+| [A pandas Series was refused as a later week's input](a-series-was-refused-as-later-input.md) |  |
 | [A small warm-started job never said `loaded`](a-small-warm-job-never-said-loaded.md) | history-11 |
 | [A native library that was built from older sources was loaded](a-stale-native-library-was-loaded.md) |  |
 | [The wait of a stalled job counted against `--time-limit`](a-stall-used-up-the-time-limit.md) |  |
@@ -118,6 +125,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
 | [A dead disk or an unreadable folder listed as "no files"](an-error-of-the-disk-listed-as-no-files.md) | storage-1, restore-5, input-16 |
 | [A split in which no side had half of the nodes changed leaders for ever](an-even-split-changed-leaders-for-ever.md) |  |
+| [One day's counts by station failed with an `OverflowError`](an-exact-null-model-overflowed.md) |  |
 | [A host with a wrong bit in its database passed it to all, if the ledger resumed from it](an-heir-passes-a-wrong-bit-to-all.md) |  |
 | [An early interrupt left a job with neither its id nor advice, and a closed terminal gave status 1](an-interrupt-left-a-job-unnamed.md) | clients-23 |
 | [An interrupted export to S3 left the cards' rows in open uploads](an-interrupted-s3-export-left-cards.md) | clients-7 |
@@ -144,6 +152,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A comment in a list of dates, and a Timestamp for `since`, were refused](dates-as-people-give-them-were-refused.md) |  |
 | [`delete` left column names in the ledger, and file names if it was interrupted or raced the listing](delete-left-names-in-the-ledger.md) | restore-14 |
 | [Nearly full disks refused a job, and small disks accepted one that could never end](disks-were-judged-by-what-was-free.md) | storage-18, storage-6 |
+| [Machines waited for disks that could hold none of their data](disks-were-missed-that-held-nothing.md) |  |
 | [`link/../name` was read as another file than the one that every other program opens](dotdot-after-a-link-read-another-file.md) | clients-20 |
 | [`cluster down` left the nodes running after a backup was copied into their folder](down-left-nodes-whose-locks-were-overwritten.md) |  |
 | [Each try on full disks restarted the clock of `--stall-timeout`](each-try-restarted-the-stall-timeout.md) | history-7 |
@@ -151,7 +160,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
 | [Machines with one host name were taken for one disk](equal-host-names-were-taken-for-one-disk.md) | storage-9a, storage-9b, operator-6a |
 | [A host whose `etcd/` was a mount point never joined the ledger anew](etcd-on-its-own-disk-never-joined-anew.md) |  |
-| [A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice](faint-tables-beyond-poisson.md) | fits-12 |
 | [Default `poisson` said "converged" at the null model on a dense table of large counts](faint-tables-converged-at-the-null-model.md) | fits-12, fits-18a |
 | [On a faint table, `predictive_fit` was far too low and `assign` gave nearly even rows](faint-tables-predict-and-assign-wrongly.md) | fits-12 |
 | [A component that three cards made was not marked](few-cards-unwarned.md) | pages-2 |
@@ -160,6 +168,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`forget` of a machine that held input let later jobs fit the rest](forget-dropped-input-unnoticed.md) |  |
 | [`cluster forget` succeeded and was undone](forget-was-undone.md) | design-5 |
 | [Full disks stalled a job for good, though other machines had room](full-disks-stalled-a-job-beside-empty-ones.md) | history-5, storage-7 |
+| [With full ledger disks, `status` blamed the data and advised `--lose-history`](full-ledger-disks-were-not-named.md) |  |
 | [`gaussian` ended about 1% below 56597c8 on some `neighbourhoods` tensors](gaussian-ended-below-the-release-before.md) |  |
 | [`gaussian` converged 2% short, with a weak pattern missing](gaussian-search-missed-a-weak-district.md) | fits-18b |
 | [After `restart`, `status` and `result.json` reported the versions that had been given up](given-up-versions-were-reported.md) | history-10, storage-15 |
@@ -194,6 +203,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [No stall showed while the ledger had no majority](no-stall-showed-without-the-ledgers-majority.md) |  |
 | [Nodes saved versions under a bare mount point, and the disks then hid both copies](nodes-saved-under-a-bare-mount-point.md) |  |
 | [Python objects in a table became memory addresses, or times in the wrong zone](objects-in-memory-misread.md) | clients-3, input-7 |
+| [On etcd 3.5.16, `status` advised a plain `resume` that lost converged jobs](on-etcd-3-5-a-plain-resume-lost-jobs.md) |  |
 | [One folder that could not be removed stopped a node's deleting for all later jobs](one-bad-folder-stopped-all-deleting.md) |  |
 | [One job's record could end every leader in turn, and a failing coordinator was restarted without a word](one-jobs-record-could-end-every-leader.md) | design-2, design-4 |
 | [A column whose type differed between files had each label twice](one-label-in-two-types.md) | input-3, input-23 |
@@ -228,7 +238,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`status` without a job waited for one paused machine several times, and showed the stall late](status-waited-for-a-paused-machine-in-turns.md) |  |
 | [Superseded files were fitted through a link, and from Databricks' folders](superseded-files-behind-links-and-commits.md) | input-18 |
 | [Two test clusters could draw the same loopback addresses](test-clusters-could-share-addresses.md) |  |
-| [A month with one Monday fewer was reported as "Monday has 18% fewer taps"](the-calendar-was-reported-as-a-change.md) |  |
 | [The client sent only its own part of the input, or nothing](the-clients-files-were-not-compared.md) | history-2, storage-4, clients-12 |
 | [With several ranks and a time limit, the first rank could leave the later ones no time](the-first-rank-takes-the-whole-time-limit.md) |  |
 | [The memory estimate left out the measuring of a version, and the fit afresh](the-memory-estimate-is-under-for-beta.md) |  |
@@ -251,4 +260,5 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`wait` and `export` that began without the ledger gave up after 30 s, whatever `--stall-timeout` said](wait-and-export-begun-without-the-ledger-gave-up.md) |  |
 | [A job that waited through an upgrade failed on a question that its release did not ask](waiting-job-asked-new-questions.md) |  |
 | ["What changed" and the warnings guessed from a mode's name what it was](what-a-mode-is-was-guessed-from-its-name.md) |  |
+| [Workers without their disks were `up` and `safe to stop`](workers-without-their-disks-were-up-and-safe.md) |  |
 | [A stretch of zero bytes deep in a text file hid the rows that it had replaced](zero-bytes-hid-rows.md) | input-12 |
