@@ -35,7 +35,8 @@ A listing that fails is now made again if a missing disk has come meanwhile.
 | An own disk that is mounted within the share was late: 67,028 of 100,541 nonzeros | Every mount within a server's was taken to come and go on demand | One that `fstab` or the note shows to be an own disk is missed. If the share is missing too, that disk keeps it from being excused |
 | A machine came back without its share, was shut down for repair, and stalled every job. `b34adea` went on | The new start's table had only the root disk | The note has the bare mount points of `fstab`, as of the last look. An absent machine is judged by what belongs there, as it was while it ran |
 
-Files that are put into such a bare mount point after the machine's last listing are not known once it is down.
+That fix left out files that were put into such a bare mount point after the machine's last listing, once it was down: 400 of 450 cards, in a test of it (model-run).
+The first node now looks into its bare mount points every 2 s, so only a file from the machine's last 2 s can be missed (`test_a_file_that_is_written_under_a_failed_share_is_noted_without_a_listing`).
 
 **Tests.** `tests/cluster/test_noted_mounts.py`, and four in `test_mount_points.py`.
 

@@ -54,7 +54,7 @@ class Site:
             "".join(f"2 1 8:2 / {at} rw - {each} rw\n" for at, each in mounts)
         )
 
-    def start(self, what, meanwhile=None):
+    def start(self, what, meanwhile=None, *, lists=True):
         """With an empty folder of its own. Returns the node's listing, which follows `meanwhile`."""
         self.mount(what)
         self.starts += 1
@@ -77,12 +77,13 @@ class Site:
         async def story():
             await two_more_looks()
             meanwhile and meanwhile()
-            async with noting.listing():
-                answers.append(Reader(host, None)._listing(ListInputs((self.pattern,)), lambda _: None))
+            if lists:
+                async with noting.listing():
+                    answers.append(Reader(host, None)._listing(ListInputs((self.pattern,)), lambda _: None))
             await two_more_looks()
 
         asyncio.run(first(noting.run(host, lambda: looks.append(None)), story()))
-        return answers[0]
+        return answers[0] if lists else None
 
     @property
     def pattern(self):
@@ -267,3 +268,28 @@ def test_a_look_that_fails_is_made_again_and_ends_no_node(site, monkeypatch):
     monkeypatch.setattr(MountPoints, "sources", failing_once)
     site.start(SOUTH)
     assert site.census().unknown == ["m3"]
+
+
+def test_a_file_that_is_written_under_a_failed_share_is_noted_without_a_listing(site):
+    mount_points.FSTAB.write_text(f"source {site.point} nfs nofail 0 0\n")
+    site.start(NORTH)
+    site.start(None, (site.point / "own.csv").touch, lists=False)
+    assert site.census().unknown == ["m3"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a link that dangles at the start is not noted")
+def test_a_machine_that_went_down_without_the_share_behind_a_link_is_done_without(site):
+    mount_points.FSTAB.write_text(f"source {site.point} nfs nofail 0 0\n")
+    site.data = site.folder / "link"
+    site.data.symlink_to(site.point / "week")
+    site.start(NORTH)
+    site.start(None)
+    assert site.census().unknown == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stale line may be a disk that holds input")
+def test_a_failed_share_below_a_stale_line_of_fstab_is_done_without(site):
+    site.data = site.point = site.folder / "mnt" / "share"
+    site.depot = site.point / "week" / "depot"
+    mount_points.FSTAB.write_text(f"a {site.point.parent} ext4 nofail 0 0\nb {site.point} nfs nofail 0 0\n")
+    assert site.census(site.start(None)).unknown == []

@@ -1,8 +1,8 @@
 """Keeps each machine's note in the ledger of what it has mounted where, which outlasts the machine's disks.
 
 A job does without an absent machine, or a missing mount, only if that was the others' shared folder. The
-first node looks when the mount table changes, and any node after a listing, which may have met a new link.
-A mount that goes stays noted, since it may have held input.
+first node looks when the mount table changes or a bare mount point gets a file, and any node after a listing,
+which may have met a new link. A mount that goes stays noted, since it may have held input.
 """
 
 import asyncio
@@ -31,6 +31,8 @@ log = logging.getLogger(__name__)
 class Points(Protocol):
     def recall(self, sources: Mapping[str, str]) -> None: ...
 
+    def unmounted(self, roots: Sequence[str]) -> list[str]: ...
+
     def sources(self) -> tuple[dict[str, str], dict[str, str], set[str], list[str]]:
         """The `servers` and `sources` of `Mounts` at present, where own disks are expected, and `bare`."""
 
@@ -47,13 +49,15 @@ class Noting:
 
     async def run(self, host: Host, mount_table: Callable[[], object] | None) -> Never:
         """Only the machine's first node is given the table."""
-        registry, table, latest = Registry(host.ledger), object(), None
+        registry, table = Registry(host.ledger), object()
+        latest: tuple[dict[str, str], dict[str, str], dict[str, str], set[str], list[str]] | None = None
         self._points.recall(_seen(await registry.mounts(host.me.machine)))
         self._recalled.set()
         while True:
             try:
                 before, table = table, mount_table() if mount_table else table
-                if table != before or self._has_listed.is_set():
+                bare = latest[-1] if latest and mount_table else []
+                if table != before or self._has_listed.is_set() or await self._has_filled(host, bare):
                     self._has_listed.clear()
                     seen = await host.threads.mounted(lambda: (dict(host.disks()), *self._points.sources()))
                     if seen != latest:
@@ -66,6 +70,12 @@ class Noting:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOOK_EVERY_S if mount_table else None):
                     await self._has_listed.wait()
+
+    async def _has_filled(self, host: Host, bare: Sequence[str]) -> bool:
+        """What is written under a share that failed to mount is input that only this machine has."""
+        return bool(
+            bare and set(bare).difference(await host.threads.mounted(partial(self._points.unmounted, [])))
+        )
 
 
 def _seen(note: Mounts) -> dict[str, str]:
