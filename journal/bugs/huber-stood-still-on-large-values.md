@@ -50,7 +50,9 @@ The limit is a trade-off. Sparse blocks that the model fits closely take 25, 95 
 
 Of nine other fits, six gained and three were unchanged. The test is `test_huber_on_scattered_counts_in_a_large_unit_does_not_freeze_below_a_model_of_zeros`.
 
-**Amounts of money ended at half of b34adea's fit**, as an independent test (model-run) found. On the real trips with lognormal amounts around 55 `δ`, five runs ended at 0.014 to 0.035, mostly after all 3,000 passes, against 0.0276. Sizes are measured again at each plateau and in each epoch, with leverages that have changed. Near the limit, 21 raised slices of 687 became 274, and the user's loss rose from 0.027 below the null model's to 0.06 above it. The controller took that for divergence. It went back to a saved version, perhaps the first, and halved every later step for good; and the new epoch measured the sizes again. Now, until sampled Huber steps are precise, only a loss of over twice the null model's is divergence (`WORSE_THAN_NULL` in `control/stationarity.py`). In one process, four seeds reach 0.035 to 0.037 within 900 exchanges, with no setback. On the real programs two seeds converge at 0.0367 and 0.0357, after 945 and 813 exchanges. The fall itself remains, and takes about 20 exchanges to undo. Never raising a slice gave much the same fit here (0.033 after 400 exchanges), but leaves larger values at the null model. The test is `test_a_threshold_that_is_raised_late_is_not_taken_for_divergence`.
+**Amounts of money ended at half of b34adea's fit**, as an independent test (model-run) found. On the real trips with lognormal amounts around 55 `δ`, five runs ended at 0.014 to 0.035, mostly after all 3,000 passes, against 0.0276. Sizes are measured again at each plateau and in each epoch, with leverages that have changed. Near the limit, 21 raised slices of 687 became 274, and the user's loss rose from 0.027 below the null model's to 0.06 above it. The controller took that for divergence. It went back to a saved version, perhaps the first, and halved every later step for good; and the new epoch measured the sizes again. Now, while a block's sampled steps have a raised threshold, only a loss of over twice the null model's is divergence (`WORSE_THAN_NULL` in `control/stationarity.py`). In one process, four seeds reach 0.035 to 0.037 within 900 exchanges, with no setback. On the real programs two seeds converge at 0.0367 and 0.0357, after 945 and 813 exchanges. The fall itself remains, and takes about 20 exchanges to undo. Never raising a slice gave much the same fit here (0.033 after 400 exchanges), but leaves larger values at the null model. The test is `test_a_threshold_that_is_raised_late_is_not_taken_for_divergence`.
+
+At first that held for all imprecise steps, raised or not. An independent review (model-run) found that a small `--batch` then truly diverged unnoticed, and the model was saved: -0.02 after 10 s, for 0.039 before. So the blocks report it (`Report.softened`, one more field in wire 4). Where a threshold is raised, a divergence of less than twice the null model's loss still passes. The test is `test_hubers_loss_may_only_double_while_its_steps_follow_another`.
 
 **Open.** Scattered counts of 64 `δ` or more are still raised, so the fit first falls below zero. It takes hundreds of exchanges to come back, and may end as `stopped`, or short of what a nearer threshold reaches: by about 10% on the real trips at 1e9 `δ`. Where there is next to nothing to explain, the last fix helps only in part. On the real programs two seeds of the scattered counts at 1e9 `δ` converge at 0.0035 and 0.0015 after over 2,000 exchanges, where about 0.011 can be reached. Before, they ended at -0.045 and 0.0051, and b34adea at 0. A job that is stopped early is therefore below b34adea's. One that ran on was above it in ten comparisons at 67 to 1,000 `δ`, over 600 or 3,000 exchanges, with 0.024 against 0.003 on the real trips at 200 `δ`. That is no rule: amounts near 64 `δ` ended far below it, as told above. Starting 16 times lower lessened the fall from -0.78 to -0.07, but ended lower on six of seven sparse fits of counts, and left one slice in a large unit at 0.86 of 0.99. With 64 times, or unraised, it was worse still. `test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum` is expected to fail at a `δ` of 0.005.
 

@@ -124,13 +124,14 @@ def test_divergence_is_caught_and_never_saved(bad):
 
 
 @pytest.mark.parametrize(
-    ("explained", "precise", "diverged"), [(-0.5, False, False), (-0.5, True, True), (-3, False, True)]
+    ("explained", "softened", "diverged"), [(-0.5, True, False), (-0.5, False, True), (-3, True, True)]
 )
-def test_hubers_loss_may_only_double_while_its_steps_may_follow_another(explained, precise, diverged):
+def test_hubers_loss_may_only_double_while_its_steps_follow_another(explained, softened, diverged):
     controller = controller_for(shape=(1000, 1000), loss="huber")
     run(controller, lambda step: report(1 + 0.1 * step, precise=False) if step else Report(), steps=3)
-    decision = controller.step(dict.fromkeys(range(BLOCKS), report(explained, precise=precise)), 4.0)
-    assert (decision.verdict is Verdict.DIVERGED) == diverged
+    reports = dict.fromkeys(range(BLOCKS), report(explained, precise=False))
+    reports[0] = report(explained, precise=False, softened=softened)
+    assert (controller.step(reports, 4.0).verdict is Verdict.DIVERGED) == diverged
 
 
 def test_averaging_starts_at_a_precise_step_unless_its_period_is_given():

@@ -168,8 +168,7 @@ class Controller:
                 self._memory.stage = Stage.TRAIN
         elif self.stage is Stage.TRAIN and not done.refit:
             self._gauges.record(tally, done.gauge)
-            may_be_softened = self._loss.robust and not self._is_exact and not tally.precise
-            if done.gauge and self._gauges.diverged(may_be_softened):
+            if done.gauge and self._gauges.diverged(tally.softened and not self._is_exact):
                 return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
             self._adapt(tally, done)
         if self.stage is Stage.TRAIN and (self._stopping or self._memory.passes >= MOST_PASSES):

@@ -32,7 +32,7 @@ STALE = 0.25
 """Rounds, as a mean over the nonzeros. Blocks that are further behind would pin the center where it is."""
 DIVERGENCE = 0.5
 WORSE_THAN_NULL = {False: 0.01, True: 1.0}
-"""Of the deviance. A fit that is so much worse may have diverged: by whether its loss may be softened."""
+"""Of the deviance. A fit that is so much worse may have diverged: by whether its loss is softened."""
 REMEMBERED_PACES = 8
 
 
