@@ -1,6 +1,6 @@
 # Under a time limit, ranks were compared by how far their stand-ins had got
 
-Status: fixed.
+Status: open in part.
 Cases: none
 
 Found by an independent review of the fixes (model-run). On 49,000 nonzeros of 16 planted patterns, `--loss poisson-log --rank 4,8,16` with limits of 3 to 7 s kept rank 4 in 7 of 9 runs. Its true figure was 0.3, and that of rank 16 was 0.67.
@@ -28,9 +28,24 @@ A cell has the mean loss of true figure, how many jobs lost over 0.02, and the w
 | **Its own rows** | 0.0089, 12, 0.11 | 0.0078, 9, 0.28 |
 | Those, with half as much optimism again | 0.0153, 17, 0.15 | 0.0120, 9, 0.32 |
 
+**That made a bug on small dense tables**, found by an independent review (model-run). Of real trips by station, hour and weekday, `--loss poisson-log --rank 3,8,32` under a limit kept rank 32, which predicts 0.28 where rank 8 has 0.42. A refit of the slices sees little of the noise that the shared rows have fitted, so the measure rose with the rank.
+On a tensor that is not sparse it is now at most what Akaike's final prediction error leaves: `1 - (1 - fit)(n + p)/(n - p)`, for `n` nonzeros and `p` parameters (`quick_merit` in `prediction/figure.py`).
+We ran 668 new jobs with a hurried stand-in: planted tables and real trips, six losses, three ranks of 2 to 32, limits of 0.8 to 6 s. The rules were compared on their recorded measures, and the last 222 ran after all had been written.
+
+| Such a rank is judged by | Dense, log link, 239 | Dense, other losses, 335 | Sparse, 94 | The last 222 |
+|---|---|---|---|---|
+| The stand-in's bare gain | 0.0273, 49, 0.87 | 0.0206, 56, 0.51 | 0.0806, 31, 0.52 | 0.0335, 45, 0.52 |
+| Its own rows | 0.0209, 37, 0.87 | 0.0180, 52, 0.65 | 0.0027, 2, 0.14 | 0.0172, 38, 0.43 |
+| Those, bounded with `n` as all cells | 0.0128, 34, 0.45 | 0.0143, 54, 0.43 | 0.0029, 2, 0.14 | 0.0139, 36, 0.43 |
+| With the geometric mean of cells and nonzeros | 0.0073, 28, 0.32 | 0.0105, 49, 0.23 | 0.0028, 5, 0.05 | 0.0081, 29, 0.17 |
+| **With the nonzeros, unless sparse** | 0.0078, 28, 0.32 | 0.0113, 55, 0.23 | 0.0027, 2, 0.14 | 0.0077, 26, 0.17 |
+
+The geometric mean still kept rank 32 on the review's trips. On a sparse tensor the zeros tell much, and a bound by its nonzeros lost 0.12 on average.
+
+**Still open.** One such job in eight loses over 0.02, and the worst 0.32. The bound counts parameters that are zero, so it holds back a high rank with sharp, true patterns, by up to 0.23. `test_it_favours_one_with_many_sharp_patterns_on_a_small_table` is expected to fail.
+
 **What was rejected.** The job's `fit` less the stand-in's optimism: an untrained model has none, so that would have kept rank 16 under `poisson-log` above. The whole sample took up to 5.6 s under that loss.
 
-**Tests.** `test_no_rank_is_chosen_by_how_far_its_stand_in_got` in `tests/simulation/test_rank_choice.py`, and one each in `test_figure.py` and `test_held_out.py`.
+**Tests.** `test_no_rank_is_chosen_by_how_far_its_stand_in_got` in `tests/simulation/test_rank_choice.py`, and others in `test_figure.py` and `test_held_out.py`.
 
 **Cost.** About 0.2 s for each such rank under `poisson-log`, which the later ranks' shares lose. It ends with the limit's 3 s of grace.
-The measure is rough on so few entries. It can favour a log link of too high a rank: one more job lost 0.14, where the stand-ins had chosen rightly. The two worst under other losses were sparse counts under `huber`.

@@ -8,7 +8,8 @@ import pytest
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.prediction import splitting
 from elastic_cp.model.prediction.estimate import Estimate
-from elastic_cp.model.prediction.figure import HeldOut, figure
+from elastic_cp.model.prediction.figure import HeldOut, figure, quick_merit
+from elastic_cp.model.problem import Problem, Settings, Totals
 from tests.model.planted import partitioned
 
 BOUNDS, LOSS = Baseline(100.0, 0.0), 60.0
@@ -55,6 +56,33 @@ def test_it_sinks_one_that_fits_outliers():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few giant outliers look like patterns")
 def test_it_sinks_one_that_fits_a_few_giant_outliers():
     assert kept((0.849, 0.613, 0.058), (0.941, 0.760, 0.177)) == 0  # 0.490 and 0.411.
+
+
+def kept_in_a_hurry(shape, nnz, *measured):
+    """Each is a real job's rank, fit, and measured gain."""
+    merits = {}
+    for rank, fit, gain in measured:
+        totals, own = Totals(nnz, nnz, nnz, nnz, 1.0), HeldOut((Estimate(gain - fit, 0.0),), beyond_fit=True)
+        problem = Problem(
+            settings=Settings(rank=rank), shape=shape, grid=(1,) * len(shape), slice_mode=0, totals=totals
+        )
+        merits[rank] = quick_merit(problem, BOUNDS, 100 * (1 - fit), [own])
+    return max(merits, key=merits.get)
+
+
+def test_a_quick_measure_does_not_favour_a_rank_that_overfits_a_small_dense_table():
+    assert kept_in_a_hurry((30, 24, 7), 1039, (4, 0.162, 0.101), (16, 0.443, 0.274)) == 4  # 0.43 better.
+    assert kept_in_a_hurry((298, 40), 2733, (3, 0.1, -0.18), (32, 0.934, 0.534)) == 3  # 0.87 better.
+
+
+def test_it_still_favours_a_higher_rank_that_predicts_better():
+    assert kept_in_a_hurry((1500, 76, 46), 48_941, (4, 0.33, 0.31), (16, 0.72, 0.66)) == 16
+    assert kept_in_a_hurry((74, 24, 7), 8036, (3, 0.553, 0.523), (8, 0.711, 0.658)) == 8  # 0.14 better.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="parameters that are zero count like others")
+def test_it_favours_one_with_many_sharp_patterns_on_a_small_table():
+    assert kept_in_a_hurry((300, 40), 12_000, (3, 0.249, 0.114), (32, 0.562, 0.295)) == 32  # 0.21 better.
 
 
 def test_a_hurried_stand_in_counts_only_if_it_reached_the_fit_of_the_version():

@@ -8,6 +8,8 @@ import numpy as np
 
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.prediction.estimate import Estimate, mean_of
+from elastic_cp.model.prediction.smoothing import is_sparse
+from elastic_cp.model.problem import Problem
 
 MOST_ERROR = 0.02
 OTHER_OPTIMUM = 0.02
@@ -76,3 +78,17 @@ def figure(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> Figure:
         return Figure(None, low)
     favour = min(FAVOUR * (most - value), MOST_FAVOUR) * max(mean.doubt - SLIGHT_DOUBT, 0.0)
     return Figure(None, low, max(value - favour, -1.0))
+
+
+def quick_merit(problem: Problem, baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> float | None:
+    """From a version's own rows, where a fit afresh was called for.
+
+    On a small dense table they show little of the noise that the shared rows have fitted. So it is no more
+    than Akaike's final prediction error leaves, with each nonzero as one observation.
+    """
+    merit, nnz = figure(baseline, loss, terms).merit, problem.totals.nnz
+    if merit is None or is_sparse(nnz, problem.shape):
+        return merit
+    parameters = problem.settings.rank * (sum(problem.shape) - len(problem.shape) + 1)
+    unexplained = (1 - baseline.fit(loss)) * (nnz + parameters) / max(nnz - parameters, 1)
+    return min(merit, max(1 - unexplained, -1.0))

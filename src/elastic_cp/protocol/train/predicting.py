@@ -9,7 +9,7 @@ import asyncio
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.prediction import held_out
-from elastic_cp.model.prediction.figure import Figure, HeldOut, figure
+from elastic_cp.model.prediction.figure import Figure, HeldOut, figure, quick_merit
 from elastic_cp.model.search import samples
 from elastic_cp.model.training.budget import REFIT_SHARE
 from elastic_cp.protocol.core.records import Layout
@@ -39,7 +39,7 @@ async def concluded(
     if not measured or found.merit is not None or len(view.writer.record.ranks) == 1:
         return found
     own = await first(_of_own_rows(view, layout, step, sums, is_quick=True), _given_up(view))
-    return found._replace(rough=figure(layout.baseline, loss, own).merit)
+    return found._replace(rough=quick_merit(layout.problem, layout.baseline, loss, own))
 
 
 async def _of_own_rows(view: View, layout: Layout, step: int, sums: Array, is_quick: bool) -> list[HeldOut]:
