@@ -57,7 +57,7 @@ That rule took plain noise for something to explain, as an independent review (m
 | The alternating trial, where the null model leaves under 0.05 for each count | At 100 times five of five found every pattern. 50 times is outside that gate. | Its scores do not compare with annealing's, so ordinary tables with a hub would lose their search. That was not measured. |
 | `stopped` from 50 times | Not built | Seven of those ten fits are right. |
 
-Only `poisson` on a grid that leaves the slices whole has the lower floor. `assign` still drops entries below 1e-4 of a row, and was not tried beside such a station.
+Only `poisson` on a grid that leaves the slices whole has the lower floor. On a `--grid` that splits them, beside a station of 200 times all others, fits say "converged" at 0.24 to 0.35 for a planted 0.577, as an independent review (model-run) found; b34adea ends at 0.32. Floors 200 times lower, on the slices' rows and on all rows, gave 0.25 to 0.35, so they are not the cause, which is unknown. At 12 times such a grid is right, so `stopped` would need another guessed limit. `test_a_grid_that_splits_the_slices_keeps_the_patterns_beside_a_hub` is expected to fail. `assign` still drops entries below 1e-4 of a row, and was not tried beside such a station.
 
 **Tests.** tests/model/test_faint_tables.py and tests/model/test_extreme_weights.py. The suite has the kinds `table, fainter` and `giant of 1,000 times`.
 

@@ -33,6 +33,17 @@ def test_a_fit_that_a_giant_drowns_is_not_called_converged_far_short():
     assert job.verdict is Verdict.STOPPED or job.fit() > 0.99 * fit_of(job, data, means)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shared slices rest beside a giant label")
+def test_a_grid_that_splits_the_slices_keeps_the_patterns_beside_a_hub():
+    random = np.random.default_rng(51)
+    means = full([random.dirichlet([0.3] * size, 4).T for size in (600, 30, 24)]) * 37_500
+    hub = 200 * np.outer(means.sum(axis=(1, 2)), means.sum(axis=(0, 1))) / means.sum()
+    means = np.concatenate([means, hub[:, None]], axis=1)
+    data = random.poisson(means).astype(float)
+    job = Job(partitioned(data, (2, 2, 1)), Settings(rank=5), entry_s=1e-5, searchers=2).run(100)
+    assert job.verdict is not Verdict.CONVERGED or job.fit() > 0.97 * fit_of(job, data, means)
+
+
 @pytest.mark.parametrize("grid", [(1, 1, 1), (16, 1, 1), (2, 2, 1)])
 @pytest.mark.parametrize(
     ("giants", "counts", "drowns"), [(1, 1e11, False), (1, 1e13, True), (10, 1e12, True), (2000, 1e13, False)]
