@@ -52,7 +52,7 @@ Their fixes went to five new testers, who made 23 finds.
 | Figures | A holiday at a period's start was dropped as late rows. Three more were new faults, and two tests had been weakened. | |
 | The stopping rule | Giants on a split grid ended 6% lower, which was new. A giant station, and `huber` on amounts of money, ended far short. | The main job, within -0.01% to +0.16% of `b34adea` in 12 comparisons |
 
-Three last testers took the whole product at `2cfea12`, and found 25 bugs. Four more checks of those fixes found 19.
+Three last testers took the whole product at `2cfea12`, and found 25 bugs. Four more checks of those fixes found 20.
 
 | Part | Broken | Held | Not tried |
 |---|---|---|---|
@@ -62,7 +62,7 @@ Three last testers took the whole product at `2cfea12`, and found 25 bugs. Four 
 | The fixes of the input | Six, of which four were new faults | The finder's first eight scripts | |
 | The fixes of the figures | The unit for cents hid outages in true counts, and was undone. A January without its first day lost its calendar. | The same taps, weeks later, showed no change in 20 of 20 pairs | `anomalies --cluster` |
 | The fixes of the fits | The quick measure kept the most overfitted rank. True divergence under `huber` was saved. A hub on a split grid. | About 40 Poisson fits, the same or better; 17 choices of rank, with 10 kills | Large tensors |
-| The fixes of disks and the ledger | The backup beside earlier files. A bind of the bare folder passed for a disk. Files under a failed share were left out. Two stalls, which are open. | The upgrade, a drain, a backup and a restore on plain machines | |
+| The fixes of disks and the ledger | The backup beside earlier files. A bind of the bare folder passed for a disk. Files under a failed share were left out. Two stalls, which are open. The cure for the bind was slow with thousands of mounts. | The upgrade, a drain, a backup and a restore on plain machines | |
 
 The fixes of these last finds have had their finders' scripts run again, but no new tester. Two testers had read an earlier tester's write-ups, against their brief, so their choice of faults was not wholly their own.
 

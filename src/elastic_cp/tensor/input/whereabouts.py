@@ -68,7 +68,7 @@ def bound_to_themselves() -> set[str]:
     shown, found = dict[str, tuple[bytes, str]](), set()
     for point, device, root, _, _ in sorted(_mount_table(), key=lambda row: row[0]):
         own = device, os.path.normpath(unescaped(root))
-        if above := max((each for each in shown if is_within(point, each)), key=len, default=None):
+        if (above := mount_of(point, shown)) in shown:
             beneath = os.path.normpath(os.path.join(shown[above][1], os.path.relpath(point, above)))
             if own != (shown[above][0], beneath):
                 found.discard(point)
