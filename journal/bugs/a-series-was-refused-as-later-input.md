@@ -9,8 +9,10 @@ Cases: none
 
 **Cause.** Every Series was renamed `value`, and later commands now inherit the column of values by name.
 
-**Fix.** A Series keeps its name, and its file's metadata says that this column is the value. That holds whichever name was inherited, so results of earlier releases, which all say `value`, go on working.
+**Fix.** A Series that is named `count` keeps that name, and its file's metadata says which column is the value. That holds whichever name was inherited, so results of earlier releases, which all say `value`, go on working.
 
-**Cost.** `value` in `result.json` is now the Series' name.
+**Wrong guess.** At first every Series kept its name. A test of that fix (model-run) fitted `groupby(...)["card"].count()`, which pandas names `card`, and the next week's warm start on raw taps summed the cards' numbers: 2,020,029,388 for 20,000 taps.
+
+**Cost.** `value` in `result.json` is `count` for such a Series. After one of another name, a file needs its column called `value`, or `--value`.
 
 **Tests.** `tests/cli/test_cells_in_memory.py`: `test_a_series_is_the_value_of_a_later_week_whatever_its_name`.

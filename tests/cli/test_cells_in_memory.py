@@ -115,9 +115,17 @@ def test_a_series_is_the_value_of_a_later_week_whatever_its_name(tmp_path, name)
     counts.rename("trips").to_csv(path := tmp_path / "week.csv")
     of_file = fit(path, 1, value="trips", nodes=2)
     of_series = fit(counts.rename(name), warm_start=of_file, nodes=2)
-    counts.rename(name or "value").to_csv(path)
+    counts.rename("count" if name == "count" else "value").to_csv(path)
     of_its_file = fit(path, warm_start=of_series, nodes=2)
     assert [of_series.weights.sum(), of_its_file.weights.sum()] == pytest.approx([900, 900], rel=1e-3)
+
+
+def test_a_series_that_counts_cards_does_not_make_next_weeks_cards_the_value():
+    rng = np.random.default_rng(0)
+    taps = pd.DataFrame({name: rng.integers(1, 9, 900) for name in ("card", "stop", "hour")})
+    first = fit(taps.groupby(["stop", "hour"])["card"].count(), 1, nodes=2)
+    with pytest.raises(InputError, match="no column is named 'value'"):
+        fit(taps, modes=["stop", "hour"], warm_start=first, nodes=2)
 
 
 @pytest.mark.parametrize("name", ["trips", "stop", 0])

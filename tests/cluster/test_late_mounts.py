@@ -60,7 +60,9 @@ def test_an_absent_machine_is_judged_by_all_that_it_mounted(
 
         threads = SimpleNamespace(mounted=at_once)
         host = SimpleNamespace(me=absent, ledger=ledger, disks=lambda: seen[-1], threads=threads)
-        points = SimpleNamespace(recall=list, sources=lambda: ({}, {}, set(), []))
+        points = SimpleNamespace(
+            recall=list, unmounted=list, plain_folders=list, sources=lambda: ({}, {}, set(), [])
+        )
         await first(late_mounts.Noting(points).run(host, look), is_over.wait())
         last = replace(absent, incarnation="later") if restarts else absent
         known = [*(member(name, SERVER) for name in answers), last]

@@ -293,3 +293,20 @@ def test_a_failed_share_below_a_stale_line_of_fstab_is_done_without(site):
     site.depot = site.point / "week" / "depot"
     mount_points.FSTAB.write_text(f"a {site.point.parent} ext4 nofail 0 0\nb {site.point} nfs nofail 0 0\n")
     assert site.census(site.start(None)).unknown == []
+
+
+@pytest.mark.parametrize("is_in_fstab", [False, True])
+@pytest.mark.parametrize("by_link", [False, True])
+@pytest.mark.parametrize("gets_a_file", [False, True])
+def test_a_share_that_goes_during_a_run_may_leave_own_files(site, gets_a_file, by_link, is_in_fstab):
+    if by_link:
+        site.data = site.folder / "link"
+        site.data.symlink_to(site.point / "week")
+    mount_points.FSTAB.write_text(f"source {site.point} nfs nofail 0 0\n" * is_in_fstab)
+
+    def unmount():
+        site.mount(None)
+        gets_a_file and (site.point / "own.csv").touch()
+
+    site.start(NORTH, unmount)
+    assert site.census().unknown == ["m3"] * gets_a_file

@@ -93,8 +93,8 @@ def as_table(data: Any) -> pa.Table:
     elif isinstance(data, tuple) and len(data) in (2, 3):
         data = Coordinates(*data)
     elif _is_a(data, "pandas", "Series"):
-        taken = {str(name).lower() for name in data.index.names}
-        name = data.name if isinstance(data.name, str) and data.name.lower() not in {"", *taken} else "value"
+        # Any other name may be that of the ids which were counted, and later input would sum those.
+        name = "count" if data.name == "count" and "count" not in data.index.names else "value"
         table = as_table(data.to_frame(name))
         return table.replace_schema_metadata(table.schema.metadata | {VALUE_KEY: name})
     try:

@@ -33,6 +33,8 @@ class Points(Protocol):
 
     def unmounted(self, roots: Sequence[str]) -> list[str]: ...
 
+    def plain_folders(self, roots: Sequence[str]) -> list[str]: ...
+
     def sources(self) -> tuple[dict[str, str], dict[str, str], set[str], list[str]]:
         """The `servers` and `sources` of `Mounts` at present, where own disks are expected, and `bare`."""
 
@@ -49,27 +51,35 @@ class Noting:
 
     async def run(self, host: Host, mount_table: Callable[[], object] | None) -> Never:
         """Only the machine's first node is given the table."""
-        registry, table = Registry(host.ledger), object()
-        latest: tuple[dict[str, str], dict[str, str], dict[str, str], set[str], list[str]] | None = None
-        self._points.recall(_seen(await registry.mounts(host.me.machine)))
+        registry, table, latest, empty = Registry(host.ledger), object(), None, list[str]()
+        self._points.recall(noted := _seen(await registry.mounts(host.me.machine)))
         self._recalled.set()
         while True:
             try:
                 before, table = table, mount_table() if mount_table else table
-                bare = latest[-1] if latest and mount_table else []
-                if table != before or self._has_listed.is_set() or await self._has_filled(host, bare):
+                is_due = table != before or self._has_listed.is_set()
+                if is_due or (mount_table and await self._has_filled(host, empty)):
                     self._has_listed.clear()
+                    empty, filled = await host.threads.mounted(self._without_mounts)
                     seen = await host.threads.mounted(lambda: (dict(host.disks()), *self._points.sources()))
-                    if seen != latest:
+                    if (seen, filled) != latest:
                         starter = host.me if mount_table else None
-                        await registry.change_mounts(host.me.machine, partial(_renewed, starter, *seen))
-                        latest = seen
+                        await registry.change_mounts(
+                            host.me.machine, partial(_renewed, starter, filled, *seen)
+                        )
+                        self._points.recall(noted := noted | seen[2])
+                        latest = seen, filled
             except OSError as error:
                 log.warning("cannot note this machine's mounts: %s", error)
                 table = object()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOOK_EVERY_S if mount_table else None):
                     await self._has_listed.wait()
+
+    def _without_mounts(self) -> tuple[list[str], list[str]]:
+        """The mount points that are plain folders: those without a file, and the others."""
+        empty = self._points.unmounted([])
+        return empty, [point for point in self._points.plain_folders([]) if point not in empty]
 
     async def _has_filled(self, host: Host, bare: Sequence[str]) -> bool:
         """What is written under a share that failed to mount is input that only this machine has."""
@@ -84,6 +94,7 @@ def _seen(note: Mounts) -> dict[str, str]:
 
 def _renewed(
     starter: Member | None,
+    filled: list[str],
     disks: dict[str, str],
     servers: dict[str, str],
     mounted: dict[str, str],
@@ -100,7 +111,10 @@ def _renewed(
         old = Mounts(starter.incarnation, dict(starter.disks), {}, old.sources)
     sources = merged(dict.fromkeys(sorted(expected), _NEVER_SEEN), _seen(old), mounted)
     lacking = tuple(point for point in bare if point in sources)
-    return Mounts(old.incarnation, old.disks | disks, merged(old.servers, servers), sources, lacking)
+    # Where a server's folder has gone, the files that lie there now are the machine's own, also by its links.
+    gone = {sources[point] for point in filled if is_a_server(sources.get(point, ""))}
+    own = {name: _NEVER_SEEN for name, source in old.servers.items() if source in gone}
+    return Mounts(old.incarnation, old.disks | own | disks, merged(old.servers, servers), sources, lacking)
 
 
 def lacked_with(note: Mounts, point: str) -> dict[str, str]:
