@@ -104,3 +104,6 @@ We had given the earliest and latest groups only to unsorted slots, thinking tha
 Where they have those, a column of dates such as `exported` no longer rules the match out. Still refused, and read by b34adea: a timetable that is cut by size and fitted by date without its trips' times, where 128 entries in a row recur in another part. It needs `--allow-overlap`.
 
 **And reading floats let a rounded excerpt count twice,** as the same tester showed: a CSV part with `km` in two decimals, beside its Parquet table. A column of numbers that holds any fraction now rules nothing out.
+
+**The last test of these fixes** (model-run) fitted 336 Parquet files with 20 unfitted columns in 13.7 s, against 2.1 s with b34adea, since each column of each file compiled eleven patterns. All columns are now spelled at once: 3.7 s against 2.9 s (one run each, on a busy machine).
+A band of hours such as `07:00-09:00` had passed for the time of an export, and no longer does. Reading 32 columns has one more cost: a wide table's last column `exported` now sets undated copies apart, as it does in a narrow one.

@@ -5,6 +5,8 @@ import random
 from datetime import date, timedelta
 from decimal import Decimal
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp.client import tables
@@ -233,3 +235,19 @@ def test_an_excerpt_in_text_with_rounded_fractions_is_found_in_its_table(tmp_pat
     save(tmp_path / "b.csv", part | {"km": [round(km, 2) for km in part["km"]]})
     with pytest.raises(InputError, match=TWICE):
         look(tmp_path, **TIMETABLE)
+
+
+def test_a_band_of_hours_is_no_date_of_an_export(tmp_path):
+    rng = random.Random(0)
+    trains = [rng.randrange(1, 40) for _ in range(60)]
+    for name, band, last in (("am", "07:00-09:00", 50), ("pm", "16:00-18:00", 60)):
+        table = {"date": [date(2025, 3, 1)] * last, "station": [f"S{n}" for n in range(last)]}
+        save(tmp_path / f"{name}.csv", table | {"trains": trains[:last], "band": [band] * last})
+    assert look(tmp_path, modes=["date", "station"], value="trains") == 110
+
+
+def test_an_unfitted_column_in_another_encoding_hinders_nothing(tmp_path):
+    for day in range(2):
+        remarks = pa.array(["Z\xfcrich".encode("latin-1")] * 800).view(pa.string())
+        pq.write_table(pa.table(timetable(day, 140) | {"remark": remarks}), tmp_path / f"{day}.parquet")
+    assert look(tmp_path, **TIMETABLE) == 1600

@@ -38,7 +38,8 @@ _DATE = re.compile(
     r"|^1[4-9]\d{8}(\d{3})?$",  # Seconds or milliseconds since 1970.
     re.IGNORECASE,
 )
-_ADDRESS = re.compile(r"(\d+\.){3}\d+|(\w\w[:-]){5}\w\w")
+_NO_DATE = re.compile(r"(\d+\.){3}\d+|(\w\w[:-]){5}\w\w|\d\d?:\d\d ?- ?\d\d?:\d\d")
+"""Addresses on a network, and bands of hours."""
 _RESPELLINGS = (
     (r"^\s+|\s+$", ""),
     (r"(\.[0-9]*[1-9])0+\b|[.,]0+\b", r"\1"),
@@ -63,21 +64,28 @@ def cells_of(columns: Mapping[str, pa.Array], parts: Sequence[slice]) -> list[Ot
 
     Of many columns, those like a date or a vehicle's number are kept: with digits, and alike at both ends.
     """
-    found: list[OtherCells] = [()] * len(parts)
-    has_digits = {}
     ends = as_arrow(np.array([(part.start, part.stop - 1) for part in parts], np.int64).ravel())
+    plain = {}
     for name, column in columns.items():
         with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
-            column = decoded(column)
-            texts, rises = _spelled(column.take(ends)), _rises(column)
-            cells, forms = (_hashes(each(texts)).reshape(-1, 2).tolist() for each in (_meanings, _forms))
-            lengths = as_numpy(pc.binary_length(texts)).reshape(-1, 2)
-            has_digits[name.lower()] = bool(pc.any(pc.match_substring_regex(texts, "[0-9]")).as_py())
-            if _is_number(column.type):
-                lengths = lengths * as_numpy(pc.ascii_is_decimal(texts)).reshape(-1, 2)
-            for at, part in enumerate(parts):
-                if lengths[at].all() and not (rises is not None and rises[part.start : part.stop - 1].all()):
-                    found[at] += ((name.lower(), tuple(cells[at]), tuple(forms[at])),)
+            (own := (column := decoded(column)).take(ends).cast(pa.string())).validate(full=True)
+            plain[name.lower()] = column, own
+    # All at once, since each call compiles its patterns anew.
+    texts = _spelled(pa.concat_arrays([text_array([]), *(own for _, own in plain.values())]))
+    shape = len(plain), len(parts), 2
+    cells, forms = (_hashes(each(texts)).reshape(shape).tolist() for each in (_meanings, _forms))
+    are_filled = as_numpy(pc.binary_length(texts)).reshape(shape)
+    are_whole = as_numpy(pc.ascii_is_decimal(texts)).reshape(shape)
+    digits = as_numpy(pc.match_substring_regex(texts, "[0-9]")).reshape(shape)
+    has_digits = {name: own.any() for name, own in zip(plain, digits, strict=True)}
+    found: list[OtherCells] = [()] * len(parts)
+    for place, (name, (column, _)) in enumerate(plain.items()):
+        rises = _rises(column)
+        for at in np.flatnonzero(
+            (are_whole if _is_number(column.type) else are_filled)[place].all(axis=1)
+        ).tolist():
+            if rises is None or not rises[parts[at].start : parts[at].stop - 1].all():
+                found[at] += ((name, tuple(cells[place][at]), tuple(forms[place][at])),)
     ranked = (sorted(own, key=lambda each: (len(set(each[1])), not has_digits[each[0]])) for own in found)
     return [tuple(own[:_MOST_KEPT]) for own in ranked]
 
@@ -95,7 +103,7 @@ def with_dates(columns: Mapping[str, pa.Array]) -> set[str]:
     for name, column in columns.items():
         with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
             cell = "".join(filter(None, decoded(column[:1]).cast(pa.string()).to_pylist())).strip()
-            if _DATE.search(cell) and not _ADDRESS.fullmatch(cell):
+            if _DATE.search(cell) and not _NO_DATE.fullmatch(cell):
                 found.add(name.lower())
     return found
 
