@@ -80,6 +80,10 @@ def test_it_still_favours_a_higher_rank_that_predicts_better():
     assert kept_in_a_hurry((74, 24, 7), 8036, (3, 0.553, 0.523), (8, 0.711, 0.658)) == 8  # 0.14 better.
 
 
+def test_the_rows_of_a_long_mode_do_not_count_against_a_rank_twice():
+    assert kept_in_a_hurry((2500, 60), 12_550, (3, 0.47, 0.419), (12, 0.94, 0.872)) == 12  # 0.45 better.
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="parameters that are zero count like others")
 def test_it_favours_one_with_many_sharp_patterns_on_a_small_table():
     assert kept_in_a_hurry((300, 40), 12_000, (3, 0.249, 0.114), (32, 0.562, 0.295)) == 32  # 0.21 better.

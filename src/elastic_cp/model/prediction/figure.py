@@ -1,5 +1,6 @@
 """A version's predictive fit from the nodes' terms, or a mere bound where they cannot tell it closely."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -83,12 +84,15 @@ def figure(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> Figure:
 def quick_merit(problem: Problem, baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> float | None:
     """From a version's own rows, where a fit afresh was called for.
 
-    On a small dense table they show little of the noise that the shared rows have fitted. So it is no more
-    than Akaike's final prediction error leaves, with each nonzero as one observation.
+    They show the noise that the slices' rows have fitted, but on a small dense table little of the shared
+    rows'. Akaike's final prediction error adds that, with the nonzeros as its observations, less the part
+    that the slices' rows use up.
     """
-    merit, nnz = figure(baseline, loss, terms).merit, problem.totals.nnz
-    if merit is None or is_sparse(nnz, problem.shape):
+    merit, nnz, shape = figure(baseline, loss, terms).merit, problem.totals.nnz, problem.shape
+    if merit is None or is_sparse(nnz, shape):
         return merit
-    parameters = problem.settings.rank * (sum(problem.shape) - len(problem.shape) + 1)
-    unexplained = (1 - baseline.fit(loss)) * (nnz + parameters) / max(nnz - parameters, 1)
+    rank, slices = problem.settings.rank, shape[problem.slice_mode]
+    parameters = rank * (sum(shape) - slices - len(shape) + 1)
+    observations = nnz * max(1 - rank * slices / math.prod(shape), 0.0)
+    unexplained = (1 - merit) * (observations + parameters) / max(observations - parameters, 1)
     return min(merit, max(1 - unexplained, -1.0))
