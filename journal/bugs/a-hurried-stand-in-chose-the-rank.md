@@ -44,7 +44,7 @@ The geometric mean still kept rank 32 on the review's trips. On a sparse tensor 
 
 **That bound sank the true rank of a table with a long mode**, as a further independent review (model-run) found. Of 2,500 riders by 60 stations with 12 patterns, `--rank 3,12` under a limit kept rank 3, which predicts 0.42 for 0.87. The riders' rows counted as parameters, though the measure has already taken out their noise.
 Now `p` counts the shared rows alone, and the factor multiplies what the measure leaves, not what `fit` leaves. `n` is the nonzeros less the part that the slices' rows use up: the rank over a slice's cells (`quick_merit` in `prediction/figure.py`).
-We chose among nine rules on 484 new jobs with a hurried stand-in: four losses, ranks of 2 to 32, limits of 0.8 to 5 s. The table has the next 382, on new draws of the same kinds of table. The true figure is that on an independent draw or half.
+We chose among nine rules on 480 new jobs with a hurried stand-in: four losses, ranks of 2 to 32, limits of 0.8 to 5 s. The table has the next 382, on new draws of the same kinds of table. The true figure is that on an independent draw or half.
 
 | Such a rank is judged by | Riders by stations, 135 | Planted, two modes, 76 | Three modes, 88 | Real trips, 83 | All |
 |---|---|---|---|---|---|
@@ -52,9 +52,12 @@ We chose among nine rules on 484 new jobs with a hurried stand-in: four losses, 
 | The bound above | 0.095, 71, 0.49 | 0.014, 9, 0.27 | 0.012, 11, 0.28 | 0.037, 46, 0.15 | 0.047, 137, 0.49 |
 | That, with the shared rows alone | 0.038, 33, 0.45 | 0.080, 19, 0.93 | 0.010, 12, 0.16 | 0.018, 23, 0.19 | 0.036, 87, 0.93 |
 | Their factor on the measure | 0.041, 39, 0.42 | 0.051, 11, 0.93 | 0.005, 5, 0.14 | 0.025, 37, 0.11 | 0.031, 92, 0.93 |
-| **That, with `n` less the slices' part** | 0.043, 39, 0.42 | 0.014, 7, 0.27 | 0.005, 5, 0.14 | 0.025, 37, 0.11 | 0.025, 88, 0.42 |
+| That, with `n` less the slices' part | 0.043, 39, 0.42 | 0.014, 7, 0.27 | 0.005, 5, 0.14 | 0.025, 37, 0.11 | 0.025, 88, 0.42 |
+| **The higher of that and the bound above** | 0.043, 39, 0.42 | 0.016, 9, 0.27 | 0.006, 7, 0.14 | 0.025, 37, 0.11 | 0.025, 92, 0.42 |
 
-**Still open.** About one such job in four loses over 0.02. The worst of all 866 lost 0.59, as it did under the other rules: a rank near the number of a slice's cells fits them all, and its own rows can miss that. The factor counts parameters that are zero, so it holds back a high rank with sharp, true patterns. `test_it_favours_one_with_many_sharp_patterns_on_a_small_table` is expected to fail.
+We first took the last rule but one. It gave both ranks -1 on the simulator's tiny table, and failed two cases of its test. The last rule lowers no rank's merit from what it was.
+
+**Still open.** About one such job in four loses over 0.02. The worst of all 862 lost 0.65, as it did before: a rank near the number of a slice's cells fits them all, and its own rows can miss that. The factor counts parameters that are zero, so it holds back a high rank with sharp, true patterns. `test_it_favours_one_with_many_sharp_patterns_on_a_small_table` is expected to fail.
 
 **What was rejected.** The job's `fit` less the stand-in's optimism: an untrained model has none, so that would have kept rank 16 under `poisson-log` above. The whole sample took up to 5.6 s under that loss.
 

@@ -86,13 +86,16 @@ def quick_merit(problem: Problem, baseline: Baseline, loss: float, terms: Sequen
 
     They show the noise that the slices' rows have fitted, but on a small dense table little of the shared
     rows'. Akaike's final prediction error adds that, with the nonzeros as its observations, less the part
-    that the slices' rows use up.
+    that the slices' rows use up. No more is taken off than all rows together take off `fit`.
     """
     merit, nnz, shape = figure(baseline, loss, terms).merit, problem.totals.nnz, problem.shape
     if merit is None or is_sparse(nnz, shape):
         return merit
-    rank, slices = problem.settings.rank, shape[problem.slice_mode]
-    parameters = rank * (sum(shape) - slices - len(shape) + 1)
-    observations = nnz * max(1 - rank * slices / math.prod(shape), 0.0)
-    unexplained = (1 - merit) * (observations + parameters) / max(observations - parameters, 1)
-    return min(merit, max(1 - unexplained, -1.0))
+    rank = problem.settings.rank
+    every, own = rank * (sum(shape) - len(shape) + 1), rank * shape[problem.slice_mode]
+    of_shared_rows = _final_prediction(merit, nnz * max(1 - own / math.prod(shape), 0.0), every - own)
+    return min(merit, max(of_shared_rows, _final_prediction(baseline.fit(loss), nnz, every), -1.0))
+
+
+def _final_prediction(share: float, observations: float, parameters: int) -> float:
+    return 1 - (1 - share) * (observations + parameters) / max(observations - parameters, 1)
