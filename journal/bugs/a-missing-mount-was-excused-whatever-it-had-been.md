@@ -46,3 +46,4 @@ So is one whose failed share lies behind a link *within* a searched folder of it
 **What no fix covers.** Different stores that are mounted under one name, as `localhost:/volume` or a FUSE program's own name, still look alike.
 
 **A share that was unmounted while the machine ran** had the same result, in the last recorded check (model-run), and in b34adea. The note kept the point as a server's for the whole start. Once such a point holds a file, it and the links to that server are noted as the machine's own (`test_a_share_that_goes_during_a_run_may_leave_own_files`).
+The same check found that a link to a folder did not count as a file there, and that a file which was removed again went on holding jobs. Both are noted now, with tests beside that one.

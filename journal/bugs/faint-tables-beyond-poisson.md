@@ -62,3 +62,6 @@ Only `poisson` on a grid that leaves the slices whole has the lower floor. On a 
 **Tests.** tests/model/test_faint_tables.py and tests/model/test_extreme_weights.py. The suite has the kinds `table, fainter` and `giant of 1,000 times`.
 
 **Cost.** `gamma` and `rayleigh` gather the search's samples once, even where they then decline. On the suite's other 62 kinds, with three seeds, no fit changed in its fourth digit.
+
+**The test for noise passed any table of zeros and ones,** whose statistic is always negative. A test of it (model-run) had three fits say "converged" 13 to 34% short beside a station of 100,000 times the others.
+Counts pass for noise only if some are above 1 (`test_patterns_of_ones_beside_a_vast_label_are_not_taken_for_noise`). So a right fit of sparse noise beside such a label ends as `stopped`.

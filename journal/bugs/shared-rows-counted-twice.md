@@ -107,3 +107,4 @@ Where they have those, a column of dates such as `exported` no longer rules the 
 
 **The last test of these fixes** (model-run) fitted 336 Parquet files with 20 unfitted columns in 13.7 s, against 2.1 s with b34adea, since each column of each file compiled eleven patterns. All columns are now spelled at once: 3.7 s against 2.9 s (one run each, on a busy machine).
 A band of hours such as `07:00-09:00` had passed for the time of an export, and no longer does. Reading 32 columns has one more cost: a wide table's last column `exported` now sets undated copies apart, as it does in a narrow one.
+The test for that change also showed a crash on an unfitted Parquet column that is not UTF-8 (`test_an_unfitted_column_in_another_encoding_hinders_nothing`).

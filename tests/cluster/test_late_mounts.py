@@ -61,7 +61,7 @@ def test_an_absent_machine_is_judged_by_all_that_it_mounted(
         threads = SimpleNamespace(mounted=at_once)
         host = SimpleNamespace(me=absent, ledger=ledger, disks=lambda: seen[-1], threads=threads)
         points = SimpleNamespace(
-            recall=list, unmounted=list, plain_folders=list, sources=lambda: ({}, {}, set(), [])
+            recall=list, without_mounts=lambda: ([], []), sources=lambda: ({}, {}, set(), [])
         )
         await first(late_mounts.Noting(points).run(host, look), is_over.wait())
         last = replace(absent, incarnation="later") if restarts else absent

@@ -310,3 +310,21 @@ def test_a_share_that_goes_during_a_run_may_leave_own_files(site, gets_a_file, b
 
     site.start(NORTH, unmount)
     assert site.census().unknown == ["m3"] * gets_a_file
+
+
+def test_a_link_to_a_folder_under_a_failed_share_is_noted_as_a_file_is(site):
+    mount_points.FSTAB.write_text(f"source {site.point} nfs nofail 0 0\n")
+    site.start(NORTH)
+    site.start(None, lambda: (site.point / "week").symlink_to(site.folder / "node-1"), lists=False)
+    assert site.census().unknown == ["m3"]
+
+
+def test_a_file_that_is_taken_from_under_a_failed_share_again_holds_no_job(site, monkeypatch):
+    mount_points.FSTAB.write_text(f"source {site.point} nfs nofail 0 0\n")
+    site.start(NORTH)
+    site.mount(None)
+    (file := site.point / "own.csv").touch()
+    with monkeypatch.context() as patch:
+        patch.setattr(site, "mount", lambda _: None)
+        site.start(None, file.unlink, lists=False)
+    assert site.census().unknown == []

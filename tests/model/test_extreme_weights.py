@@ -182,3 +182,11 @@ def test_beta_converges_on_patterns_in_eight_sparse_modes():
         assert not job.setbacks and job.exchanges < 150
         job.step()
     assert job.verdict is Verdict.CONVERGED and job.fit() > 0.95
+
+
+def test_patterns_of_ones_beside_a_vast_label_are_not_taken_for_noise():
+    counts = np.zeros((200, 24, 9))
+    counts[..., 0] = 2e4
+    counts[::2, ::2, 1:] = counts[1::2, 1::2, 1:] = np.random.default_rng(0).random((100, 12, 8)) < 0.4
+    tensor = partitioned(counts, (1, 1, 1))
+    assert is_drowned(tensor.problem(Settings(rank=3)), tensor.blocks[0], tensor.block_margins(0))

@@ -47,6 +47,12 @@ class MountPoints:
         """The mount points that lack their disks, and have no file that could stand in for those."""
         return [point for point in self.plain_folders(roots) if not self._holds_a_file(point)]
 
+    def without_mounts(self) -> tuple[list[str], list[str]]:
+        """The mount points that are plain folders: those with neither a file nor a link, and the others."""
+        points = self.plain_folders([])
+        filled = [point for point in points if self._holds_a_file(point, or_a_link=True)]
+        return [point for point in points if point not in filled], filled
+
     def recall(self, sources: Mapping[str, str]) -> None:
         """Adds those of the machine's note in the ledger. It touches no disk."""
         self._recalled = {point: not whereabouts.is_a_server(each) for point, each in sources.items()}
@@ -57,7 +63,7 @@ class MountPoints:
         servers = {name: source for name, source in reached.items() if whereabouts.is_a_server(source)}
         mounted, linked = whereabouts.mounted_from().items(), set(servers.values())
         sources = {point: each for point, each in mounted if point in known or each in linked}
-        return servers, sources, _own_in_fstab(), sorted(_in_fstab().intersection(self.unmounted([])))
+        return servers, sources, _own_in_fstab(), sorted(_in_fstab().intersection(self.without_mounts()[0]))
 
     def plain_folders(self, roots: Sequence[str]) -> list[str]:
         """The mount points with nothing mounted. Those of `roots` are known from now on. May block."""
@@ -81,10 +87,11 @@ class MountPoints:
                 known |= _noted_in(folder / _NOTE)
         return known
 
-    def _holds_a_file(self, point: str) -> bool:
+    def _holds_a_file(self, point: str, *, or_a_link: bool = False) -> bool:
         apart = {*self._own, *whereabouts.mounts()}
         for folder, below, names in os.walk(point):
             below[:] = [name for name in below if os.path.join(folder, name) not in apart]
+            names += [name for name in below if or_a_link and os.path.islink(os.path.join(folder, name))]
             if any(os.path.join(folder, name) not in apart for name in names):
                 return True
         return False

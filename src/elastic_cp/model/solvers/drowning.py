@@ -63,14 +63,17 @@ def _is_noise(block: Block, margins: Sequence[Array], total: float, mode: int, l
     """Whether these labels hold whole counts that are no further from the null model than chance puts them.
 
     Under that model, `((x - m)**2 - x) / m` has a mean of 0 and a variance of 2 in any cell, however sparse.
+    It tells nothing where no count is above 1.
     """
     excess = _null_totals(margins, total, mode)[labels].sum()
+    has_repeats = False
     for at, x, ratios in _beside_null(block, margins, total, mode):
         if (x[labels[at]] % 1).any():
             return False
+        has_repeats |= bool((x[labels[at]] > 1).any())
         excess += ((x - 1) * ratios - 2 * x)[labels[at]].sum()
     cells = math.prod(block.sizes) * labels.mean()
-    return bool(excess < DEVIATIONS * math.sqrt(2 * cells))
+    return has_repeats and bool(excess < DEVIATIONS * math.sqrt(2 * cells))
 
 
 def null_deviances(block: Block, margins: Sequence[Array], total: float, mode: int | None = None) -> Array:

@@ -31,9 +31,8 @@ log = logging.getLogger(__name__)
 class Points(Protocol):
     def recall(self, sources: Mapping[str, str]) -> None: ...
 
-    def unmounted(self, roots: Sequence[str]) -> list[str]: ...
-
-    def plain_folders(self, roots: Sequence[str]) -> list[str]: ...
+    def without_mounts(self) -> tuple[list[str], list[str]]:
+        """The mount points that are plain folders: the empty ones, and the others."""
 
     def sources(self) -> tuple[dict[str, str], dict[str, str], set[str], list[str]]:
         """The `servers` and `sources` of `Mounts` at present, where own disks are expected, and `bare`."""
@@ -51,16 +50,21 @@ class Noting:
 
     async def run(self, host: Host, mount_table: Callable[[], object] | None) -> Never:
         """Only the machine's first node is given the table."""
-        registry, table, latest, empty = Registry(host.ledger), object(), None, list[str]()
+        registry, table, latest = Registry(host.ledger), object(), None
+        plain = list[str](), list[str]()
         self._points.recall(noted := _seen(await registry.mounts(host.me.machine)))
         self._recalled.set()
         while True:
             try:
                 before, table = table, mount_table() if mount_table else table
                 is_due = table != before or self._has_listed.is_set()
-                if is_due or (mount_table and await self._has_filled(host, empty)):
-                    self._has_listed.clear()
-                    empty, filled = await host.threads.mounted(self._without_mounts)
+                self._has_listed.clear()
+                if is_due or (mount_table and any(plain)):
+                    # What is written under a share that is not mounted is input that only this machine has.
+                    earlier, plain = plain, await host.threads.mounted(self._points.without_mounts)
+                    is_due |= plain != earlier
+                if is_due:
+                    filled = plain[1]
                     seen = await host.threads.mounted(lambda: (dict(host.disks()), *self._points.sources()))
                     if (seen, filled) != latest:
                         starter = host.me if mount_table else None
@@ -75,17 +79,6 @@ class Noting:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOOK_EVERY_S if mount_table else None):
                     await self._has_listed.wait()
-
-    def _without_mounts(self) -> tuple[list[str], list[str]]:
-        """The mount points that are plain folders: those without a file, and the others."""
-        empty = self._points.unmounted([])
-        return empty, [point for point in self._points.plain_folders([]) if point not in empty]
-
-    async def _has_filled(self, host: Host, bare: Sequence[str]) -> bool:
-        """What is written under a share that failed to mount is input that only this machine has."""
-        return bool(
-            bare and set(bare).difference(await host.threads.mounted(partial(self._points.unmounted, [])))
-        )
 
 
 def _seen(note: Mounts) -> dict[str, str]:

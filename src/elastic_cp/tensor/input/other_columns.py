@@ -101,7 +101,7 @@ def with_dates(columns: Mapping[str, pa.Array]) -> set[str]:
     """The names of those that may tell when a file was exported, by their first cells."""
     found = set()
     for name, column in columns.items():
-        with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
+        with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError, UnicodeError):
             cell = "".join(filter(None, decoded(column[:1]).cast(pa.string()).to_pylist())).strip()
             if _DATE.search(cell) and not _NO_DATE.fullmatch(cell):
                 found.add(name.lower())
