@@ -49,6 +49,8 @@ At 10,000 times two of three fits were still 4 and 10% below the planted model, 
 
 That rule took plain noise for something to explain, as an independent review (model-run) found: beside a fare with 99.99% of the counts, two fits at their optimum ended as `stopped`. Whole counts must now also stand three deviations out of their noise, by Pearson's statistic, and both converge on the real programs. Fractions tell nothing of their noise, so they still stop. So does a right fit beside such a label whose others do have patterns. The test is `test_a_vast_label_does_not_drown_others_that_hold_only_noise`.
 
+The next review (model-run) found that patterns of ones then passed for noise: three fits said "converged" at 0.17 to 0.23, for a planted 0.26. Capped counts put the statistic below 0 whatever their pattern. So it must now be near 0 on both sides, and some count must exceed 1. Those fits end as `stopped` again. The cost is that noise so sparse that no cell repeats does too: on tables of pure noise, that verdict changed for 15 of 76 with 0.005 counts a cell, and for none of 224 with 0.05 to 3. The test is `test_patterns_of_capped_counts_beside_a_vast_label_do_not_pass_for_noise`.
+
 **Open.** Beside such a station of 50 to 100 times the others, the annealing search misses patterns, and training does not always find them. Three of ten fits said "converged" 6 to 13% below the planted model, and the real programs 0.498 for 0.524, as at b34adea. `test_the_search_finds_every_pattern_beside_a_station_of_100_times_the_others` is expected to fail.
 
 | Tried | Result | Why it is not in |

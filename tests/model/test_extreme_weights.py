@@ -166,6 +166,18 @@ def test_a_vast_label_does_not_drown_others_that_hold_only_noise(patterns, unit,
     assert any(found) == drowns
 
 
+@pytest.mark.parametrize(("mean", "most"), [(0.02, 1), (0.2, 1), (1.0, 2)])
+def test_patterns_of_capped_counts_beside_a_vast_label_do_not_pass_for_noise(mean, most):
+    means = np.full((200, 24, 9), mean)
+    means[..., 0] = 1e5
+    means[::2, ::2, 1:] *= 1.5
+    means[1::2, ::2, 1:] *= 0.5
+    counts = np.random.default_rng(0).poisson(means).astype(float)
+    counts[..., 1:] = np.minimum(counts[..., 1:], most)
+    tensor = partitioned(counts, (1, 1, 1))
+    assert is_drowned(tensor.problem(Settings(rank=3)), tensor.blocks[0], tensor.block_margins(0))
+
+
 def eight_modes(cells):
     cells = np.column_stack([np.unique(each, return_inverse=True)[1] for each in cells.T])
     tensor = Partitioned(cells, np.ones(len(cells)), cells.max(axis=0) + 1, (3, *[1] * 7))

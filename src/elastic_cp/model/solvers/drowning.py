@@ -63,7 +63,8 @@ def _is_noise(block: Block, margins: Sequence[Array], total: float, mode: int, l
     """Whether these labels hold whole counts that are no further from the null model than chance puts them.
 
     Under that model, `((x - m)**2 - x) / m` has a mean of 0 and a variance of 2 in any cell, however sparse.
-    It tells nothing where no count is above 1.
+    It tells nothing where no count is above 1. Fitted margins take up to 1 each off the sum, and capped
+    counts more, whatever their pattern.
     """
     excess = _null_totals(margins, total, mode)[labels].sum()
     has_repeats = False
@@ -72,8 +73,8 @@ def _is_noise(block: Block, margins: Sequence[Array], total: float, mode: int, l
             return False
         has_repeats |= bool((x[labels[at]] > 1).any())
         excess += ((x - 1) * ratios - 2 * x)[labels[at]].sum()
-    cells = math.prod(block.sizes) * labels.mean()
-    return has_repeats and bool(excess < DEVIATIONS * math.sqrt(2 * cells))
+    chance = DEVIATIONS * math.sqrt(2 * math.prod(block.sizes) * labels.mean())
+    return has_repeats and bool(-chance - sum(block.sizes) < excess < chance)
 
 
 def null_deviances(block: Block, margins: Sequence[Array], total: float, mode: int | None = None) -> Array:
