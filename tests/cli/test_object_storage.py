@@ -383,6 +383,19 @@ def test_a_killed_export_leaves_nothing(bucket):
     assert not bucket.unfinished("killed")
 
 
+def test_an_export_that_is_killed_in_an_outage_leaves_nothing(bucket):
+    program = (
+        "import os; from elastic_cp.client.results import remote\n"
+        "with remote.staged('s3://lake/away', False) as folder:\n"
+        "    remote.drafts.write(remote.hidden_prefix('s3://lake/away', folder), 'part', b'rows')\n"
+        "    os.kill(os.getpid(), 9)"
+    )
+    with proxy("outage", r"DELETE \S+/open ", for_s=3) as troubled:
+        assert subprocess.run([sys.executable, "-c", program]).returncode == -9
+        eventually(lambda: troubled and not bucket.keys("away"))
+    assert not bucket.unfinished("away")
+
+
 @pytest.mark.parametrize("successor", [None, b"", TABLE.upper()])
 def test_an_object_that_goes_while_it_is_read_is_not_waited_for(bucket, successor):
     opened = objects.Object(url := bucket.put("going/a.csv", TABLE))

@@ -275,3 +275,20 @@ async def test_watching_a_listing_that_never_ends_costs_few_threads(world):
     assert 2 <= world.mounts.hung_reads.total() <= 10
     mend()
     await finished(world, job, within_s=75)
+
+
+@pytest.mark.xfail(strict=True, reason="a node tries no new read until the old one has hung for two minutes")
+def test_a_hung_share_that_is_mounted_anew_ends_the_stall_within_a_minute():
+    async def story(world):
+        world.input_holders = [["m0"], ["m0"], ["m1"], ["m1"]]
+        mend = world.mounts.hang(["m1"])
+        job = await users.submit(world)
+        await asyncio.sleep(45)
+        mend(stuck=True)
+        await asyncio.sleep(60)
+        went_on = world.records[job].layout is not None
+        await finished(world, job, within_s=300)
+        mend()
+        assert went_on
+
+    play(story, World(0, 2, 1))

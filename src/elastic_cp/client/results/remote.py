@@ -284,4 +284,5 @@ def _put_once(parent: str, name: str, data: bytes) -> None:
 
 
 if __name__ == "__main__":
+    objects.has_answered = True  # To the client that left this work, so an outage is waited out.
     discard(sys.argv[1])
