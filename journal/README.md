@@ -56,6 +56,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | Entry | Subject | Today |
 |---|---|---|
 | [one-reader](one-reader.md) | One reader and one rule for labels in every command | Stands |
+| [cost-of-correctness](cost-of-correctness.md) | What the fixes since `b34adea` cost in time | Stands |
 | [thresholds](thresholds.md) | The numbers behind the readers' and the reports' rules, which the manual leaves out | Stands |
 | [files-that-share-rows](files-that-share-rows.md) | Finding one file's rows in another, and what that costs | Stands |
 | [misread-input](misread-input.md) | When to read, to ask and to refuse | Stands; continued by one-reader |
