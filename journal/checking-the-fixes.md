@@ -64,7 +64,15 @@ Three last testers took the whole product at `2cfea12`, and found 25 bugs. Four 
 | The fixes of the fits | The quick measure kept the most overfitted rank. True divergence under `huber` was saved. A hub on a split grid. | About 40 Poisson fits, the same or better; 17 choices of rank, with 10 kills | Large tensors |
 | The fixes of disks and the ledger | The backup beside earlier files. A bind of the bare folder passed for a disk. Files under a failed share were left out. Two stalls, which are open. The cure for the bind was slow with thousands of mounts. | The upgrade, a drain, a backup and a restore on plain machines | |
 
-The fixes of these last finds have had their finders' scripts run again, but no new tester. Two testers had read an earlier tester's write-ups, against their brief, so their choice of faults was not wholly their own.
+Three more testers took those fixes in turn, and made 12 finds.
+
+| Group | Broken | Held |
+|---|---|---|
+| Input and the calendar | A Series' name made card numbers the value. Wide Parquet files were slow. Bands of hours passed for dates. A wide table's `exported` column hides an overlap, which is open. | 160 sets of files, 51 lists and 10 calendars, beside two earlier commits |
+| Ranks and Huber | Akaike's bound sank a true rank. Ones passed for noise. | 12 Huber fits; hubs of 10 to 2,000 times |
+| The last recorded check | Three more ways to have files under a share that is not mounted. Uploads outlived an export in an outage, or empty a killed node. A remount is noticed late, which is open. | See below |
+
+The fixes of these last finds have had their finders' scripts run again, but no new tester. **No group came back clean, so more bugs should be expected.** Two testers had read an earlier tester's write-ups, against their brief, so their choice of faults was not wholly their own.
 
 ## Changed tests
 
@@ -93,6 +101,9 @@ The second readers found the changed tests and adapted scripts that they read as
 The testers' checker of clients' records held 42 of its rules on the fixed code, with clients that cancel, restart and delete. Three failed. They expect a restarted job to go on listing the versions that it gave up, which is [itself a bug](bugs/given-up-versions-were-reported.md). No numbered version went back. Of the 65 failures of "saved versions stay listed", the tester saw that every short list was a restarted job's, and did not match them one by one.
 
 The project's long fault test broke no promise at `bb1f286`, in one run of `--nodes 8 --seconds 200 --seed 7001 --stall-limit 5`. At `bb52a26`, a run with 16 nodes [broke one rule once](bugs/a-fit-converged-on-a-rising-loss-after-a-recovery.md).
+
+The last recorded check had five runs of five machines, with 178 faults, 87,535 reads and 1,712 recomputed exports, at `e468cff` and `a52c58d`. Its checker's rules for restarts and for a null `predictive_fit` were replaced to match the manual, about 20 were added, and two records were judged again after that.
+No version was lost, no export mixed and no fit wrong. Three runs passed. Both with object storage [left uploads open](bugs/an-outage-left-an-exports-uploads-open.md), and were not repeated after the fix.
 
 ## What we take from it
 

@@ -584,3 +584,11 @@ The seeds ran on d913a17, 200 on each of 512 machines, a third of them from 1,00
 | 5024652, 5031953, 1005059958, 1005062325, 1005069418, 1005091027 | An idle node has a task left over. In the two that we read it is `Wires._serve`. |
 
 Every large run has found something: 5 of 30,000 seeds on 3c045e6, and 1 of 19,200 on a80cc68. Those six were mended.
+
+## The release that only mends
+
+[The manual](../docs/testing.md#results) has the last three long runs. Seed 7102 had [broken one rule](bugs/a-fit-converged-on-a-rising-loss-after-a-recovery.md) before its fix. One line of the source changed after those runs, for [an export's janitor](bugs/an-outage-left-an-exports-uploads-open.md).
+
+About 108,000 fresh simulator seeds ran since `b34adea`, from both ranges. Of the last 56,000, two failed: [7325763](bugs/a-lost-greeting-hid-a-cut.md) and [1073014104](bugs/a-mended-listing-was-noticed-late.md). The last 6,000 ran at `2cc25bb`, and none failed.
+
+Under faults, long-lived clients sometimes print a traceback from uvloop, "Fatal error on SSL protocol", for a connection that has just closed. Three runs showed it, and no rule broke with it. It has not been reproduced by itself, or traced.
