@@ -96,6 +96,19 @@ The second readers found the changed tests and adapted scripts that they read as
 - `pages-4` subtracts a figure that may now be null. Its adapted copy skips those, and would pass if all were null.
 - The script for a submission while the machine's own nodes start still fails unchanged: the client waits 30 s for them, and the script starts them only after it has given up. Its adapted copy is weaker.
 
+## The first cases, again
+
+All 179 ran at `2cc25bb`, seven at a time, and 165 were right. They were not run with their triggers left out.
+
+| Of the others | |
+|---|---|
+| `input-24` | Shows. [No fix exists.](bugs/damage-that-leaves-a-valid-file.md) |
+| `fits-14`, `fits-17a`, `fits-17b` | Show. [Open.](bugs/small-groups-fail-the-audit.md) `fits-20` was right in this run, but showed an hour before, and is open too. |
+| `history-4`, `clients-8`, `clients-9` | Not staged, and right when run again. Side by side, the cases' S3 servers share sockets, which probably explains the last two. |
+| `design-2` | The script met a folder that had just been cleaned up. It was right at `3e92b80`. |
+| `storage-14`, `operator-9`, `clients-1`, `clients-19`, `pages-4` | Right in their adapted copies |
+| `pages-7b` | Its fourth kill hits a node that the job does not use. Its first three pages claimed no recovery too soon. |
+
 ## The recorded check
 
 The testers' checker of clients' records held 42 of its rules on the fixed code, with clients that cancel, restart and delete. Three failed. They expect a restarted job to go on listing the versions that it gave up, which is [itself a bug](bugs/given-up-versions-were-reported.md). No numbered version went back. Of the 65 failures of "saved versions stay listed", the tester saw that every short list was a restarted job's, and did not match them one by one.
