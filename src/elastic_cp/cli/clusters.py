@@ -111,6 +111,7 @@ def node(
     data_dir: Annotated[Path, Option(help="Where this machine's nodes keep their files.")],
     nodes: Annotated[int | None, Option(help="Default: one a core.")] = None,
     machine: Annotated[str | None, Option(help="What fails together. Default: the host name.")] = None,
+    zone: Annotated[str | None, Option(help="What fails together above the machine, such as a rack.")] = None,
     address: Annotated[
         str | None, Option(help="How others reach this machine. Default: its address toward the ledger.")
     ] = None,
@@ -123,7 +124,7 @@ def node(
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     options = MachineOptions(
-        nodes=nodes, machine=machine, address=address, listen=listen, port=port, etcd=etcd
+        nodes=nodes, machine=machine, zone=zone, address=address, listen=listen, port=port, etcd=etcd
     )
     run_machine(ClusterConfig.load(cluster), data_dir, options)
 

@@ -95,9 +95,17 @@ class InputFlags:
     strip_zeros: Annotated[
         bool, _input("--strip-zeros", help="Join labels that differ in leading zeros, as 0451 and 451.")
     ] = False
+    key: Annotated[
+        str | None,
+        _input(metavar="A,B", help="The columns that identify a row. Of rows with one key, the last counts."),
+    ] = None
     allow_overlap: Annotated[
-        bool, _input("--allow-overlap", help="Add up files even if they begin with the same entries.")
+        bool, _input("--allow-overlap", help="Add up rows even if they repeat in every column.")
     ] = False
+    multiline: Annotated[bool, _input("--multiline", help="Quoted CSV cells may hold line breaks.")] = False
+    value_is: Annotated[
+        Literal["count", "amount"] | None, _input(help="Whether the value counts events, or measures them.")
+    ] = None
     thousands: Annotated[
         str | None, _input(metavar="MARK", help="What groups the digits of values, as in 1,250.")
     ] = None
@@ -109,6 +117,7 @@ class InputFlags:
     ] = None
     since: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The first date to keep.")] = None
     until: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The last date to keep.")] = None
+    closed: Annotated[str | None, _input(metavar="DATES", help="Dates that rightly have no rows.")] = None
     leave_out: Annotated[
         list[str] | None,
         _input(metavar="MODE=FILE", help="Leave out the rows of the labels in this file, one a line."),
@@ -117,7 +126,7 @@ class InputFlags:
     def options(self) -> Options:
         # A switch that is not given is not turned off: a warm start may have it from the earlier result.
         values = {name: value for name, value in dataclasses.asdict(self).items() if value is not False}
-        for name in ("modes", "missing", "columns"):
+        for name in ("modes", "missing", "columns", "key", "closed"):
             if values[name] is not None:
                 values[name] = values[name].split(",")
         if self.leave_out:

@@ -38,13 +38,17 @@ class Options(TypedDict, total=False):
     missing: Sequence[str] | None
     exact_labels: bool
     strip_zeros: bool
+    key: Sequence[str] | None
     allow_overlap: bool
+    multiline: bool
+    value_is: Literal["count", "amount"] | None
     thousands: Literal[",", ".", " ", "'"] | None
     columns: Sequence[str] | None
     first_index: Literal[0, 1] | None
     drop_incomplete: bool
     since: date | str | None
     until: date | str | None
+    closed: Sequence[date | str] | None
     leave_out: Mapping[str, Location | Iterable[object]] | None
     method: Method
     grid: Sequence[int] | None
@@ -62,6 +66,7 @@ class Options(TypedDict, total=False):
 _CHECKED_AS: dict[str, Any] = {
     **Options.__annotations__,
     **{"since": date | None, "until": date | None, "leave_out": dict[str, list[str]] | None},
+    "closed": list[date] | None,
 }
 _RANGES = {
     "rank": (1, MAX_RANK),
@@ -96,6 +101,9 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
         try:
             plain = read_lists(value) if name == "leave_out" and value else value
             plain = _day(flag, value) if name in ("since", "until") else plain
+            if value is not None and name == "closed":
+                plain = [_day(flag, day) for day in _listed(value)]
+            plain = _listed(value) if value is not None and name == "key" else plain
             plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())
             values[name] = msgspec.convert(plain, _CHECKED_AS.get(name, int))
         except (msgspec.ValidationError, AttributeError) as error:
@@ -121,6 +129,10 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
 def settled(options: Options) -> Options:
     """Checked, and with each list read. A pipe or a generator would be empty for whoever read it next."""
     return cast(Options, {name: value for name, value in checked(1, options).items() if name != "rank"})
+
+
+def _listed(given: Any) -> list[Any]:
+    return list(given) if isinstance(given, Iterable) and not isinstance(given, str) else [given]
 
 
 def _day(flag: str, given: object) -> object:

@@ -47,6 +47,8 @@ class MachineOptions:
     """Default: one a core. A ledger host may run none."""
     machine: str | None = None
     """Default: the host name."""
+    zone: str | None = None
+    """What fails together above the machine, such as a rack."""
     address: str | None = None
     """Where others reach this machine. Default: the address from which it reaches the ledger."""
     listen: str | None = None
@@ -219,6 +221,7 @@ def _plan_nodes(
         NodePlan(
             id=f"{machine}-{slot}",
             machine=machine,
+            zone=options.zone or "",
             data_dir=str(data_dir / "nodes" / str(slot)),
             nodes_on_host=count or len(keeping),
             works=slot < count,

@@ -53,7 +53,11 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Replaces MISSING."""
     exact_labels: bool = False
     strip_zeros: bool = False
+    key: tuple[str, ...] | None = None
+    """The columns that identify a row."""
     allow_overlap: bool = False
+    multiline: bool = False
+    value_is: Literal["count", "amount"] | None = None
     thousands: str | None = None
     columns: tuple[str, ...] | None = None
     """The names for delimited text that has no header."""
@@ -61,6 +65,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     since: date | None = None
     until: date | None = None
     """The first and the last local date to keep."""
+    closed: tuple[date, ...] | None = None
+    """Dates that rightly have no rows."""
     leave_out: tuple[tuple[str, str], ...] = ()
     """Modes, each with the labels whose rows are left out, as `left_out.packed` gives them."""
     reader_edition: int = 1
@@ -77,7 +83,7 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
             for mode, labels in (values.get("leave_out") or {}).items()
             if labels
         ]
-        return msgspec.convert({**values, "leave_out": lists, "reader_edition": 5}, InputOptions)
+        return msgspec.convert({**values, "leave_out": lists, "reader_edition": 6}, InputOptions)
 
     @property
     def first_edition(self) -> bool:

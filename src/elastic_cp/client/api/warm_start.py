@@ -24,7 +24,7 @@ from elastic_cp.tensor.source import InputOptions
 
 _SPELLING = (
     *("timezone", "date_order", "time_format", "thousands", "missing", "drop_incomplete"),
-    *("exact_labels", "strip_zeros", "allow_overlap"),
+    *("exact_labels", "strip_zeros", "allow_overlap", "key", "multiline"),
 )
 _COLUMNS = ("modes", "columns", "first_index", "shape")
 _NOTE = "warm_start"

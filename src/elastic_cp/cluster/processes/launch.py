@@ -19,6 +19,7 @@ READY = "ready"
 class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
     id: str
     machine: str
+    zone: str = ""
     data_dir: str
     nodes_on_host: int
     """They share its memory and its disk."""

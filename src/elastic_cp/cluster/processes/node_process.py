@@ -53,6 +53,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         address=sockets.join_address(plan.advertise, listener.getsockname()[1]),
         machine=plan.machine,
         host=socket.gethostname() if config.is_local else plan.machine,
+        zone=plan.zone,
         pid=os.getpid(),
         data_dir=plan.data_dir,
         memory_bytes=resources.memory_bytes() // plan.nodes_on_host,

@@ -137,6 +137,8 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     machine: str
     host: str
     """The same as `machine`, but for a local cluster's stand-ins. Separate machines may share a host name."""
+    zone: str = ""
+    """What fails together above the machine, if the operator has said."""
     pid: int
     data_dir: str
     memory_bytes: int
