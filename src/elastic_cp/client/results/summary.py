@@ -20,7 +20,7 @@ from elastic_cp.tensor.calendar import EPOCH, TIMES, Time, WeekdayBounds, Weekda
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.source import InputOptions
 
-FORMAT = 2
+FORMAT = 3
 LEAST_PREDICTIVE_FIT = 0.02
 """Shuffled columns score less."""
 
