@@ -8,7 +8,7 @@ import pytest
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.prediction import splitting
 from elastic_cp.model.prediction.estimate import Estimate
-from elastic_cp.model.prediction.figure import HeldOut, figure, quick_merit
+from elastic_cp.model.prediction.figure import Figure, HeldOut, figure, quick_merit
 from elastic_cp.model.problem import Problem, Settings, Totals
 from tests.model.planted import partitioned
 
@@ -21,8 +21,8 @@ def of(*estimates, fit=0.4):
 
 def test_more_folds_give_a_figure_where_one_does_not():
     fold = Estimate(0.3, 0.015**2)
-    assert of(fold) == (None, pytest.approx(0.268), pytest.approx(0.3))
-    assert of(*[fold] * 4) == (pytest.approx(0.3), None, None)
+    assert of(fold) == Figure(None, pytest.approx(0.268), pytest.approx(0.3))
+    assert of(*[fold] * 4) == Figure(pytest.approx(0.3), interval=pytest.approx((0.283, 0.317)))
 
 
 @pytest.mark.parametrize("spoiled", [{"noise": 0.015**2}, {"doubt": 0.03}, {"gain": math.nan}])
@@ -104,14 +104,13 @@ def test_a_stand_in_that_fits_otherwise_does_not_speak_for_the_version(fit):
 
 
 def test_the_floor_is_given_only_where_it_is_sure():
-    assert of(Estimate(-3.0, 0.1**2)).value == -1 and of(Estimate(-3.0, 2.0**2)) == (None, -1, -1)
+    assert of(Estimate(-3.0, 0.1**2)).value == -1 and of(Estimate(-3.0, 2.0**2)) == Figure(None, -1, -1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one in twenty is beyond two standard errors")
-def test_a_figure_is_given_only_if_it_cannot_be_off_by_chance():
+def test_the_interval_holds_the_truth_about_19_times_in_20():
     estimates = 0.3 + 0.008 * np.random.default_rng(0).standard_normal(1000)
-    given = [of(Estimate(each, 0.008**2)).value for each in estimates]
-    assert all(value is None or abs(value - 0.3) <= 0.02 for value in given)
+    intervals = [of(Estimate(each, 0.008**2)).interval for each in estimates]
+    assert 0.95 <= np.mean([low <= 0.3 <= high for low, high in intervals]) < 1
 
 
 def test_the_cells_held_out_of_a_full_slice_have_many_labels():

@@ -48,6 +48,8 @@ class Figure(NamedTuple):
     rough: float | None = None
     """Where there is no value: what ranks are compared by, the estimate less any bias in its favour.
     None from a stand-in that was cut short of the version's fit, whose gain only tells how far it got."""
+    interval: tuple[float, float] | None = None
+    """Around the value: two standard errors, and an allowance for the method's bias."""
 
     @property
     def merit(self) -> float | None:
@@ -74,7 +76,7 @@ def figure(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> Figure:
         return Figure(None, -1.0, None if was_hurried else -1.0)
     low, value, high = np.clip([min(share, most) - error, share, share + error], -1.0, most).tolist()
     if max(value - low, high - value) <= MOST_ERROR:
-        return Figure(value)
+        return Figure(value, interval=(low, high))
     if was_hurried and unlike:
         return Figure(None, low)
     favour = min(FAVOUR * (most - value), MOST_FAVOUR) * max(mean.doubt - SLIGHT_DOUBT, 0.0)
