@@ -1,0 +1,24 @@
+"""What the ledger records of having gone back, and of the operator's consent to that."""
+
+import msgspec
+
+REMEMBERED_CONSENTS = 64
+
+
+class Rollback(msgspec.Struct, frozen=True):
+    """The consent may come before any node has noticed the loss, so each consent has a random token."""
+
+    lost: str = ""
+    """What the ledger was seen to lack. While this is set, no job runs and no file is deleted."""
+    consents: tuple[str, ...] = ()
+
+    def noticed(self, lost: str, before: "Rollback") -> "Rollback":
+        """`before` is this record as it was while the ledger was whole."""
+        if self.lost or not set(self.consents) <= set(before.consents):
+            return self
+        return Rollback(lost, self.consents)
+
+    def accepted(self, token: str) -> "Rollback":
+        if token in self.consents:
+            return self
+        return Rollback("", (*self.consents, token)[-REMEMBERED_CONSENTS:])
