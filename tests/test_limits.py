@@ -1,5 +1,7 @@
 """A container's limits on cores and memory, in both versions of cgroups."""
 
+import resource
+
 import pytest
 
 from elastic_cp import resources
@@ -42,3 +44,19 @@ def test_version_2(limits):
 def test_no_limit_is_the_machine(limits):
     machine = limits("", {})
     assert limits(VERSION_1, {"memory/memory.limit_in_bytes": NO_LIMIT} | cpu("cpu", -1)) == machine
+
+
+def test_throttling_is_a_limit(limits):
+    assert limits("0::/pod/one\n", {"pod/one/memory.max": 2**29, "pod/memory.high": 2**28})[1] == 2**28
+
+
+def test_version_1_tells_of_a_limit_above_the_container(limits):
+    files = {"memory.limit_in_bytes": NO_LIMIT, "memory.stat": f"rss 7\nhierarchical_memory_limit {2**27}"}
+    assert limits(VERSION_1, {f"memory/{name}": text for name, text in files.items()})[1] == 2**27
+
+
+@pytest.mark.parametrize(("name", "each_of_four"), [("RSS", 2**26), ("AS", 2**28), ("DATA", 2**28)])
+def test_a_ulimit_is_for_the_job_or_for_each_process(monkeypatch, name, each_of_four):
+    none, limited = resource.RLIM_INFINITY, getattr(resource, f"RLIMIT_{name}")
+    monkeypatch.setattr(resource, "getrlimit", lambda kind: (2**28 if kind == limited else none, none))
+    assert (resources.memory_bytes(), resources.memory_bytes(4)) == (2**28, each_of_four)

@@ -6,6 +6,8 @@ import ctypes
 import gc
 import math
 import os
+import re
+import resource
 import sys
 import tempfile
 from collections.abc import Iterator
@@ -23,6 +25,7 @@ ROWS_A_NODE = 300_000
 """With fewer, another node costs more in start-up and exchanges than it saves."""
 _OWN_CGROUPS = Path("/proc/self/cgroup")
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
+_MEMORY_LIMITS = (("", "memory.max"), ("", "memory.high"), ("memory", "memory.limit_in_bytes"))
 
 
 def cores() -> int:
@@ -46,10 +49,16 @@ def thread_pool(threads: int | None = None) -> Iterator[ThreadPoolExecutor]:
         pool.shutdown(cancel_futures=True)
 
 
-def memory_bytes() -> int:
+def memory_bytes(processes: int = 1) -> int:
+    """What each of so many processes may use.
+
+    Past `memory.high` the kernel throttles a job. Linux does not enforce `ulimit -m`, but Slurm sets it to
+    a whole job's memory. `ulimit -v` and `-d` hold for each process by itself.
+    """
     installed = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    limits = _cgroup_limits("", "memory.max") + _cgroup_limits("memory", "memory.limit_in_bytes")
-    return min([installed, *(limit for (limit,) in limits)])
+    of_groups = (limit for where in _MEMORY_LIMITS for (limit,) in _cgroup_limits(*where))
+    together = min([installed, *of_groups, *_inherited_memory_limits(), *_ulimits(resource.RLIMIT_RSS)])
+    return min([together // processes, *_ulimits(resource.RLIMIT_AS, resource.RLIMIT_DATA)])
 
 
 def release_memory() -> None:
@@ -68,18 +77,33 @@ def file_system(folder: Path, table: Path = Path("/proc/self/mounts")) -> str:
     return next((kinds[path] for path in (folder, *folder.parents) if path in kinds), "")
 
 
-def _cgroup_limits(controller: str, *names: str) -> list[list[int]]:
-    """The numbers in the named files, for this process's cgroup and each above it that sets a limit.
+def _ulimits(*kinds: int) -> list[int]:
+    return [soft for soft, _ in map(resource.getrlimit, kinds) if soft != resource.RLIM_INFINITY]
+
+
+def _inherited_memory_limits() -> list[int]:
+    """Version 1 also tells the least limit of the groups above those that a container sees."""
+    paths = [folder / "memory.stat" for folder in _cgroups("memory")]
+    text = "".join(path.read_text() for path in paths if path.exists())
+    return list(map(int, re.findall(r"hierarchical_memory_limit (\d+)", text)))
+
+
+def _cgroups(controller: str) -> list[Path]:
+    """This process's, and those above it.
 
     Version 1 has a tree for each controller. Version 2 has one tree, whose controller is "".
     """
     lines = os.fsdecode(_OWN_CGROUPS.read_bytes()).splitlines() if _OWN_CGROUPS.exists() else []
     trees = (line.split(":", 2) for line in lines)
     group = next((Path(path.lstrip("/")) for _, held, path in trees if controller in held.split(",")), None)
-    folders = [] if group is None else [_CGROUP_ROOT / controller / each for each in (group, *group.parents)]
+    return [] if group is None else [_CGROUP_ROOT / controller / each for each in (group, *group.parents)]
+
+
+def _cgroup_limits(controller: str, *names: str) -> list[list[int]]:
+    """The numbers in the named files, for each of the cgroups that sets a limit."""
     limits = [
         [field for name in names for field in (folder / name).read_text().split()]
-        for folder in folders
+        for folder in _cgroups(controller)
         if (folder / names[0]).exists()
     ]
     return [list(map(int, fields)) for fields in limits if fields[0] not in ("max", "-1")]

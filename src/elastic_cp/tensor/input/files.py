@@ -20,7 +20,7 @@ from elastic_cp.tensor.input.access import check_allowed, is_allowed, readable
 from elastic_cp.tensor.input.formats import extent
 from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, codec_of, open_bytes, open_stored
 from elastic_cp.tensor.input.formats.partitioned import partitions_in
-from elastic_cp.tensor.input.search import Search, common_root, unmatched
+from elastic_cp.tensor.input.search import Manifest, Search, common_root, unmatched
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 A = TypeVar("A")
@@ -50,6 +50,7 @@ def list_files(
     by_suffix: bool = False,
     uncommitted: bool = False,
     on_folder: Callable[[str], None] = _ignore,
+    on_manifest: Callable[[Manifest], object] | None = None,
 ) -> list[InputFile]:
     """The files that the patterns name on this machine. `Search` explains `allowed` and the switches.
 
@@ -63,6 +64,7 @@ def list_files(
         by_suffix=by_suffix,
         uncommitted=uncommitted,
         on_folder=on_folder,
+        on_manifest=on_manifest,
     )
     return found
 
@@ -76,10 +78,13 @@ def list_share(
     by_suffix: bool = False,
     uncommitted: bool = False,
     on_folder: Callable[[str], None] = _ignore,
+    on_manifest: Callable[[Manifest], object] | None = None,
 ) -> tuple[int, list[InputFile]]:
     """A hash of the names and stamps of all the files, and some of those files."""
     patterns = list(map(objects.absolute, patterns))
-    search = Search(allowed, by_suffix=by_suffix, uncommitted=uncommitted, on_folder=on_folder)
+    search = Search(
+        allowed, by_suffix=by_suffix, uncommitted=uncommitted, on_folder=on_folder, on_manifest=on_manifest
+    )
     paths, listed = _paths(patterns, search, on_step), []
     if not by_suffix:
         lakes.refuse_by_names(paths)

@@ -12,7 +12,7 @@ from itertools import takewhile
 from pathlib import Path
 
 from elastic_cp import objects
-from elastic_cp.errors import InputError
+from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.access import (
     check_allowed,
@@ -24,6 +24,10 @@ from elastic_cp.tensor.input.access import (
     readable,
 )
 from elastic_cp.tensor.input.formats import PLAIN_TEXT, TABLE_SUFFIXES, suffix_of
+
+MANIFEST = "_manifest.json"
+Manifest = tuple[str, bytes]
+"""The path and the content of one. manifests.py explains them."""
 
 _NOT_DATA = re.compile(
     r"(?i)(read_?me|licen[cs]e|notes?|notice|changelog|changes|(md5|sha\d+)sums|checksums)"
@@ -44,6 +48,7 @@ class Search:
     With `by_suffix`, it takes only files with a table's suffix, as readers of the first edition did.
     With `uncommitted`, it takes the parts that Databricks does not count, as those before the fifth did.
     `on_folder` is told the real path of each folder in which it looks for files.
+    `on_manifest` is given each manifest that may speak of those files.
     """
 
     def __init__(
@@ -53,11 +58,13 @@ class Search:
         by_suffix: bool = False,
         uncommitted: bool = False,
         on_folder: Callable[[str], object] = str,
+        on_manifest: Callable[[Manifest], object] | None = None,
     ) -> None:
         self._allowed, self._by_suffix, self._uncommitted = allowed, by_suffix, uncommitted
         self._plain_folders: set[str] = set()
         self._real = cache(os.path.realpath)
-        self._on_folder = on_folder
+        self._on_folder, self._on_manifest = on_folder, on_manifest
+        self._asked_for_manifest: set[str] = set()
         self._commits = lakes.Commits(_names_in, _content)
 
     def expand(self, pattern: str) -> Iterator[str]:
@@ -107,6 +114,10 @@ class Search:
                     return _objects_in(folder)
             return names[folder]
 
+        for folder in (folder for folder, inside in names.items() if MANIFEST in inside):
+            if _is_reached(named, folder) or is_within(named, folder):
+                self._take_manifest(folder, lambda _: True)
+        self._take_manifests_above(root, _is_object, is_file=root in found)
         commits = lakes.Commits(beside, _content)
         for url in () if self._uncommitted else found:
             commits.check(url)
@@ -116,7 +127,9 @@ class Search:
         root = fixed_part(pattern)
         if not exists(root):
             return
-        if root == pattern and not is_folder(root):
+        is_file = root == pattern and not is_folder(root)
+        self._take_manifests_above(root, os.path.lexists, is_file=is_file)
+        if is_file:
             yield pattern
             return
         # Checked before searching, so that an error never reveals a name from outside the allowed folders.
@@ -139,6 +152,7 @@ class Search:
                     os.stat(path)
             return
         self._on_folder(self._real(path))
+        self._take_manifest(path, os.path.lexists)
         if not glob.has_magic(part):
             if exists(inner := os.path.join(path, part)):
                 yield from self._glob(inner, rest, above)
@@ -158,9 +172,24 @@ class Search:
             return
         check_allowed(folder, self._allowed)
         self._on_folder(real)
+        self._take_manifest(folder, os.path.lexists)
         for entry, is_a_folder in entries(folder):
             if not _is_hidden(entry.name):
                 yield from self._walk(entry.path, (*above, real)) if is_a_folder else [entry.path]
+
+    def _take_manifests_above(self, path: str, is_there: Callable[[str], bool], *, is_file: bool) -> None:
+        """One file or one partition of an export is described by the export's manifest."""
+        while is_file or "=" in os.path.basename(path):
+            path, is_file = os.path.dirname(path), False
+            self._take_manifest(path, lambda each: is_allowed(each, self._allowed) and is_there(each))
+
+    def _take_manifest(self, folder: str, is_there: Callable[[str], bool]) -> None:
+        if self._on_manifest and folder not in self._asked_for_manifest:
+            self._asked_for_manifest.add(folder)
+            if is_there(path := os.path.join(folder, MANIFEST)):
+                check_allowed(path, self._allowed)
+                require_utf8(path)
+                self._on_manifest((path, _content(path)))
 
     def _refuse_superseded(self, path: str) -> str:
         """By where the file is named, and by where it lies, which is returned."""
@@ -227,6 +256,13 @@ def _is_mark(path: str) -> bool:
 def _content(path: str) -> bytes:
     with readable(path):
         return objects.get(path) if objects.is_url(path) else Path(path).read_bytes()
+
+
+def _is_object(url: str) -> bool:
+    """The keys may not reach above what was named."""
+    with suppress(OSError):
+        return objects.is_object(url)
+    return False
 
 
 def _under_or_at(url: str) -> dict[str, int]:
