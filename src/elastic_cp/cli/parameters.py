@@ -122,11 +122,14 @@ class InputFlags:
         list[str] | None,
         _input(metavar="MODE=FILE", help="Leave out the rows of the labels in this file, one a line."),
     ] = None
+    public: Annotated[
+        str | None, Option(metavar="MODES", help="Further modes whose labels may be shown to others.")
+    ] = None
 
     def options(self) -> Options:
         # A switch that is not given is not turned off: a warm start may have it from the earlier result.
         values = {name: value for name, value in dataclasses.asdict(self).items() if value is not False}
-        for name in ("modes", "missing", "columns", "key", "closed"):
+        for name in ("modes", "missing", "columns", "key", "closed", "public"):
             if values[name] is not None:
                 values[name] = values[name].split(",")
         if self.leave_out:

@@ -50,6 +50,7 @@ class Options(TypedDict, total=False):
     until: date | str | None
     closed: Sequence[date | str] | None
     leave_out: Mapping[str, Location | Iterable[object]] | None
+    public: Sequence[str] | None
     method: Method
     grid: Sequence[int] | None
     partition: Literal["hash", "ranges"]
@@ -103,7 +104,7 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
             plain = _day(flag, value) if name in ("since", "until") else plain
             if value is not None and name == "closed":
                 plain = [_day(flag, day) for day in _listed(value)]
-            plain = _listed(value) if value is not None and name == "key" else plain
+            plain = _listed(value) if value is not None and name in ("key", "public") else plain
             plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())
             values[name] = msgspec.convert(plain, _CHECKED_AS.get(name, int))
         except (msgspec.ValidationError, AttributeError) as error:

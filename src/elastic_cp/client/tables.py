@@ -76,12 +76,15 @@ def as_paths(data: Any, parent: Path | None = None) -> Iterator[list[str]]:
         raise InputError("the input has no entries")
     with working_folder(parent or Path(tempfile.gettempdir())) as scratch:
         (folder := scratch / "input").mkdir()
+        digits = len(str(table.num_rows // _ROWS_A_FILE))  # Under a key, the order of the names decides.
         for number, start in enumerate(range(0, table.num_rows, _ROWS_A_FILE)):
             part = table.slice(start, _ROWS_A_FILE)
             if table.num_rows > _ROWS_A_FILE:
                 part = part.replace_schema_metadata((part.schema.metadata or {}) | {PART_KEY: str(number)})
             try:
-                pq.write_table(part, Path(folder, f"table-{number}.parquet"), row_group_size=_ROWS_A_GROUP)
+                pq.write_table(
+                    part, Path(folder, f"table-{number:0{digits}}.parquet"), row_group_size=_ROWS_A_GROUP
+                )
             except pa.ArrowNotImplementedError as error:
                 raise InputError(f"the data cannot be made into a table: {error}") from error
         yield [os.path.abspath(folder)]

@@ -26,6 +26,9 @@ MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "nul
 """What R, spreadsheets, pandas and databases write for a missing cell."""
 FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
 
+INSTANT = "instant"
+"""The `time_part` of a key's column of timestamps, which count in full."""
+
 RANGES_KEY = b"elastic_cp.ranges"
 """Parquet schema metadata that keeps unused indices: JSON of `{column: [first label, count]}`."""
 VALUE_KEY = b"elastic_cp.value"
@@ -243,6 +246,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     modes: tuple[Mode, ...]
     value: str | None
     """The column of values. Without one, each row counts 1."""
+    key: tuple[Mode, ...] = ()
+    """The columns of `--key`, each described as if it were a mode."""
     doubt: str | None = None
     """Why one file's defaults are probably not what the user means. `merge_schemas` refuses with it."""
     may_be_price: bool = False
@@ -320,6 +325,10 @@ class Batch:
     seen: Seen = NOTHING_SEEN
     seconds: Mapping[str, np.ndarray] = field(default_factory=dict)
     """Each row's local time, for the modes that are made from times."""
+    keys: list[pa.Array] = field(default_factory=list)
+    """The key's columns, in the forms of labels, for each row that has a key, whether it was kept or not."""
+    keyed_at: np.ndarray | None = None
+    """Their positions among the rows read, unless all have a key. Every row that was kept has one."""
     others: Mapping[str, pa.Array] = field(default_factory=dict)
     """Columns that were asked for besides, as the file has them."""
 

@@ -145,6 +145,10 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     baseline: Baseline
     repeats: int
     dropped: int
+    superseded: int = 0
+    """Rows that a later one with their key has replaced."""
+    equal_rows: int = 0
+    """Without a key: rows that have an earlier row's labels and, to the second, its times."""
     days: tuple[int, ...] = ()
     """Those that the timestamps fall on, counted from 1970."""
     slight_days: tuple[int, ...] = ()
@@ -229,6 +233,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     """A cautious bound, where the held-out entries do not give a figure."""
     rough_predictive_fit: float | None = None
     """The estimate then, less any bias in its favour, for the choice of a rank alone."""
+    predictive_interval: tuple[float, float] | None = None
+    """Around `predictive_fit`."""
+    held_out_score: float | None = None
+    """Of a small table in a job of several ranks, on cells that are the same for every rank."""
     repeats: int | None = None
     """The earlier version whose rows this one has, if the fit has gone back to it."""
     undone_exchanges: float = 0.0
@@ -403,7 +411,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """The smallest whose fit has not ended, or else the smallest of those that predict best."""
         finals = self.finals
         waiting = [rank for rank in self.ranks if rank not in finals]
-        return waiting[0] if waiting else max(finals, key=lambda r: (finals[r].merit, -r))
+        if waiting:
+            return waiting[0]
+        scores = {r: each.held_out_score for r, each in finals.items() if each.held_out_score is not None}
+        if len(scores) < len(finals):
+            scores = {r: each.merit for r, each in finals.items()}
+        return max(scores, key=lambda r: (scores[r], -r))
 
     @property
     def latest(self) -> Manifest | None:

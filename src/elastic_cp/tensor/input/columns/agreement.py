@@ -13,7 +13,7 @@ from elastic_cp.tensor.input.columns.doubts import advice, of_price
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
 from elastic_cp.tensor.input.formats.delimited import NAME_THE_COLUMNS
-from elastic_cp.tensor.source import Evidence, InputFile, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import INSTANT, Evidence, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.spellings import TWO_SPELLINGS, same_number
 
 Found = Sequence[tuple[InputFile, Schema]]
@@ -71,7 +71,8 @@ def merge_schemas(
         raise InputError(
             f"the input has the modes {', '.join(names)}, but the result has {', '.join(fitted)}"
         )
-    merged = Schema(modes=tuple(modes), value=first.value)
+    key = (_merge_key([(file, own.key[at]) for file, own in found], options) for at in range(len(first.key)))
+    merged = Schema(modes=tuple(modes), value=first.value, key=tuple(key))
     is_settled = is_refit or (fitted is None and options.reader_edition < 5)
     marks = () if is_settled or options.allow_overlap else overlaps.chosen([own for _, own in found], merged)
     is_one_file = len(found) == 1 and all(mark.path == marks[0].path for mark in marks)
@@ -211,6 +212,19 @@ def _columns(schema: Schema) -> tuple[list[tuple[str, str]], str]:
 def _describe(schema: Schema) -> str:
     value = f"value {schema.value}" if schema.value else "no value"
     return f"({', '.join(mode.source for mode in schema.modes)}; {value})"
+
+
+def _merge_key(views: _Views, options: InputOptions) -> Mode:
+    views = [view for view in views if not _evidence(view[1]).blank] or views
+    _refuse_two_spellings(views)
+    _refuse_two_labels_of_one_meaning(views)
+    timed = [file for file, mode in views if mode.time_part == INSTANT]
+    for file, mode in views:
+        if timed and mode.time_part != INSTANT:
+            raise InputError(
+                f"--key {mode.source}: {timed[0].path} has timestamps in that column, and {file.path} has not"
+            )
+    return _merge_mode(views, options)
 
 
 def _merge_mode(views: _Views, options: InputOptions) -> Mode:

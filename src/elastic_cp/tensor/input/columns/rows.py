@@ -42,13 +42,13 @@ def batches(
     `alone` is the table's file, if its rows are to be refused where another file has them too.
     `also` names the columns for `Batch.others`.
     """
-    names = [name for mode in schema.modes for name in mode.sources] + (
-        [schema.value] if schema.value else []
-    )
+    names = [name for mode in (*schema.modes, *schema.key) for name in mode.sources]
+    names += [schema.value] if schema.value else []
     own = {name: table.find(name) for name in names}
-    dated = schema.dated_mode if options.since or options.until else None
+    # A row of another day may correct one of these.
+    dated = schema.dated_mode if (options.since or options.until) and not schema.key else None
     if dated and (rows := table.rows_if_outside(piece, own[dated.source], options.since, options.until)):
-        yield Batch(_no_labels(schema), np.empty(0), rows, np.empty(0, np.intp))
+        yield Batch(_no_labels(schema.modes), np.empty(0), rows, np.empty(0, np.intp))
         return
     unfitted = other_columns.Piece(table, piece) if alone else None
     rows_before = 0
@@ -66,8 +66,8 @@ def batches(
         rows_before += len(named.columns[names[0]])
 
 
-def _no_labels(schema: Schema) -> list[pa.Array]:
-    return [pa.nulls(0, pa.int64() if mode.kind == "integer" else pa.string()) for mode in schema.modes]
+def _no_labels(modes: Sequence[Mode]) -> list[pa.Array]:
+    return [pa.nulls(0, pa.int64() if mode.kind == "integer" else pa.string()) for mode in modes]
 
 
 def _outside(days: pa.Array, options: InputOptions) -> np.ndarray:
@@ -84,14 +84,22 @@ class _Rows:
         self._kept: np.ndarray | None = None
         self._wary = options.reader_edition >= 5
         self._seconds: dict[str, np.ndarray] = {}
+        self._known_labels: dict[Mode, pa.Array] = {}
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
-        for name in {mode.source for mode in schema.modes if not (mode.time_part or mode.as_hex)}:
+        for name in {
+            mode.source for mode in (*schema.modes, *schema.key) if not (mode.time_part or mode.as_hex)
+        }:
             if is_text(words_of(self._columns[name]).type) and not self._options.labels_as_written:
                 self._columns[name] = tidied(
                     self._columns[name], padded=name not in self._table.stored.untyped
                 )
         options, rows_read = self._options, self._count
+        self._drop_incomplete([mode.source for mode in schema.key], None)
+        keys, keyed_at = (
+            list(map(self._labels, schema.key)) if self._count else _no_labels(schema.key),
+            self._kept,
+        )
         if (options.since or options.until) and (dated := schema.dated_mode):
             # First, so that flaws in the rows of other days stop nobody.
             self._drop_incomplete(dated.sources, None)
@@ -105,7 +113,9 @@ class _Rows:
         )
         dropped = rows_read - self._count, self._kept
         if not self._count:
-            return Batch(_no_labels(schema), np.empty(0), *dropped, Seen(lists=lists))
+            return Batch(
+                _no_labels(schema.modes), np.empty(0), *dropped, Seen(lists=lists), {}, keys, keyed_at
+            )
         labels = list(map(self._labels, schema.modes))
         values = self._values(schema.value, first_bad)
         hours: DayHours = ()
@@ -118,9 +128,8 @@ class _Rows:
             and mode.kind == "text"
             and not (mode.time_part or mode.as_hex or options.exact_labels)
         )
-        return Batch(
-            labels, values, *dropped, Seen(hours, lists, frozenset(filter(None, signs))), self._seconds
-        )
+        seen = Seen(hours, lists, frozenset(filter(None, signs)))
+        return Batch(labels, values, *dropped, seen, self._seconds, keys, keyed_at)
 
     def numbers(self, first: int, rows: np.ndarray) -> np.ndarray:
         """Of some of the batch's rows, if the chunk's first row has the number `first`."""
@@ -195,8 +204,14 @@ class _Rows:
         rows = np.flatnonzero(wanted)
         self._columns = {name: column.take(as_arrow(rows)) for name, column in self._columns.items()}
         self._kept, self._count = rows if self._kept is None else self._kept[rows], len(rows)
+        self._known_labels.clear()
 
     def _labels(self, mode: Mode) -> pa.Array:
+        if mode not in self._known_labels:
+            self._known_labels[mode] = self._read_labels(mode)
+        return self._known_labels[mode]
+
+    def _read_labels(self, mode: Mode) -> pa.Array:
         with self._column(mode.source) as column:
             if mode.time_part is not None:
                 if mode.clock_column:
