@@ -14,7 +14,7 @@ import re
 import statistics
 from collections import Counter
 from collections.abc import Iterable
-from datetime import date
+from datetime import date, timedelta
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -36,7 +36,7 @@ _LEAST_HOURS_CUT, _LEAST_ROWS_CUT = 3, 50
 _STRAY, _HALF, _PART = 0.05, 0.5, (0.2, 0.8)
 """Of the amounts of a weekday's other dates."""
 _DATE = re.compile(r"(\d{4}-\d\d-\d\d|(19|20)\d{6})([ T]00:00:00(\.0+)?)?")
-_WEEKDAYS = {name[:end].lower(): number for number, name in enumerate(DAY_NAMES) for end in (3, None)}
+WEEKDAYS = {name[:end].lower(): number for number, name in enumerate(DAY_NAMES) for end in (3, None)}
 
 Time = Literal["hour-of-week", "hour", "weekday", "date"]
 TIMES: tuple[Time, ...] = ("hour-of-week", "hour", "weekday", "date")
@@ -94,10 +94,22 @@ def are_months(days: Iterable[int]) -> bool:
 
 def named_weekdays(labels: pa.Array) -> Array | None:
     """None unless the labels are the names of days."""
-    if not 0 < len(labels) <= len(_WEEKDAYS):
+    if not 0 < len(labels) <= len(WEEKDAYS):
         return None
-    numbers = [_WEEKDAYS.get(str(label).lower()) for label in labels.to_pylist()]
+    numbers = [WEEKDAYS.get(str(label).lower()) for label in labels.to_pylist()]
     return None if None in numbers else np.array(numbers)
+
+
+def day_of(when: date) -> int:
+    return (when - EPOCH).days
+
+
+def date_of(day: int) -> date:
+    return EPOCH + timedelta(day)
+
+
+def weekday_of(day: int) -> int:
+    return (day + EPOCH.weekday()) % DAYS_A_WEEK
 
 
 def weekdays_of(days: Array) -> Array:
@@ -163,7 +175,7 @@ def weekday_hours(days: DayHours) -> WeekdayHours:
         hours = beyond & _DAYTIME & _in_all(_others(days, day)[1] or [Day(_DAYTIME, 0, 0)])
         lacking[day] = hours if _has_daytime(end) and _is_a_cut(end, hours) else 0
     for weekday in range(DAYS_A_WEEK if days else 0):
-        own = {day: each for day, each in days if _weekday(day) == weekday and day not in slight}
+        own = {day: each for day, each in days if weekday_of(day) == weekday and day not in slight}
         found.append((_in_all(list(own.values())), lacking.get(min(own), 0) if len(own) == 1 else 0))
     return tuple(found)
 
@@ -171,7 +183,7 @@ def weekday_hours(days: DayHours) -> WeekdayHours:
 def weekday_bounds(days: Iterable[int], slight: Iterable[int], partial: Iterable[int]) -> WeekdayBounds:
     counted = set(days).difference(slight)
     whole, touched = (
-        list(map(_weekday, own)) for own in (counted.difference(partial), counted.union(partial))
+        list(map(weekday_of, own)) for own in (counted.difference(partial), counted.union(partial))
     )
     return tuple((whole.count(day), touched.count(day)) for day in range(DAYS_A_WEEK if touched else 0))
 
@@ -188,9 +200,9 @@ def _counted(days: DayHours) -> list[int]:
     """Those that are not slight by their hours."""
     lengths: dict[int, list[int]] = {}
     for day, (hours, *_) in days:
-        lengths.setdefault(_weekday(day), []).extend([hours.bit_count()] * hours.bit_count())
+        lengths.setdefault(weekday_of(day), []).extend([hours.bit_count()] * hours.bit_count())
     usual = {weekday: statistics.median_high(own or [0]) for weekday, own in lengths.items()}
-    whole = [day for day, own in days if 3 * own.hours.bit_count() > usual[_weekday(day)]]
+    whole = [day for day, own in days if 3 * own.hours.bit_count() > usual[weekday_of(day)]]
     is_completed = _ends_complete(days) and days[0][0] in whole
     return [day for day in whole if not (is_completed and day == days[-1][0])]
 
@@ -202,13 +214,15 @@ def _without_outliers(days: DayHours) -> DayHours:
     """
     most = [0.0] * DAYS_A_WEEK
     for day, own in days:
-        most[_weekday(day)] = max(most[_weekday(day)], own.amount)
+        most[weekday_of(day)] = max(most[weekday_of(day)], own.amount)
     first, *_, last = [day for day, own in days if own.amount >= _STRAY * max(most)] * 2
     near = {day for day, own in days if own.is_asked_for and first - DAYS_A_WEEK < day < last + DAYS_A_WEEK}
     asked = near and near.intersection(_counted(days))
     first, last = min([first, *asked]), max([last, *asked])
     return tuple(
-        (day, own) for day, own in days if first <= day <= last or own.amount >= _STRAY * most[_weekday(day)]
+        (day, own)
+        for day, own in days
+        if first <= day <= last or own.amount >= _STRAY * most[weekday_of(day)]
     )
 
 
@@ -234,7 +248,7 @@ def _start(days: DayHours) -> tuple[int, bool]:
     amounts, dates = {day: own.amount for day, own in days}, _counted(days) or [days[0][0]]
 
     def is_under(share: float, day: int) -> bool:
-        others = [amounts[each] for each in dates if each != day and _weekday(each) == _weekday(day)]
+        others = [amounts[each] for each in dates if each != day and weekday_of(each) == weekday_of(day)]
         return amounts[day] < share * statistics.median_low(others or [0]) or _is_scant(day, amounts)
 
     opening = dates[: min(len(dates), DAYS_A_WEEK) - 1]
@@ -256,13 +270,13 @@ def _is_scant(day: int, amounts: dict[int, float]) -> bool:
 
 def _is_a_whole_period(dates: list[int], gaps_from: int, *, may_lack_first: bool = False) -> bool:
     """Weeks or months, of the weekdays that it has. From `gaps_from` on, it may lack dates."""
-    served, first, last = set(map(_weekday, dates)), dates[0], dates[-1]
-    own = {*dates, *(day for day in range(gaps_from, last) if _weekday(day) in served)}
-    if len(set(Counter(map(_weekday, own)).values())) == 1:
+    served, first, last = set(map(weekday_of, dates)), dates[0], dates[-1]
+    own = {*dates, *(day for day in range(gaps_from, last) if weekday_of(day) in served)}
+    if len(set(Counter(map(weekday_of, own)).values())) == 1:
         return True
     months = np.array([first, last], "datetime64[D]").astype("datetime64[M]") + np.arange(2)
     span = range(*months.astype("datetime64[D]").astype(int))
-    due = [day for day in span if _weekday(day) in served]
+    due = [day for day in span if weekday_of(day) in served]
     return own == set(due) or (may_lack_first and own == set(due[1:]))
 
 
@@ -296,18 +310,14 @@ def _has_daytime(day: Day) -> bool:
 
 def _others(days: DayHours, day: int) -> tuple[list[Day], list[Day]]:
     """Its weekday's other dates, and all other working days or days of the weekend."""
-    apart, own = {day, *slight_days(days)}, _weekday(day)
-    others = [(_weekday(each), found) for each, found in days if each not in apart]
+    apart, own = {day, *slight_days(days)}, weekday_of(day)
+    others = [(weekday_of(each), found) for each, found in days if each not in apart]
     like = [found for weekday, found in others if (weekday < WORKDAYS) == (own < WORKDAYS)]
     return [found for weekday, found in others if weekday == own], like
 
 
 def _in_all(days: list[Day]) -> int:
     return functools.reduce(operator.and_, (day.hours for day in days)) if days else 0
-
-
-def _weekday(day: int) -> int:
-    return (day + EPOCH.weekday()) % DAYS_A_WEEK
 
 
 def _ends_meet(days: DayHours) -> bool:

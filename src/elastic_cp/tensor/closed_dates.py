@@ -1,0 +1,96 @@
+"""Between `--since` and `--until` every date must have rows, unless `--closed` names it."""
+
+from collections.abc import Iterable
+from datetime import date, timedelta
+
+import numpy as np
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.calendar import (
+    DAY_NAMES,
+    WEEKDAYS,
+    DayHours,
+    are_months,
+    date_of,
+    day_of,
+    weekdays_of,
+)
+from elastic_cp.tensor.source import InputOptions
+
+MOST_CLOSED = 5000
+"""They are kept in the job's record."""
+MOST_NAMED = 40
+_RANGE = ".."
+
+
+def spelled_out(given: Iterable[object], since: date | None, until: date | None) -> list[object]:
+    """What `--closed` was given, with its weekdays, such as `sun`, and its ranges replaced by their dates."""
+    dates: list[object] = []
+    for each in given:
+        text = str(each).strip().lower()
+        if text in WEEKDAYS:
+            if not (since and until):
+                raise InputError(f"--closed {each} needs --since and --until")
+            first = since + timedelta((WEEKDAYS[text] - since.weekday()) % len(DAY_NAMES))
+            days = range(day_of(first), day_of(until) + 1, len(DAY_NAMES))
+        elif _RANGE in text:
+            days = _range(text)
+        else:
+            dates.append(each.strip() if isinstance(each, str) else each)
+            continue
+        dates += map(date_of, days[: MOST_CLOSED + 1])
+    if len(dates) > MOST_CLOSED:
+        raise InputError(f"--closed names over {MOST_CLOSED:,} dates; give only one of --since and --until")
+    return dates
+
+
+def _range(text: str) -> range:
+    try:
+        first, last = map(date.fromisoformat, text.split(_RANGE))
+    except ValueError:
+        raise InputError(f"--closed cannot be {text!r}; write a range like 2024-12-24..2024-12-26") from None
+    if first > last:
+        raise InputError(f"--closed {text} ends before it begins")
+    return range(day_of(first), day_of(last) + 1)
+
+
+def absent_days(days: DayHours, options: InputOptions, first: int, last: int) -> Array:
+    """From `first` to `last`: those that have no rows and are not closed."""
+    known = [*(day for day, _ in days), *map(day_of, options.closed or ())]
+    return np.setdiff1d(np.arange(first, last + 1), known)
+
+
+def missing_days(days: DayHours, options: InputOptions) -> list[int]:
+    """Those that the input is refused for. Where dates stand for months, only one in each month is due."""
+    if not (options.since and options.until) or options.reader_edition < 6:
+        return []
+    absent = absent_days(days, options, day_of(options.since), day_of(options.until))
+    if are_months(day for day, _ in days):
+        following = (absent + (date_of(days[0][0]).day > 1)).astype("datetime64[D]")
+        absent = absent[following.astype("datetime64[M]") == following]
+    return list(absent.tolist())
+
+
+def require_dates(days: DayHours, options: InputOptions) -> None:
+    """`days` are of the whole input."""
+    if not (missing := missing_days(days, options)):
+        return
+    first = date_of(missing[0])
+    more = f" and {len(missing) - 1:,} more of the dates" if len(missing) > 1 else ", which is"
+    words = _words(np.union1d(missing, [*map(day_of, options.closed or ())]).astype(int), days)
+    raise InputError(
+        f"the input has no rows on {DAY_NAMES[first.weekday()]} {first}{more} between --since and --until; "
+        "add the missing files or name another period, or if there rightly are none, "
+        f"say --closed {','.join(words[:MOST_NAMED])}{',...' * (len(words) > MOST_NAMED)}"
+    )
+
+
+def _words(closed: Array, days: DayHours) -> list[str]:
+    """As `spelled_out` reads them. A weekday stands for its dates if there are several, and none has rows."""
+    weekdays, served = weekdays_of(closed), weekdays_of(np.array([day for day, _ in days], int))
+    always = np.setdiff1d(np.flatnonzero(np.bincount(weekdays) > 1), served)
+    others = closed[~np.isin(weekdays, always)]
+    runs = [run.tolist() for run in np.split(others, np.flatnonzero(np.diff(others) > 1) + 1) if len(run)]
+    ranges = (_RANGE.join(str(date_of(day)) for day in sorted({run[0], run[-1]})) for run in runs)
+    return [*(DAY_NAMES[weekday][:3].lower() for weekday in always), *ranges]

@@ -1,0 +1,119 @@
+"""Which of an input's dates are surely whole days of its period.
+
+Rules:
+- `--since` and `--until` name the period's ends, and every date with rows between them is a day.
+- At an end that is not named, a thin date may be a holiday or stray rows, and a date that lacks its first or
+  last hours may be cut. Nothing in the rows tells, so such a date is partial: it counts as neither 0 nor 1.
+- A last date that ends at the hour at which the first began, whole weeks later, is one day with it.
+"""
+
+import functools
+import operator
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from elastic_cp.tensor.calendar import (
+    DAYS_A_WEEK,
+    HOURS_A_DAY,
+    WORKDAYS,
+    Day,
+    DayHours,
+    WeekdayHours,
+    day_of,
+    joined_hours,
+    weekday_of,
+)
+from elastic_cp.tensor.closed_dates import absent_days, require_dates
+from elastic_cp.tensor.source import InputOptions
+
+THIN = 0.5
+"""Of what is usual on its weekday."""
+QUIET = 0.05
+"""Of the busiest weekday. A weekday with less may have only stray rows, so it does not mark an end."""
+LEAST_HOURS_CUT, LEAST_ROWS_CUT = 3, 50
+"""The rows are those that the hours would have had, at the day's own rate."""
+_DAYTIME = sum(1 << hour for hour in range(5, HOURS_A_DAY))
+
+
+class Period(NamedTuple):
+    """The fields of a job's layout."""
+
+    days: tuple[int, ...] = ()
+    slight_days: tuple[int, ...] = ()
+    """The last, if it only completes the first."""
+    partial_days: tuple[int, ...] = ()
+    weekday_hours: WeekdayHours = ()
+
+
+def checked_period(days: DayHours, options: InputOptions) -> Period:
+    """Of a whole input, which is refused if it lacks a date."""
+    require_dates(days, options)
+    return period_of(days, options)
+
+
+def period_of(days: DayHours, options: InputOptions) -> Period:
+    if not days:
+        return Period()
+    slight = (days[-1][0],) if _ends_make_one_day(days) else ()
+    dates = dict(joined_hours((days[0][0] if day in slight else day, own) for day, own in days))
+    usual = [_usual([own.amount for own in _on(dates, [weekday])]) for weekday in range(DAYS_A_WEEK)]
+    thin = {day for day, own in dates.items() if own.amount < THIN * usual[weekday_of(day)]}
+    sure = [day for day in dates if day not in thin and usual[weekday_of(day)] >= QUIET * max(usual)]
+
+    beyond: dict[int, int] = {}  # By date at an end that is not named: the hours beyond its rows.
+    if not options.since or absent_days(days, options, day_of(options.since), sure[0]).size:
+        beyond |= {day: (own.hours & -own.hours) - 1 for day, own in dates.items() if day <= sure[0]}
+    if not options.until or absent_days(days, options, sure[-1], day_of(options.until)).size:
+        beyond |= {day: -1 << own.hours.bit_length() for day, own in dates.items() if day >= sure[-1]}
+    partial, lacking = thin.intersection(beyond), [0] * DAYS_A_WEEK
+    whole = {day: own for day, own in dates.items() if day not in partial}
+    for day in () if slight else sorted(beyond.keys() & {sure[0], sure[-1]}):
+        others, weekday = {each: own for each, own in whole.items() if each != day}, weekday_of(day)
+        like = range(WORKDAYS) if weekday < WORKDAYS else range(WORKDAYS, DAYS_A_WEEK)
+        same = _on(others, [weekday])
+        cut = _cut_hours(dates[day], beyond[day], same or _on(others, like))
+        if cut and same:
+            partial.add(day)
+        elif cut:
+            lacking[weekday] = cut
+    common = (_in_all(own) if (own := _on(whole, [weekday])) else 0 for weekday in range(DAYS_A_WEEK))
+    hours = tuple(zip(common, lacking, strict=True))
+    return Period(tuple(day for day, _ in days), slight, tuple(sorted(partial)), hours)
+
+
+def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:
+    """Within their only date. Short service looks the same, unless the `other` period has none."""
+    usual = [hours for hours, _ in other] or [_DAYTIME] * DAYS_A_WEEK
+    return [
+        day for day, (_, lacking) in enumerate(own) if (lacking & usual[day]).bit_count() >= LEAST_HOURS_CUT
+    ]
+
+
+def _ends_make_one_day(days: DayHours) -> bool:
+    opening, closing, length = days[0][1].hours, days[-1][1].hours, days[-1][0] - days[0][0]
+    return not length % DAYS_A_WEEK and opening != closing and closing < 2 * (opening & -opening)
+
+
+def _on(dates: dict[int, Day], weekdays: Iterable[int]) -> list[Day]:
+    wanted = set(weekdays)
+    return [own for day, own in dates.items() if weekday_of(day) in wanted]
+
+
+def _usual(amounts: list[float]) -> float:
+    """The weighted median, since stray dates may outnumber the others."""
+    rising = np.sort(amounts or [0.0])
+    return float(rising[np.argmax(2 * rising.cumsum() >= rising.sum())])
+
+
+def _cut_hours(day: Day, beyond: int, others: list[Day]) -> int:
+    """Those that it lacks and all `others` have. Nights and a quiet day's last hours are empty by chance."""
+    lacking = beyond & _DAYTIME & _in_all(others)
+    hours = lacking.bit_count()
+    is_cut = hours >= LEAST_HOURS_CUT and hours * day.rows >= LEAST_ROWS_CUT * day.hours.bit_count()
+    return lacking if is_cut and (day.hours & _DAYTIME).bit_count() > 1 else 0
+
+
+def _in_all(days: list[Day]) -> int:
+    return functools.reduce(operator.and_, (day.hours for day in days), -1)
