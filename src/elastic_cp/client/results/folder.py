@@ -104,29 +104,33 @@ class ResultFolder:
 
     def factor(self, mode: str) -> pa.Table:
         """The columns `label` and `c0`, `c1`, ... Use `.to_pandas()` or `polars.from_arrow` to convert it."""
-        return self._open(mode).table()
+        return self.stored(mode).table()
 
     def labels(self, mode: str) -> pa.Array:
-        return self._open(mode).labels()
+        return self.stored(mode).labels()
 
     def matrix(self, mode: str) -> Array:
         """The factor as (rows, rank)."""
-        factor = self._open(mode)
+        factor = self.stored(mode)
         whole = factor.empty_matrix()
         factor.fill(whole)
         return whole
 
+    def stored(self, mode: str) -> Factor:
+        """The factor with its rows in the order of its files, which is that of the job's layers."""
+        return Factor(self.path, self.summary, mode, self.files(mode), self.components)
+
     def parts(self, mode: str) -> Iterator[tuple[pa.Array, Array]]:
         """The labels and rows of a factor, a few tens of megabytes at a time."""
-        return self._kept_for(self._open(mode).parts())
+        return self._kept_for(self.stored(mode).parts())
 
     def map_parts(self, mode: str, work: Callable[[Array], T]) -> list[T]:
         """`work` of the rows of each part, on all cores."""
-        return self._open(mode).map_parts(work)
+        return self.stored(mode).map_parts(work)
 
     def groups(self, mode: str) -> list[Iterator[tuple[pa.Array, Array]]]:
         """The same parts by row group, for threads to read side by side."""
-        return [self._kept_for(group) for group in self._open(mode).groups()]
+        return [self._kept_for(group) for group in self.stored(mode).groups()]
 
     def predict(self, cells: Any) -> Array:
         """The model's value at each cell, or NaN where the result does not know a label.
@@ -158,7 +162,7 @@ class ResultFolder:
             if mode not in table.column_names:
                 raise InputError(f"the cells have no column {mode!r}; they need {', '.join(self.modes)}")
             if mode not in self._by_label:
-                self._by_label[mode] = RowsByLabel(mode, self._open(mode), self.summary.reading())
+                self._by_label[mode] = RowsByLabel(mode, self.stored(mode), self.summary.reading())
         return table, [self._by_label[mode] for mode in self.modes]
 
     def to_ktensor(self) -> "pyttb.ktensor":
@@ -190,9 +194,6 @@ class ResultFolder:
     def _kept_for(self, parts: Iterator[T]) -> Iterator[T]:
         """The files may last only as long as this object."""
         yield from parts
-
-    def _open(self, mode: str) -> Factor:
-        return Factor(self.path, self.summary, mode, self.files(mode), self.components)
 
 
 def previous_file(result: Path, mode: str) -> Path:
