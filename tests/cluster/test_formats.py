@@ -12,9 +12,11 @@ from elastic_cp.protocol.core.records import Hold, Roster
 
 def test_a_ledger_value_of_a_later_format_is_refused():
     value = registry.encode(Roster(drained=("a",)))
-    assert registry.decode(Entry(value=value, revision=1), Roster).drained == ("a",)
-    with pytest.raises(ElasticError, match="holds format 3"):
-        registry.decode(Entry(value=b"\3" + value[1:], revision=1), Roster)
+    assert value[0] == 3
+    for number in (b"\1", b"\2", b"\3"):
+        assert registry.decode(Entry(value=number + value[1:], revision=1), Roster).drained == ("a",)
+    with pytest.raises(ElasticError, match="holds format 4"):
+        registry.decode(Entry(value=b"\4" + value[1:], revision=1), Roster)
 
 
 def test_a_stored_file_of_a_later_format_is_refused():

@@ -35,7 +35,7 @@ def test_an_earlier_client_rewrites_no_job(release, job, tmp_path):
     release.run("cluster", "down", folder := tmp_path / "cluster")
     with Cluster.up(folder) as cluster, contextlib.ExitStack() as stack:
         stack.callback(cluster.down)
-        eventually(lambda: stored(folder)[f"jobs/{job}"][0] == 2)
+        eventually(lambda: stored(folder)[f"jobs/{job}"][0] == registry.FORMAT)
         release.run("restart", job, "--cluster", folder, status=1)
         assert cluster.job(job).status().state == "cancelled"
 
@@ -46,4 +46,5 @@ def test_a_new_client_writes_nothing_that_an_earlier_leader_cannot_read(release,
         for write in (cluster.job(job).restart, lambda: cluster.submit(tmp_path / "week", 2)):
             with pytest.raises(LedgerUnavailable, match="earlier release"):
                 write()
-    assert [value[0] for value in stored(tmp_path / "cluster").values()] == [1] != [registry.FORMAT]
+    (value,) = stored(tmp_path / "cluster").values()
+    assert value[0] == (2 if release.commit == "6a687fa" else 1) < registry.FORMAT

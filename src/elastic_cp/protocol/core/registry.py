@@ -1,8 +1,8 @@
 """Typed reads and writes of the ledger's records.
 
-Format 2 has more fields than format 1, which is read as it stands. An earlier release would drop them at its
-next write, so it must meet no value of format 1 in a cluster that this release leads. And while an earlier
-release leads, nothing but the lease is written in format 2, which would end that leader.
+Each format has more fields than those before it, which are read as they stand. An earlier release would drop
+those fields at its next write, so it must meet no value of its format in a cluster that this release leads.
+And while an earlier release leads, nothing but the lease is written in this format, which would end it.
 """
 
 import asyncio
@@ -29,7 +29,7 @@ Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
 OnStall: TypeAlias = Callable[[str], None]
 """Is told the reason, every second for as long as the stall lasts."""
 
-FORMAT = 2
+FORMAT = 3
 REMEMBERED_WRITES = 64
 REMEMBERED_KEYS = 16
 READS_AT_ONCE = 8
