@@ -89,6 +89,15 @@ class Factor:
 
         return [found for of_parts in _in_parallel(of_group, self._groups) for found in of_parts]
 
+    def matrix(self, order: Array | None = None) -> Array:
+        """With its rows in this order, and in no more memory for that."""
+        matrix, places = self.empty_matrix(), None
+        if order is not None:
+            places = np.empty(len(order), np.intp)
+            places[order] = np.arange(len(order))
+        self.fill(matrix, places=places)
+        return matrix
+
     def empty_matrix(self) -> Array:
         """Its rows take no memory until they are filled."""
         first_column = self._groups[0].footer.schema.to_arrow_schema().field(self._components[0])
@@ -100,16 +109,18 @@ class Factor:
         first_rows = [group.first_row for group in self._groups]
         return set(np.flatnonzero(np.bincount(np.searchsorted(first_rows, rows, "right") - 1)).tolist())
 
-    def fill(self, matrix: Array, groups: Iterable[int] | None = None) -> None:
-        """Reads some row groups, or all, into their places."""
+    def fill(self, matrix: Array, groups: Iterable[int] | None = None, places: Array | None = None) -> None:
+        """Reads some row groups, or all, into their own places, or into those given for each row."""
         tile_rows = _TILE_NUMBERS // len(self._components)
 
         def fill_group(group: _Group) -> None:
             row = group.first_row
             for batch in self._batches(group, self._components):
-                columns, rows = self._columns(batch), matrix[row : row + len(batch)]
+                columns = self._columns(batch)
                 for start in range(0, len(batch), tile_rows):
-                    rows[start : start + tile_rows] = columns[:, start : start + tile_rows].T
+                    tile = columns[:, start : start + tile_rows].T
+                    own = slice(row + start, row + start + len(tile))
+                    matrix[own if places is None else places[own]] = tile
                 row += len(batch)
 
         _in_parallel(fill_group, self._groups if groups is None else [self._groups[i] for i in groups])
