@@ -94,10 +94,13 @@ def forget(
 def resume(
     cluster: p.ClusterPath,
     lose_history: Annotated[
-        bool, Option("--lose-history", help="Even if most ledger hosts are silent. They must be off.")
+        bool,
+        Option(
+            "--lose-history", help="Give up what only silent hosts know, or what was lost. They must be off."
+        ),
     ] = False,
 ) -> None:
-    """Start the ledger without the ledger hosts that it waits for."""
+    """Start the ledger without the hosts that it waits for, or go on after it has gone back."""
     import asyncio
 
     from elastic_cp.cluster.ledger.operating import resume_ledger

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import hmac
+import os
 import ssl
 import stat
 from collections.abc import AsyncIterator
@@ -139,16 +140,30 @@ class ClusterConfig:
 def _read_key(keys: Keys) -> bytes:
     try:
         key = keys.secret.read_bytes()
-        is_open = keys.folder.stat().st_mode & stat.S_IRWXO
+        is_open = _is_open_to_all(keys)
     except OSError as error:
         raise InputError(
             f"cannot read {keys.secret}: {error.strerror}; the keys' folder must lie beside the cluster file"
         ) from error
     if is_open:
-        raise InputError(f"{keys.folder} is open to all users; run: chmod -R o-rwx {keys.folder}")
+        raise InputError(
+            f"{keys.folder} is open to all users; run: chmod -R o-rwx {keys.folder}; on a read-only volume,"
+            " mount the files with mode 0400 or 0440 (a Secret's defaultMode), or copy them elsewhere"
+        )
     if len(key) != KEY_BYTES:
         raise InputError(f"{keys.secret} is damaged: it has {len(key)} bytes, not {KEY_BYTES}")
     return key
+
+
+def _is_open_to_all(keys: Keys) -> bool:
+    """A read-only volume cannot be given another mode, so there the files' own modes count."""
+    if not keys.folder.stat().st_mode & stat.S_IRWXO:
+        return False
+    if not os.statvfs(keys.folder).f_flag & os.ST_RDONLY:
+        return True
+    return any(
+        each.stat().st_mode & stat.S_IROTH for each in (keys.secret, keys.private_key) if each.exists()
+    )
 
 
 @contextlib.asynccontextmanager

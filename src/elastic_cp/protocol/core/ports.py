@@ -29,6 +29,8 @@ class Request(msgspec.Struct, Generic[T], frozen=True, eq=False):
     reply_type: ClassVar[Any]
     urgent: ClassVar[bool] = False
     """Travels on a connection of its own, so that bulk data cannot delay it."""
+    prompt: ClassVar[bool] = False
+    """If it or its reply is large, it goes before other large messages when the link is full."""
 
     def __init_subclass__(cls) -> None:
         super().__init_subclass__()
@@ -63,7 +65,7 @@ class LedgerUnavailable(ElasticError):
 
 class Network(Protocol):
     silence_s: float
-    """How long a peer's machine may acknowledge nothing before calls to it fail."""
+    """How long nothing may get through to a peer before calls to it fail."""
 
     async def call(self, address: str, request: Request[T]) -> T:
         """One attempt to reach the peer, with no deadline on the handler. Raises Unreachable or Refused."""
@@ -153,7 +155,7 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     disks: tuple[tuple[str, str], ...] = ()
     """What is mounted in the data folders, as `whereabouts.disks_of` gives them."""
     lacks_disk: str = ""
-    """The bare mount point above its folder. Its files may be on the disk that belongs there."""
+    """Why its folder is not the one that holds its files, and what to do. It saves nothing there."""
 
 
 def fail_together(addresses: Iterable[str]) -> bool:
