@@ -20,6 +20,7 @@ from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.core import bounds
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, Roster
+from elastic_cp.protocol.core.rollback import Rollback
 from elastic_cp.protocol.core.tasks import every, first, now
 from elastic_cp.tensor.source import Schema
 
@@ -206,6 +207,13 @@ class Registry:
     async def update_roster(self, change: Callable[[Roster], Roster]) -> Roster:
         """`change` may be applied twice, so it must be idempotent."""
         return await self._swap("roster", Roster, lambda found: change(found or Roster()))
+
+    async def rollback(self) -> Rollback:
+        return await self._read("rollback", Rollback) or Rollback()
+
+    async def update_rollback(self, change: Callable[[Rollback], Rollback]) -> Rollback:
+        """`change` may be applied twice, so it must be idempotent."""
+        return await self._swap("rollback", Rollback, lambda found: change(found or Rollback()))
 
     async def mounts(self, machine: str) -> Mounts:
         return await self._read(f"mounted/{machine}", Mounts) or Mounts()
