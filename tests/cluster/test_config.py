@@ -46,7 +46,7 @@ def test_bad_ledger_hosts_write_nothing(tmp_path, hosts):
     [
         (lambda config: config.path.unlink(), "no cluster"),
         (lambda config: config.path.write_bytes(b"\xff{"), "not a cluster file"),
-        (lambda config: config.path.write_text('{"format": 2, "new": 1}'), "format 2"),
+        (lambda config: config.path.write_text('{"format": 3, "new": 1}'), "format 3"),
         (lambda config: config.keys.secret.unlink(), "beside the cluster file"),
         (lambda config: config.keys.secret.write_bytes(b""), "damaged"),
         (lambda config: config.keys.folder.chmod(0o755), "open to all users"),

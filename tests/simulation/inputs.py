@@ -122,7 +122,7 @@ def seen_through(mtime_shift, hangs, own_disk, fails):
             raise InputError(f"{file.path}: the file has vanished or changed")
         return real
 
-    def list_share(patterns, allowed, on_step, share, by_suffix=False, uncommitted=False, on_folder=None):
+    def list_share(patterns, allowed, on_step, share, **_):
         seen = list(filter(None, map(as_seen, _listed(tuple(patterns)))))
         for file in seen[share]:
             on_step(file.path)

@@ -16,7 +16,7 @@ from elastic_cp.cluster.storage import files, json_files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Ledger, Network
 
-FORMAT = 1
+FORMAT = 2
 LOCAL_FILE_NAME = "cluster.json"
 DEFAULT_LEDGER_PORT = 7380
 LEDGER_PORTS = 3
@@ -27,6 +27,8 @@ KEY_BYTES = 32
 
 class ClusterFile(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     format: int
+    id: str = ""
+    """Drawn by `cluster init`, whose ledger is founded once. Files of format 1 have none."""
     ledger_hosts: tuple[str, ...] = ()
     """`host:port` of each etcd member. A local cluster has none."""
     data_folders: tuple[str, ...] = ()

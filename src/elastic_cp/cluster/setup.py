@@ -65,6 +65,7 @@ def init(
             raise InputError(f"{taken} exists already; new keys would lock out the cluster that uses it")
     file = ClusterFile(
         format=FORMAT,
+        id=secrets.token_hex(8),
         ledger_hosts=tuple(sockets.join_address(host, port) for host, port in members),
         data_folders=tuple(map(objects.absolute, data_folders)),
         node_port=node_port,

@@ -56,7 +56,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         zone=plan.zone,
         pid=os.getpid(),
         data_dir=plan.data_dir,
-        memory_bytes=resources.memory_bytes() // plan.nodes_on_host,
+        memory_bytes=resources.memory_bytes(plan.nodes_on_host),
         works=plan.works,
         on_ledger_host=plan.on_ledger_host,
         killed_for_memory=plan.killed_for_memory,
