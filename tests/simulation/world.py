@@ -85,6 +85,7 @@ class Place:
             address=f"{self.id}:{self._starts if world.one_host else 0}",
             machine=self.machine,
             host="host" if world.one_host else self.machine,
+            zone=world.zones.get(self.machine, ""),
             pid=self._starts,
             data_dir=self.id,
             memory_bytes=10**12,
@@ -161,6 +162,8 @@ class World:
         self.written = defaultdict(list)
         """Every write of every file, by name."""
         self.records = {}
+        self.zones = {}
+        """By machine. A node takes its zone when it starts."""
         self.input_holders = None
         """For each input file, the machines that have a copy of their own. None: they share a folder."""
         self.unmounted = []
