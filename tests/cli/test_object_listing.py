@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
-from elastic_cp.protocol.load.object_listing import list_in_shares
+from elastic_cp.protocol.listing.shares import list_in_shares
 from elastic_cp.tensor.input import files
 from tests.cli.buckets import loopback_bucket
 
@@ -22,13 +22,13 @@ def listed(patterns, workers, after_each=lambda: None):
     def answer(request):
         reply = files.list_share(patterns, None, str, slice(request.first, None, request.step))
         after_each()
-        return reply
+        return *reply, []
 
     async def calls(requests):
         return [answer(request) for _, request in requests]
 
     view = SimpleNamespace(spec=SimpleNamespace(inputs=patterns), workers=range(workers), calls=calls)
-    return uvloop.run(list_in_shares(view))
+    return uvloop.run(list_in_shares(view))[0]
 
 
 @pytest.mark.parametrize("workers", [1, 2, 7])

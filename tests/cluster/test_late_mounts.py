@@ -10,8 +10,8 @@ from elastic_cp.cluster.ledger import sqlite_ledger
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import first
-from elastic_cp.protocol.load import census, late_mounts
-from elastic_cp.protocol.load.messages import Listing
+from elastic_cp.protocol.listing import census, late_mounts
+from elastic_cp.protocol.listing.messages import Listing
 from elastic_cp.tensor.input.whereabouts import Whereabouts
 from elastic_cp.tensor.source import InputFile
 

@@ -10,8 +10,8 @@ import pytest
 from elastic_cp import resources
 from elastic_cp.cluster.storage import mount_points
 from elastic_cp.cluster.storage.mount_points import MountPoints
-from elastic_cp.protocol.load.messages import ListInputs
-from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.protocol.listing.lister import Lister
+from elastic_cp.protocol.listing.messages import ListInputs
 from elastic_cp.tensor.input import reach, whereabouts
 
 
@@ -40,7 +40,7 @@ def reader_of(data):
         sources=whereabouts.sources_behind,
         me=SimpleNamespace(machine="m"),
     )
-    return Reader(host, None)
+    return Lister(host, None)
 
 
 DISK = (r"/a\040disk", "xfs")

@@ -17,9 +17,9 @@ from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Mounts, Source
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import first
-from elastic_cp.protocol.load import census, late_mounts
-from elastic_cp.protocol.load.messages import Listing, ListInputs, Trouble
-from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.protocol.listing import census, late_mounts
+from elastic_cp.protocol.listing.lister import Lister
+from elastic_cp.protocol.listing.messages import Listing, ListInputs, Trouble
 from elastic_cp.tensor.input import whereabouts
 from elastic_cp.tensor.source import InputFile
 
@@ -79,7 +79,7 @@ class Site:
             meanwhile and meanwhile()
             if lists:
                 async with noting.listing():
-                    answers.append(Reader(host, None)._listing(ListInputs((self.pattern,)), lambda _: None))
+                    answers.append(Lister(host, None)._listing(ListInputs((self.pattern,)), lambda _: None))
             await two_more_looks()
 
         asyncio.run(first(noting.run(host, lambda: looks.append(None)), story()))

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.load import census
-from elastic_cp.protocol.load.messages import Listing, Trouble
+from elastic_cp.protocol.listing import census
+from elastic_cp.protocol.listing.messages import Listing, Trouble
 from elastic_cp.tensor.input import whereabouts
 from elastic_cp.tensor.input.whereabouts import Whereabouts
 from elastic_cp.tensor.source import InputFile

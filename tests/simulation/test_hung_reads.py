@@ -6,13 +6,13 @@ import pytest
 
 from elastic_cp.protocol.access import exporting, finding, rendering
 from elastic_cp.protocol.core.watchdog import Overdue, Watchdog
-from elastic_cp.protocol.load import reader
-from elastic_cp.protocol.load.messages import ListInputs
+from elastic_cp.protocol.listing import reads
+from elastic_cp.protocol.listing.messages import ListInputs
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import finished, followers, play, request, role, scenario, stalled, training
 from tests.simulation.world import World, narrow_tree
 
-NOTICED_S = reader.FIRST_PATIENCE_S + 5
+NOTICED_S = reads.FIRST_PATIENCE_S + 5
 
 
 def machines(places):
@@ -141,7 +141,7 @@ async def test_a_file_is_not_taken_for_deleted_while_the_machines_that_may_have_
     mend = hang_at(world, "Prepare", hung)
     job = await users.submit(world)
     await world.when(request("Prepare"))
-    world.scheduler.after(reader.FIRST_PATIENCE_S / 2, world.unmounted.append, blind.machine)
+    world.scheduler.after(reads.FIRST_PATIENCE_S / 2, world.unmounted.append, blind.machine)
     await stalled(world, job, "no usable node can read", within_s=3 * NOTICED_S)
     mend()
     await finished(world, job, within_s=75)

@@ -8,8 +8,8 @@ import pytest
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.epochs import allocation
+from elastic_cp.protocol.listing.messages import ListInputs
 from elastic_cp.protocol.load import room
-from elastic_cp.protocol.load.messages import ListInputs
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.tensor.input import reading, whereabouts
 from elastic_cp.tensor.source import Batch

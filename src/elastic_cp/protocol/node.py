@@ -23,11 +23,13 @@ from elastic_cp.protocol.epochs.messages import Confirm, GetRoom, Open, Opened
 from elastic_cp.protocol.epochs.session import HeldBlock, KeptRows, Session
 from elastic_cp.protocol.jobs.election import Election
 from elastic_cp.protocol.jobs.leader import Leader
+from elastic_cp.protocol.listing import messages as listing
+from elastic_cp.protocol.listing.lister import Lister
+from elastic_cp.protocol.listing.manifests import CheckClaims
 from elastic_cp.protocol.load import messages as load
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.keeping import Keeping
 from elastic_cp.protocol.load.labeller import Labeller
-from elastic_cp.protocol.load.object_listing import ListShare
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.following import Following
@@ -150,6 +152,7 @@ class Node:
         self._peers = Peers(host, self.handle)
         self._store = Store(host, self._peers)
         self._reader = Reader(host, self._store)
+        self._lister = Lister(host, self._reader)
         self._forwarder = Forwarder(host.me, self._peers)
         self._following = Following(host.me, self._peers)
         self._retentions = Retentions(self._peers, self._following)
@@ -182,11 +185,12 @@ class Node:
             storage.TakeStock: self._store.take_stock,
             storage.Scrub: self._store.scrub,
             storage.ListFolders: self._store.list_folders,
-            load.ListInputs: self._reader.list_inputs,
-            ListShare: self._reader.list_share,
-            load.Describe: self._reader.describe,
+            listing.ListInputs: self._lister.list_inputs,
+            listing.ListShare: self._lister.list_share,
+            listing.Describe: self._reader.describe,
             SumBy: Summer(host, self._peers, self._reader).sum_by,
-            load.HashInput: self._reader.hash_input,
+            listing.HashInput: self._reader.hash_input,
+            CheckClaims: self._reader.check_claims,
             Render: self._render,
             GetTimeline: self._timeline,
         }

@@ -16,8 +16,8 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.epochs.view import some
-from elastic_cp.protocol.load.census import Census, differs
-from elastic_cp.protocol.load.messages import Listing, ListInputs, Trouble
+from elastic_cp.protocol.listing.census import Census, differs
+from elastic_cp.protocol.listing.messages import Listing, ListInputs, Trouble
 from elastic_cp.tensor.input import access, whereabouts
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.search import Search, unmatched

@@ -26,7 +26,7 @@ from elastic_cp.cluster.storage import disk
 from elastic_cp.cluster.storage.mount_points import MountPoints
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
 from elastic_cp.protocol.core.tasks import first
-from elastic_cp.protocol.load import late_mounts
+from elastic_cp.protocol.listing import late_mounts
 from elastic_cp.tensor.input import whereabouts
 
 SWITCH_INTERVAL_S = 0.0005

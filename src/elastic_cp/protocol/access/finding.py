@@ -8,12 +8,13 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.jobs.messages import NodeStatus
-from elastic_cp.protocol.load import census, late_mounts
-from elastic_cp.protocol.load.messages import Listing, ListInputs, Trouble
-from elastic_cp.protocol.load.object_listing import ListShare
+from elastic_cp.protocol.listing import census, late_mounts
+from elastic_cp.protocol.listing.messages import Listing, ListInputs, ListShare, Trouble
 from elastic_cp.protocol.nodes.roll_call import RollCall
+from elastic_cp.tensor.input.search import Manifest
 
 OBJECT_TIMEOUT_S = 60.0
 
@@ -50,6 +51,20 @@ async def take_census(
     known = [*(node.member for node in nodes), *(await control.registry.roster()).members.values()]
     seen = await late_mounts.as_last_seen(control.registry, known, answers)
     return census.take(request.patterns, dict(sorted(answers.items())), *seen)
+
+
+async def whole_input(
+    control: Control, patterns: Sequence[str], nodes: Sequence[NodeStatus], faulty: set[str]
+) -> tuple[list[Source], set[Manifest]]:
+    """Adds to `faulty` the machines that the input can do without, and that cannot read it."""
+    if not any(node.alive for node in nodes):
+        raise Unreachable("no node of the cluster is running")
+    found = await take_census(control, nodes, ListInputs(tuple(patterns)))
+    if (sources := found.whole()) is None:  # Their files would pass for an outage.
+        state = "cannot tell which files it has" if found.unknown[0] in found.troubles else "is down"
+        raise Unreachable(f"{found.unknown[0]} {state}, and may hold input files{found.why()}")
+    faulty.update(found.troubles, found.bare)
+    return sources, found.manifests
 
 
 async def sees_objects(control: Control, url: str) -> bool | None:

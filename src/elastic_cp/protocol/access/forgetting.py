@@ -7,7 +7,7 @@ from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.records import Mounts
 from elastic_cp.protocol.epochs.view import some
-from elastic_cp.protocol.load.messages import ListInputs
+from elastic_cp.protocol.listing.messages import ListInputs
 from elastic_cp.protocol.storage.inventory import Inventory
 
 LISTING_TIMEOUT_S = 30.0

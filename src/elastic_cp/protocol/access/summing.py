@@ -23,14 +23,16 @@ from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.epochs.allocation import Borrow
-from elastic_cp.protocol.jobs.messages import NodeStatus
-from elastic_cp.protocol.load import census, listing
-from elastic_cp.protocol.load.messages import Describe, HashInput, ListInputs
+from elastic_cp.protocol.listing import manifests
+from elastic_cp.protocol.listing.inputs import refuse_twins
+from elastic_cp.protocol.listing.messages import Describe, HashInput
+from elastic_cp.protocol.listing.reads import machine_at_fault
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
 from elastic_cp.tensor import margins
 from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.input.reading import merge_schemas
+from elastic_cp.tensor.input.search import Manifest
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputOptions, Schema
 
@@ -78,8 +80,8 @@ async def sum_on_nodes(
         raise Unreachable("a node was lost")
 
     async def attempt() -> Margin:
-        listed = _sources(control, patterns, nodes, faulty)
-        sources = await first(listed, until_one_is_lost([node.address for node in alive]))
+        listed = finding.whole_input(control, patterns, nodes, faulty)
+        sources, claimed = await first(listed, until_one_is_lost([node.address for node in alive]))
         borrow = Borrow(name, asked_at, sources)
         try:
             while (loan := await control.ask_leader(borrow)) and loan.workers is None:
@@ -88,14 +90,22 @@ async def sum_on_nodes(
                 raise Unreachable("no answer from the coordinator")
             shares = _shares(sources, loan.workers or (), alive, faulty)
             return await first(
-                add_up(sources, shares), until_one_is_lost([s.address for s in shares], borrow)
+                add_up(sources, claimed, shares), until_one_is_lost([s.address for s in shares], borrow)
             )
         finally:
             await control.ask_leader(replace(borrow, seconds=0))
 
-    async def add_up(sources: list[Source], shares: tuple[Share, ...]) -> Margin:
+    async def add_up(sources: list[Source], claimed: set[Manifest], shares: tuple[Share, ...]) -> Margin:
         readers = {source.name: share.address for share in shares for source, _ in share.pieces}
-        await listing.refuse_twins(sources, lambda s: control.network.call(readers[s.name], HashInput(s)))
+        await manifests.check(
+            patterns,
+            sources,
+            claimed,
+            options,
+            lambda source: _able(source, alive, faulty),
+            lambda node, request: control.network.call(node.address, request),
+        )
+        await refuse_twins(sources, lambda s: control.network.call(readers[s.name], HashInput(s)))
 
         async def describe(share: Share) -> list[tuple[Source, Schema | None]]:
             sources = tuple(source for source, piece in share.pieces if piece == 0)
@@ -121,25 +131,16 @@ async def sum_on_nodes(
         except (Refused, Unreachable) as error:
             if isinstance(error, Refused) and error.code == "input":
                 raise InputError(str(error)) from None
-            if isinstance(error, Refused) and (machine := census.machine_at_fault(error)):
+            if isinstance(error, Refused) and (machine := machine_at_fault(error)):
                 faulty.add(machine)
             failure = error
         await asyncio.sleep(PAUSE_S)
     raise ElasticError(f"the nodes could not read the input: {failure}")
 
 
-async def _sources(
-    control: Control, patterns: Sequence[str], nodes: Sequence[NodeStatus], faulty: set[str]
-) -> list[Source]:
-    """Adds to `faulty` the machines that the input can do without, and that cannot read it."""
-    if not any(node.alive for node in nodes):
-        raise Unreachable("no node of the cluster is running")
-    found = await finding.take_census(control, nodes, ListInputs(tuple(patterns)))
-    if (sources := found.whole()) is None:  # Their files would pass for an outage.
-        state = "cannot tell which files it has" if found.unknown[0] in found.troubles else "is down"
-        raise Unreachable(f"{found.unknown[0]} {state}, and may hold input files{found.why()}")
-    faulty.update(found.troubles, found.bare)
-    return sources
+def _able(source: Source, alive: Sequence[Member], faulty: Collection[str]) -> list[Member]:
+    able = [node for node in alive if not source.machines or node.machine in source.machines]
+    return [node for node in able if node.machine not in faulty] or able
 
 
 def _shares(
@@ -149,8 +150,7 @@ def _shares(
     pieces: dict[str, list[tuple[Source, int]]] = defaultdict(list)
     borrowed = set(lent)
     for source in sources:
-        able = [node for node in alive if not source.machines or node.machine in source.machines]
-        able = [node for node in able if node.machine not in faulty] or able
+        able = _able(source, alive, faulty)
         able = [node for node in able if node in borrowed] or able
         for piece in range(source.file.pieces):
             pieces[min(able, key=lambda node: len(pieces.get(node.address, ()))).address].append(

@@ -18,7 +18,9 @@ from elastic_cp.protocol.epochs.view import (
     Recover,
     View,
 )
-from elastic_cp.protocol.load import copies, listing, loading
+from elastic_cp.protocol.listing.inputs import fixed_inputs
+from elastic_cp.protocol.listing.readers import note_blind
+from elastic_cp.protocol.load import copies, loading
 from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train import predicting, ranks, restoring, resuming
 from elastic_cp.protocol.train.resuming import Start
@@ -60,7 +62,7 @@ class Attempt:
             return restoring.require_files(self.view, layout)
         self._writer.enter("list")
         async with self._past_blind_machines():
-            self.inputs = await listing.fixed_inputs(self.view)
+            self.inputs = await fixed_inputs(self.view)
 
     async def fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
         view, writer = self.view, self._writer
@@ -87,7 +89,7 @@ class Attempt:
         except Refused as refusal:
             if refusal.code != "unseen":
                 raise
-            await listing.note_blind(self.view, (await listing.fixed_inputs(self.view)).sources, refusal)
+            await note_blind(self.view, (await fixed_inputs(self.view)).sources, refusal)
             raise Recover(str(refusal)) from None
 
     async def _search_and_train(

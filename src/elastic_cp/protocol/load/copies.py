@@ -15,9 +15,10 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import UNSAVED, Folder, JobRecord, Layout, Stored
 from elastic_cp.protocol.core.tasks import Signal, every, first
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, by_node, some
+from elastic_cp.protocol.listing.inputs import fixed_inputs
+from elastic_cp.protocol.listing.readers import is_at_hand, note_blind
 from elastic_cp.protocol.load import loading, room, shuffling
 from elastic_cp.protocol.load import messages as m
-from elastic_cp.protocol.load.listing import fixed_inputs, is_at_hand, note_blind
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.messages import AwaitCopies, Located
 

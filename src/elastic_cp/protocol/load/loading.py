@@ -17,10 +17,10 @@ from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout, Source
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.allocation import block_count
 from elastic_cp.protocol.epochs.view import Recover, View, by_node, some
+from elastic_cp.protocol.listing.readers import check_readers, readers
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import rewrites, room, shuffling
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
-from elastic_cp.protocol.load.listing import check_readers, readers
 from elastic_cp.tensor import needs
 from elastic_cp.tensor.calendar import asked_for, partial_days, slight_days, weekday_hours
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards, threads_for

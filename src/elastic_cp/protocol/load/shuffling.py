@@ -10,8 +10,8 @@ from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.load import messages as m
-from elastic_cp.protocol.load.listing import readers
 from elastic_cp.protocol.load.room import host_memory
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.needs import SHARE_FOR_READING

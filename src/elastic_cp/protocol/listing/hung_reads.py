@@ -17,7 +17,7 @@ from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.epochs.stalls import LONGEST_RETRY_S, LOOK_EVERY_S
 from elastic_cp.protocol.epochs.view import Hindrance, View, some
-from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.listing import messages as m
 from elastic_cp.tensor.input import search
 
 MOST_TRIED_FILES = MOST_WATCHED = 8

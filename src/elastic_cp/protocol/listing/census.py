@@ -18,16 +18,15 @@ from msgspec.structs import replace
 from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.core.ports import Member, Refused
+from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Mounts, Source
 from elastic_cp.protocol.epochs.view import some
-from elastic_cp.protocol.load.late_mounts import lacked_with
-from elastic_cp.protocol.load.messages import Listing, Trouble
+from elastic_cp.protocol.listing.late_mounts import lacked_with
+from elastic_cp.protocol.listing.messages import Listing, Trouble
 from elastic_cp.tensor.input import search, whereabouts
 from elastic_cp.tensor.input.access import is_within
 from elastic_cp.tensor.source import InputFile
 
-_BY_A_FAULT = ", by a fault on "
 _ANOTHER_SERVER = "{} had another server mounted there than the others, or the same by another name"
 
 
@@ -44,6 +43,7 @@ class Census:
     """The machines that do not see the input, although its files are recorded as being on all."""
     doubts: dict[str, str] = field(default_factory=dict)
     """By machine, why it is not taken to share the others' server."""
+    manifests: set[search.Manifest] = field(default_factory=set)
 
     def whole(self) -> list[Source] | None:
         """None while a machine must be waited for. Raises InputError if waiting would not help."""
@@ -142,7 +142,15 @@ def take(
     if not (listings and placement.share_a_host(known)):
         unknown |= {machine for machine in disks.keys() - answers.keys() if not has_no_more(machine)}
     lacking = _unmounted(answers, was_theirs) if searched else {}
-    return Census(sources, unmatched, sorted({*unknown, *lacking}), troubles | lacking, bare, doubts)
+    return Census(
+        sources,
+        unmatched,
+        sorted({*unknown, *lacking}),
+        troubles | lacking,
+        bare,
+        doubts,
+        {each for answer in answers.values() for each in answer.manifests},
+    )
 
 
 def _with_links(disks: whereabouts.Disks, note: Mounts, patterns: Sequence[str]) -> whereabouts.Disks:
@@ -179,16 +187,6 @@ def _without_the_mount(listings: Mapping[str, Listing]) -> frozenset[str]:
     if not is_one or not whereabouts.are_one(each.whereabouts for each in having):
         return frozenset()
     return frozenset(machine for machine, listing in listings.items() if not listing.files)
-
-
-def fault_text(error: InputError, machine: str) -> str:
-    return f"{error}{_BY_A_FAULT}{machine}"
-
-
-def machine_at_fault(refusal: Refused) -> str | None:
-    """The machine whose disk or mount failed a read, if that is what the refusal says."""
-    _, found, machine = str(refusal).rpartition(_BY_A_FAULT)
-    return machine if found and refusal.code == "unseen" else None
 
 
 def _source(copies: dict[str, InputFile], machines: int) -> Source:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core.ports import Host, Member
 from elastic_cp.protocol.core.records import Mounts
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.load.messages import Listing
+from elastic_cp.protocol.listing.messages import Listing
 from elastic_cp.tensor.input.access import is_within
 from elastic_cp.tensor.input.whereabouts import is_a_server
 

@@ -1,0 +1,146 @@
+"""Fixes a job's list of input files, with their fingerprints and their schema."""
+
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+
+from elastic_cp import objects
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.ports import Member, Refused
+from elastic_cp.protocol.core.records import Inputs, Source
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.view import Hindrance, Superseded, View, some
+from elastic_cp.protocol.listing import census, hung_reads, late_mounts, manifests
+from elastic_cp.protocol.listing import messages as m
+from elastic_cp.protocol.listing.readers import note_blind, readers
+from elastic_cp.protocol.listing.shares import list_in_shares
+from elastic_cp.tensor.input import files, reading, search
+from elastic_cp.tensor.source import Schema
+
+OUTSIDER_TIMEOUT_S = 30.0
+
+
+async def fixed_inputs(view: View) -> Inputs:
+    record, registry = view.writer.record, view.cluster.registry
+    if inputs := await registry.inputs(record):
+        if not inputs.sources:  # The job has been deleted.
+            raise Superseded
+        return inputs
+    hung_reads.note_reported(view)
+    machines = {node.machine for node in view.cluster.members.alive()}
+    if record.uploads:  # Their client has checked the manifests.
+        sources, claimed = [Source(each.file, upload=each) for each in record.uploads], set[search.Manifest]()
+    else:
+        listed, claimed = await _list(view)
+        sources = _as_submitted(view, listed)
+    while True:  # Not a new listing, which would leave out a file that has just gone missing.
+        try:
+            await manifests.check(
+                view.spec.inputs, sources, claimed, view.spec.options, partial(readers, view), view.call
+            )
+            await refuse_twins(sources, lambda s: view.call(readers(view, s)[0], m.HashInput(s)))
+            schema = await _describe(view, sources)
+            break
+        except Refused as refusal:
+            if refusal.code != "unseen":
+                raise
+            await note_blind(view, sources, refusal)
+    names = tuple(mode.name for mode in schema.modes)
+    if record.warm_start and sorted(record.warm_start.modes) != sorted(names):
+        raise InputError(
+            f"the warm start has the modes {', '.join(record.warm_start.modes)}, "
+            f"but the input has {', '.join(names)}"
+        )
+    without = {name for s in sources if not s.machines for name in view.blind.machines.get(s.name, ())}
+    return await registry.fix_inputs(
+        record, Inputs(tuple(sources), schema, tuple(sorted(machines - without)))
+    )
+
+
+async def _describe(view: View, sources: list[Source]) -> Schema:
+    shares = defaultdict(list)
+    for index, source in enumerate(sources):
+        able = readers(view, source)
+        shares[able[index % len(able)]].append(source)
+    described = await view.each(shares, lambda node: m.Describe(tuple(shares[node]), view.spec.options))
+    found = [
+        (source.file, schema)
+        for node, schemas in described.items()
+        for source, schema in zip(shares[node], schemas, strict=True)
+        if schema is not None
+    ]
+    if not found:
+        raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
+    start = view.writer.record.warm_start
+    fitted = start.modes if start and view.spec.assigns else None
+    return reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path), view.spec.options, fitted)
+
+
+def _as_submitted(view: View, sources: list[Source]) -> list[Source]:
+    """A job of an earlier release keeps its choice of files. An assignment only borrows its edition."""
+    spec = view.spec
+    kept = [each for each in sources if search.was_taken(spec.options.reader_edition, spec.inputs, each.name)]
+    return kept if kept and not spec.assigns else sources
+
+
+async def _list(view: View) -> tuple[list[Source], set[search.Manifest]]:
+    known = [presence.member for presence in view.cluster.members.nodes.values()]
+    one_disk = placement.share_a_host(known) and len(view.workers) == len(known) and not view.hung
+    if one_disk or all(map(objects.is_url, view.spec.inputs)):
+        found, claimed = await list_in_shares(view)
+        if found:
+            return list(map(Source, found)), claimed
+    answers = await _ask_each_machine(view)
+    seen = await late_mounts.as_last_seen(view.cluster.registry, known, answers)
+    found_by = census.take(view.spec.inputs, answers, *seen)
+    if (sources := found_by.whole()) is None:
+        hung = [node for node in _listers(view) if node.machine in view.hung.keys() & found_by.unknown]
+        raise Hindrance(
+            f"waiting for {some(found_by.unknown)}, which may hold input files{found_by.why()}",
+            partial(hung_reads.until_one_lists, view, hung) if hung else None,
+        )
+    passed_over = {name: each for name, each in found_by.troubles.items() if name not in view.hung}
+    if blind := found_by.bare.union(passed_over):
+        for source in sources:
+            view.blind.machines.setdefault(source.file.path, set()).update(blind)
+    if passed_over:
+        view.blind.faults |= {name: each.text for name, each in passed_over.items() if each.is_fault}
+        said = some(sorted({each.text for each in passed_over.values()}), 1)
+        text = f"{said}; other machines read instead of {some(sorted(passed_over))}"
+        await view.writer.write(lambda record: view.writer.noted(record, text, failure=True))
+    return sources, found_by.manifests
+
+
+def _listers(view: View) -> list[Member]:
+    machines = placement.by_machine(view.cluster.members.alive())
+    return [max(nodes, key=lambda node: node.id in view.by_id) for nodes in machines]
+
+
+async def _ask_each_machine(view: View) -> dict[str, m.Listing]:
+    patterns = view.spec.inputs
+
+    async def listing(node: Member) -> m.Listing | None:
+        if node.id not in view.by_id:
+            # Its loss does not end the epoch, so it cannot be waited for without end.
+            asking = ask(view.cluster.peers, node.address, m.ListInputs(patterns), OUTSIDER_TIMEOUT_S)
+            return await view.cluster.members.while_alive(node, asking)
+        try:
+            return await hung_reads.list_on(view, node, patterns)
+        except Refused as refusal:
+            if refusal.code != "hung":
+                raise
+            return m.Listing(trouble=m.Trouble(str(refusal)))
+
+    asked = _listers(view)
+    # No machine has objects of its own, and each listing costs requests.
+    if all(map(objects.is_url, patterns)):
+        asked = sorted(asked, key=lambda node: node.id not in view.by_id)[:2]
+    replies = await every(map(listing, asked))
+    return {node.machine: reply for node, reply in zip(asked, replies, strict=True) if reply is not None}
+
+
+async def refuse_twins(sources: Sequence[Source], hash_of: Callable[[Source], Awaitable[str]]) -> None:
+    by_file = {source.file: source for source in sources}
+    files.refuse_twins({file: await hash_of(by_file[file]) for file in files.suspected_twins(by_file)})
