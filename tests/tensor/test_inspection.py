@@ -14,13 +14,13 @@ def test_a_small_input_is_counted_exactly(tmp_path):
     ]
     write(tmp_path / "a.csv", "card,stop,time\n" + "".join(taps) + ",hub,2024-01-01 08:00\n")
     found = inspect([str(tmp_path)], InputOptions(modes=("card", "stop", "time:hour"), drop_incomplete=True))
-    card, stop, _ = found.modes
+    _, stop, _ = found.modes
     assert [(mode.size, mode.size_exact, mode.label_type) for mode in found.modes] == [
         (200, True, "int64"),
         (20, True, "string"),
         (24, True, "int64"),
     ]
-    assert (stop.busiest_share, stop.busy_share, stop.busiest[0], card.busiest) == (0.5, 0.5, "hub", ())
+    assert (stop.busiest_share, stop.busy_share, stop.busiest[0]) == (0.5, 0.5, "hub")
     assert (found.rows, found.dropped, found.complete, found.value) == (1000, 1, True, None)
     assert found.rows_by_day == {"2024-01-01": 600, "2024-01-02": 400}
     assert found.version_bytes == 4 * 32 * 244 < found.memory_bytes

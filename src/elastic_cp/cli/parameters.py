@@ -117,7 +117,10 @@ class InputFlags:
     ] = None
     since: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The first date to keep.")] = None
     until: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The last date to keep.")] = None
-    closed: Annotated[str | None, _input(metavar="DATES", help="Dates that rightly have no rows.")] = None
+    closed: Annotated[
+        str | None,
+        _input(metavar="DATES", help="Dates that rightly have no rows, such as sun,2024-12-24..2024-12-26."),
+    ] = None
     leave_out: Annotated[
         list[str] | None,
         _input(metavar="MODE=FILE", help="Leave out the rows of the labels in this file, one a line."),

@@ -96,14 +96,17 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
     """The rank and the options, as plain values of the right types and within their limits."""
     if unknown := options.keys() - Options.__annotations__.keys():
         raise InputError(f"unknown option {min(unknown)!r}; there are {', '.join(Options.__annotations__)}")
-    values = {}
-    for name, value in {"rank": rank, **options}.items():
+    values: dict[str, Any] = {}
+    for name, value in sorted({"rank": rank, **options}.items(), key=lambda item: item[0] == "closed"):
         flag = "--" + name.replace("_", "-")
         try:
             plain = read_lists(value) if name == "leave_out" and value else value
             plain = _day(flag, value) if name in ("since", "until") else plain
             if value is not None and name == "closed":
-                plain = [_day(flag, day) for day in _listed(value)]
+                from elastic_cp.tensor.closed_dates import spelled_out  # It imports NumPy.
+
+                days = spelled_out(_listed(value), values.get("since"), values.get("until"))
+                plain = [_day(flag, day) for day in days]
             plain = _listed(value) if value is not None and name in ("key", "public") else plain
             plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())
             values[name] = msgspec.convert(plain, _CHECKED_AS.get(name, int))

@@ -12,10 +12,8 @@ import msgspec
 import numpy as np
 import xxhash
 
+from elastic_cp.tensor.input.stamps import Stamp
 from elastic_cp.tensor.source import NOTHING_SEEN, Seen
-
-Stamp = tuple[int, int, int]
-"""A file's size, its time and its inode's change time."""
 
 
 def stamp_hashes(piece: int, stamp: Stamp | None) -> tuple[int, int]:

@@ -59,7 +59,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     key: tuple[str, ...] | None = None
     """The columns that identify a row."""
     allow_overlap: bool = False
-    multiline: bool = False
+    multiline: bool = True
+    """Quoted cells may hold line breaks. The default is for what earlier releases stored."""
     value_is: Literal["count", "amount"] | None = None
     thousands: str | None = None
     columns: tuple[str, ...] | None = None
@@ -86,7 +87,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
             for mode, labels in (values.get("leave_out") or {}).items()
             if labels
         ]
-        return msgspec.convert({**values, "leave_out": lists, "reader_edition": 6}, InputOptions)
+        own = {"multiline": bool(values.get("multiline")), "leave_out": lists, "reader_edition": 6}
+        return msgspec.convert({**values, **own}, InputOptions)
 
     @property
     def first_edition(self) -> bool:

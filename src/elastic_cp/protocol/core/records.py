@@ -152,11 +152,11 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     days: tuple[int, ...] = ()
     """Those that the timestamps fall on, counted from 1970."""
     slight_days: tuple[int, ...] = ()
-    """Those of them that are no day of their own, as `calendar.slight_days` decides."""
+    """The last of them, if it only completes the first."""
     partial_days: tuple[int, ...] = ()
-    """Those of them in which the input is cut."""
+    """Those at an end that may not be whole."""
     weekday_hours: tuple[tuple[int, int], ...] = ()
-    """As `calendar.weekday_hours` gives them."""
+    """As `calendar.WeekdayHours` explains them."""
     layer_sizes: tuple[tuple[int, ...], ...]
     """By mode, then layer."""
     dictionaries: Folder

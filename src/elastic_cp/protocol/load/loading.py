@@ -22,9 +22,9 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import rewrites, room, shuffling
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.tensor import needs
-from elastic_cp.tensor.calendar import asked_for, partial_days, slight_days, weekday_hours
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards, threads_for
 from elastic_cp.tensor.input.overlaps import refuse_scattered
+from elastic_cp.tensor.period import checked_period
 from elastic_cp.tensor.receipts import Receipts
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.survey import Survey, estimate_sizes, merge_surveys
@@ -77,6 +77,7 @@ async def load(view: View, inputs: Inputs) -> None:
         raise _no_entries(inputs)
     if not writer.record.warm_start:
         spec.options.require_lists_used(built[0].seen)
+    period = checked_period(built[0].seen.hours, spec.options)
     refuse_scattered(inputs.schema, built[0].seen.sightings)
     await refuse_two_spellings(view, inputs.schema, built[0].seen, dictionaries)
     problem = await admitted(view, problem, inputs.schema, dictionaries)
@@ -86,7 +87,6 @@ async def load(view: View, inputs: Inputs) -> None:
         view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem)), view.confirm()
     )
     terms = list(itertools.chain(*measured.values()))
-    days = asked_for(built[0].seen.hours, spec.options.span)
     layout = Layout(
         epoch=view.epoch.number,
         schema=_resolve_label_types(inputs.schema, saved),
@@ -96,10 +96,7 @@ async def load(view: View, inputs: Inputs) -> None:
         baseline=Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms)),
         repeats=sum(block.repeats for block in built),
         dropped=built[0].dropped,
-        days=tuple(day for day, _ in days),
-        slight_days=slight_days(days),
-        partial_days=partial_days(days),
-        weekday_hours=weekday_hours(days),
+        **period._asdict(),
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),

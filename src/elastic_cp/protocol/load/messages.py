@@ -85,7 +85,7 @@ class Shuffle(Request[int], frozen=True):
 
 
 class ReadStamps(Request[list[tuple[int, int, int] | None]], frozen=True):
-    """Answered with each file's `whereabouts.stamp`, or with nothing if that hangs."""
+    """Answered with each file's stamp, or with nothing if that hangs."""
 
     epoch: Epoch
     paths: tuple[str, ...]

@@ -14,7 +14,8 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.shuffling import pieces_of
-from elastic_cp.tensor.receipts import Receipts, Stamp, stamp_hashes
+from elastic_cp.tensor.input.stamps import Stamp
+from elastic_cp.tensor.receipts import Receipts, stamp_hashes
 
 
 async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts]) -> bool:

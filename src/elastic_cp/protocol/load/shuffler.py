@@ -19,10 +19,12 @@ from elastic_cp.protocol.load.post import Post
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor import shuffle
 from elastic_cp.tensor.draft import Draft
-from elastic_cp.tensor.input import small_files, whereabouts
+from elastic_cp.tensor.input import small_files
+from elastic_cp.tensor.input import stamps as file_stamps
 from elastic_cp.tensor.input.reading import Joined
+from elastic_cp.tensor.input.stamps import Stamp
 from elastic_cp.tensor.needs import Extent
-from elastic_cp.tensor.receipts import Stamp, Stretch, stamp_hashes
+from elastic_cp.tensor.receipts import Stretch, stamp_hashes
 from elastic_cp.tensor.source import NOTHING_SEEN, Batch
 from elastic_cp.tensor.survey import Survey, survey
 
@@ -86,7 +88,7 @@ class Shuffler:
 
         def stamped(source: Source) -> Source:
             if not (source.upload or objects.is_url(source.name) or source.name in stamps):
-                stamps.setdefault(source.name, whereabouts.stamp(source.name))
+                stamps.setdefault(source.name, file_stamps.stamp(source.name))
             return source
 
         def read(order: m.ReadOrder) -> Iterator[Batch]:
@@ -132,7 +134,7 @@ class Shuffler:
         def stamps(on_step: OnStep) -> Iterator[Stamp | None]:
             for path in request.paths:
                 on_step(path)
-                yield whereabouts.stamp(path)
+                yield file_stamps.stamp(path)
 
         with contextlib.suppress(Refused):
             if set(request.paths).isdisjoint(self._reader.hung()):
@@ -147,11 +149,11 @@ class Shuffler:
             for path, before in stamps.items():
                 on_step(path)
                 if compares:
-                    if whereabouts.stamp(path) != before and digests.differ(self._batches, path, on_step):
+                    if file_stamps.stamp(path) != before and digests.differ(self._batches, path, on_step):
                         return path
                 elif (
                     before
-                    and (after := whereabouts.stamp(path))
+                    and (after := file_stamps.stamp(path))
                     and before[:2] == after[:2]
                     and before != after
                 ):

@@ -15,8 +15,10 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.tensor import needs
+from elastic_cp.tensor.closed_dates import missing_days, require_dates
 from elastic_cp.tensor.grid import choose_grid, threads_for
 from elastic_cp.tensor.input import files as input_files
+from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.input.reading import (
     FirstBad,
@@ -60,7 +62,10 @@ class ModeFacts(msgspec.Struct, frozen=True, kw_only=True):
     """Of all rows, held by the busiest 5% of labels. None if there are too many labels to count."""
     skew_exact: bool
     busiest: tuple[str, ...]
-    """Empty for the longest mode, whose labels may name people."""
+    is_private: bool = False
+    """If so, `busiest` is empty."""
+    gives_dates: bool = False
+    """Whether `rows_by_day` is of its column."""
 
 
 class FileFacts(msgspec.Struct, frozen=True, kw_only=True):
@@ -108,6 +113,7 @@ def inspect(
     """
     first_bad = loss_named(loss).first_bad
     files = input_files.local_files(patterns)
+    manifests.check_here(patterns, files, options)
     with resources.thread_pool(min(resources.cores(), _MOST_THREADS)) as pool:
         schema = read_schemas(files, options, pool)
         pieces = pieces_of(files)
@@ -119,6 +125,7 @@ def inspect(
             list(pool.map(census.sketch, pieces))
             list(pool.map(census.seek_lists, pieces))
     options.require_lists_used(census.seen)
+    require_dates(census.seen.hours, options)
     census.refuse_two_spellings()
     refuse_scattered(schema, census.seen.sightings)
     return census.report(files, Settings(rank=rank, loss=loss), nodes)
@@ -226,7 +233,7 @@ class _Census:
 
     def seek_lists(self, piece: Piece) -> None:
         """A fit refuses a list that matches no row, and a sample may miss the few rows that it matches."""
-        if self._options.unused_lists(self.seen):
+        if self._options.unused_lists(self.seen) or missing_days(self.seen.hours, self._options):
             for batch in read_whole(piece, self._schema, self._options, self._first_bad):
                 with self._lock:
                     self.seen |= batch.seen
@@ -263,8 +270,8 @@ class _Census:
             _mode_facts(*parts, complete=complete)
             for parts in zip(self._schema.modes, self._counts, shares, strict=False)
         ]
-        longest = max(range(len(modes)), key=lambda position: modes[position].size)
-        modes[longest] = replace(modes[longest], busiest=())
+        dated = self._schema.dated_mode
+        modes = [replace(mode, gives_dates=bool(dated and dated.name == mode.name)) for mode in modes]
         rank, shape = settings.rank, [mode.size for mode in modes]
         threads = threads_for(shape, rows, [nodes], settings)
         grid = choose_grid(seen, rows, self._schema, nodes // threads, None, "hash", threads)

@@ -119,7 +119,7 @@ class _Rows:
         labels = list(map(self._labels, schema.modes))
         values = self._values(schema.value, first_bad)
         hours: DayHours = ()
-        if dated := next((mode for mode in schema.modes if mode.time_part and not mode.undated), None):
+        if dated := schema.dated_mode:
             hours = hours_in(self._seconds[dated.name], None if schema.value is None else values)
         signs = (
             signs_in(mode, own)
