@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.core import bounds
+from elastic_cp.protocol.core.folders import FolderRecord
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, Roster
 from elastic_cp.protocol.core.rollback import Rollback
@@ -214,6 +215,13 @@ class Registry:
     async def update_rollback(self, change: Callable[[Rollback], Rollback]) -> Rollback:
         """`change` may be applied twice, so it must be idempotent."""
         return await self._swap("rollback", Rollback, lambda found: change(found or Rollback()))
+
+    async def folders(self) -> FolderRecord:
+        return await self._read("folders", FolderRecord) or FolderRecord()
+
+    async def change_folders(self, change: Callable[[FolderRecord], FolderRecord]) -> FolderRecord:
+        """`change` may be applied twice, so it must be idempotent."""
+        return await self._swap("folders", FolderRecord, lambda found: change(found or FolderRecord()))
 
     async def mounts(self, machine: str) -> Mounts:
         return await self._read(f"mounted/{machine}", Mounts) or Mounts()
