@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -36,7 +37,7 @@ HOURS = {"modes": ["x", "y:hour-of-week"]}
 def test_stored_options_give_the_labels_that_they_gave(tmp_path, contents, options, labels):
     for number, content in enumerate(contents):
         write(tmp_path / f"{number}.{'csv' if isinstance(content, str) else 'parquet'}", content)
-    options = replace(InputOptions.for_new_job(options), reader_edition=4)
+    options = msgspec.convert(options | {"reader_edition": 4}, InputOptions)
     files = list_files([str(tmp_path)], None)
     with ThreadPoolExecutor(1) as pool:
         schema = read_schemas(files, options, pool)

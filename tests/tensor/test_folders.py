@@ -108,7 +108,7 @@ def write_small_files(folder, seed):
 
 
 def joined(files):
-    options = InputOptions.for_new_job({"drop_incomplete": True})
+    options = InputOptions.for_new_job({"drop_incomplete": True, "multiline": True})
     with ThreadPoolExecutor(1) as pool:
         return read_joined(files, read_schemas(files, options, pool), options, lambda values: None)
 

@@ -1,5 +1,7 @@
 """No row vanishes into a quote, a stretch of zeros or a skipped part, and no header becomes a row."""
 
+import random
+
 import pytest
 
 from elastic_cp.errors import InputError
@@ -7,6 +9,12 @@ from elastic_cp.errors import InputError
 from .reading_support import cut_finely, read, write
 
 HEADER = ("card", "station", "remark", "fare")
+
+
+def read_once_told(path, **options):
+    with pytest.raises(InputError, match="say --multiline"):
+        read(path, **options)
+    return read(path, multiline=True, **options)
 
 
 def remarks(cells, sep=",", end="\n", rows=400):
@@ -32,11 +40,31 @@ def test_rows_between_two_stray_quotes_are_not_swallowed(tmp_path, sep, first, s
         read(path, modes=["card", "station"])
 
 
+def test_a_quote_that_is_closed_within_a_cell_is_stray_even_with_multiline(tmp_path):
+    path = write(tmp_path / "taps.csv", remarks({150: '"gate open', 160: '"gate open'}))
+    with pytest.raises(InputError, match=r"line 152: .*quote"):
+        read(path, modes=["card", "station"], multiline=True)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_without_multiline_each_line_is_a_row_or_the_file_is_refused(tmp_path, monkeypatch, seed):
+    cut_finely(monkeypatch)
+    rng = random.Random(seed)
+    at, strays = rng.randrange(390), ['"', '" ', '"a', 'a"', '""', '"a, b', '"a""', '"a"b']
+    cells = {at + gap: rng.choice(strays) for gap in (0, rng.choice([1, 2, 9]))}
+    path = write(tmp_path / "taps.csv", remarks(cells, end=rng.choice(["\n", "\r\n", "\r"])))
+    if opened := [n for n, cell in cells.items() if cell not in ('a"', '""', '"a"b')]:
+        with pytest.raises(InputError, match=rf"line {opened[0] + 2}: .*--multiline"):
+            read(path, modes=["card", "station"])
+    else:
+        assert len(read(path, modes=["card", "station"]).rows) == 400
+
+
 @pytest.mark.parametrize("lines", [2, 3, 6])
 def test_a_title_of_several_lines_of_prose_is_no_stray_quote(tmp_path, lines):
     title = "\n".join(f"Excludes staff, police, and {n} test cards." for n in range(lines))
     text = f'"{title}",,\r\n,,\r\nstation,hour,count\r\n' + "".join(f"S{n},{n % 24},2\r\n" for n in range(50))
-    assert len(read(write(tmp_path / "taps.csv", text)).rows) == 50
+    assert len(read_once_told(write(tmp_path / "taps.csv", text)).rows) == 50
 
 
 def test_a_stray_quote_in_the_header_swallows_no_rows(tmp_path):
@@ -61,7 +89,8 @@ def test_a_stray_quote_in_the_header_swallows_no_rows(tmp_path):
 def test_quotes_that_swallow_nothing_are_read(tmp_path, monkeypatch, cell):
     cut_finely(monkeypatch)
     path = write(tmp_path / "taps.csv", remarks(dict.fromkeys(range(3, 400, 5), cell)))
-    assert [row[0] for row in read(path, modes=["card", "station"]).rows] == list(map(str, range(400)))
+    rows = (read_once_told if "\n" in cell else read)(path, modes=["card", "station"]).rows
+    assert [row[0] for row in rows] == list(map(str, range(400)))
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 """Columns that are rare or easily mistaken are read right, or refused with their cause."""
 
+import hashlib
 import random
 from decimal import Decimal
 
@@ -10,6 +11,7 @@ import pytest
 from elastic_cp.errors import InputError
 
 from .reading_support import read, write
+from .test_manifests import check, write_manifest
 
 LABELS = {"card": [1, 2], "stop": ["Elm", "Oak"]}
 
@@ -88,17 +90,22 @@ def test_without_a_checksum_a_damaged_file_can_equal_a_sound_one(tmp_path):
     assert damaged.read_bytes() == sound.read_bytes()
 
 
-@pytest.mark.xfail(strict=True, reason="the damaged file is byte for byte a sound file of other rows")
-def test_a_damaged_page_without_a_checksum_is_refused(tmp_path):
-    with pytest.raises(InputError):
-        read(flipped(tmp_path)[0])
+def test_a_damaged_page_without_a_checksum_is_refused_by_its_manifest(tmp_path):
+    path, _ = flipped(tmp_path)
+    intact = path.read_bytes().replace((1003).to_bytes(8, "little"), (1002).to_bytes(8, "little"))
+    write_manifest(tmp_path, {"path": path.name, "sha256": hashlib.sha256(intact).hexdigest()})
+    with pytest.raises(InputError, match=r"sha256.*damaged"):
+        check(path)
+    path.write_bytes(intact)
+    check(path)
 
 
-@pytest.mark.xfail(strict=True, reason="text that is cut between lines is byte for byte a shorter table")
-def test_text_that_is_cut_between_lines_is_refused(tmp_path):
+def test_text_that_is_cut_between_lines_is_refused_by_its_manifest(tmp_path):
     whole = "card,stop\n1,Elm\n2,Oak\n3,Elm\n"
-    with pytest.raises(InputError):
-        read(write(tmp_path / "a.csv", whole[: whole.index("3,")]))
+    write_manifest(tmp_path, {"path": "a.csv", "rows": 3})
+    check(write(tmp_path / "a.csv", whole))
+    with pytest.raises(InputError, match="as 3, but the file has 2"):
+        check(write(tmp_path / "a.csv", whole[: whole.index("3,")]))
 
 
 def test_a_part_of_a_time_needs_no_knowledge_of_its_stored_zone(tmp_path):

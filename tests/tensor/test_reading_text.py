@@ -74,7 +74,7 @@ def test_spreadsheet_forms_read_like_the_clean_file(tmp_path, text):
 )
 def test_bad_tables_name_the_place_and_cause(tmp_path, text, message):
     with pytest.raises(InputError, match=message):
-        read(write(tmp_path / "a.csv", text))
+        read(write(tmp_path / "a.csv", text), multiline="line 6" in message)
 
 
 def test_incomplete_rows_are_counted_but_empty_rows_are_not(tmp_path):
@@ -134,12 +134,12 @@ def random_table(seed):
 def test_pieces_hold_every_row_once_and_errors_find_their_line(tmp_path, monkeypatch, seed, name):
     cut_finely(monkeypatch)
     text, rows, starts = random_table(seed)
-    result = read(write(tmp_path / name, text))
+    result = read(write(tmp_path / name, text), multiline=True)
     assert result.rows == rows
     assert result.pieces > 3 or name.endswith(".gz")
     bad = random.Random(seed).randrange(len(rows))
     with pytest.raises(InputError, match=f"line {starts[bad]:,}, column 'count'"):
-        read(write(tmp_path / name, text.replace(str(1000 + bad), "-1")))
+        read(write(tmp_path / name, text.replace(str(1000 + bad), "-1")), multiline=True)
 
 
 def test_stray_quotes_do_not_confuse_the_pieces(tmp_path, monkeypatch):
@@ -167,7 +167,9 @@ def test_damaged_text_is_read_or_refused_but_never_crashes(tmp_path, monkeypatch
             )
         try:
             rows = read(
-                write(tmp_path / name, bytes(data)), modes=("one", "two:hour") if name == "b.csv" else None
+                write(tmp_path / name, bytes(data)),
+                modes=("one", "two:hour") if name == "b.csv" else None,
+                multiline=seed % 4 > 0,
             ).rows
         except InputError as error:
             assert name in str(error) or "no entries" in str(error)
@@ -188,7 +190,7 @@ def test_frostt_in_any_white_space(tmp_path, monkeypatch, seed):
         lines += rng.choice([[line]] * 50 + [[f" {line} "], ["", line], ["# note", line], [f"{line} # note"]])
     text = rng.choice(["\n", "\r\n"]).join(lines)
     name = rng.choice(["a.tns", "a.tns.gz"])
-    result = read(write(tmp_path / name, text))
+    result = read(write(tmp_path / name, text), multiline=True)
     assert result.rows == rows
     assert [mode.name for mode in result.schema.modes] == [f"mode{n + 1}" for n in range(order)]
     with pytest.raises(InputError, match=f"line {len(lines) + 1}: 2 fields"):
@@ -206,7 +208,7 @@ def test_frostt_in_any_white_space(tmp_path, monkeypatch, seed):
 )
 @pytest.mark.parametrize("name", ["a.tns", "a.txt"])
 def test_sptensor_headers_declare_the_shape(tmp_path, text, first, rows, name):
-    result = read(write(tmp_path / name, text))
+    result = read(write(tmp_path / name, text), multiline=True)
     assert result.rows == rows
     assert [mode.declared for mode in result.schema.modes] == [(first, 3), (first, 5)]
 

@@ -88,6 +88,9 @@ def main() -> None:
         for argument in sys.argv[1:]:
             require_utf8(argument)
         app(prog_name="elastic-cp")
+    except MemoryError as error:
+        say(f"error: out of memory ({error})" if str(error) else "error: out of memory")
+        sys.exit(FAILED)
     except (ElasticError, OSError) as error:
         say(f"error: {error}")
         sys.exit(

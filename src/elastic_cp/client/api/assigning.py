@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+from collections.abc import Sequence
+from datetime import date
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +29,10 @@ def assign(
     *,
     out: Location,
     mode: str | None = None,
+    since: date | str | None = None,
+    until: date | str | None = None,
+    closed: Sequence[date | str] | None = None,
+    multiline: bool = False,
     cluster: Cluster | Location | None = None,
     nodes: int | None = None,
     upload: bool | None = None,
@@ -50,6 +56,8 @@ def assign(
             f"{fixed.location} has the {loss.name} loss, whose components are not counts to assign"
         )
     if data is None:
+        if any(each is not None for each in (since, until, closed)):
+            raise InputError("--since, --until and --closed are for an INPUT, and none is given")
         require_counts(fixed, fixed.assigned)
     if isinstance(folder, Path) and folder.is_dir() and any(folder.iterdir()):
         raise InputError(f"{folder} is not empty; choose a new or empty folder")
@@ -80,6 +88,10 @@ def assign(
                 nodes=nodes,
                 warm_start=fixed,
                 loss="poisson",
+                since=since,
+                until=until,
+                closed=closed,
+                multiline=multiline or fixed.summary.reading().multiline,
                 upload=upload,
                 stall_timeout=stall_timeout,
                 on_status=watch,

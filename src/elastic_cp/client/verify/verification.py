@@ -60,7 +60,9 @@ def verify(
     with as_paths(data) as paths, resources.thread_pool() as pool:
         tell("reading the factors", 0.0)
         source = Input(result, files_of(result, paths), pool)
-        entries = pool.submit(lambda: Entries(source, [result.labels(mode) for mode in result.modes]))
+        entries = pool.submit(
+            lambda: Entries(source, [result.stored(mode).labels() for mode in result.modes])
+        )
         recomputation = recomputation_of(result, pool)
         entries.result().add_to(recomputation, memory_bytes, tell)
         if not recomputation.nnz:
@@ -82,7 +84,7 @@ def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomput
     summary = result.summary
     return Recomputation(
         msgspec.convert(summary.options, Settings),
-        list(pool.map(result.matrix, result.modes)),
+        list(pool.map(lambda mode: result.stored(mode).matrix(), result.modes)),
         result.weights,
         summary.grid,
         summary.slice_mode,

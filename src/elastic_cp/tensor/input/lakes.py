@@ -7,6 +7,8 @@ from collections.abc import Callable, Collection, Iterable
 from functools import cache
 
 import msgspec
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 from elastic_cp.errors import InputError
 
@@ -19,6 +21,8 @@ _MARKS = {
     "_spark_metadata": "Spark streaming",
 }
 _DUCKLAKE = re.compile(r"(.*)/(ducklake-[^/]*\.parquet)")
+_NAMED_BY_A_LAKE = re.compile(r"(?!.*part-\d+-).*[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+"""Spark's plain exports have a UUID too, after `part-00000-`."""
 _WRITE = re.compile(r"\btid-(\d+)-")
 _HIVE = re.compile(r"(.*?)/((?:base|(?:delete_)?delta_\d{7,})_\d{7,}(?:_v?\d+)*)/")
 
@@ -44,6 +48,20 @@ def refuse_by_names(paths: Iterable[str]) -> None:
             bases[found[1]].add(found[2])
             if "delta" in found[2] or len(bases[found[1]]) > 1:
                 raise _refusal(found[1], "Hive transactional", found[2])
+
+
+def refuse_by_footer(path: str, footer: pq.FileMetaData, schema: pa.Schema) -> None:
+    """Iceberg may keep its metadata anywhere. Its writers number the fields and name each file by a UUID.
+
+    An export keeps those numbers, and Arrow also the footer's keys, so neither is a mark by itself.
+    """
+    name, keys = os.path.basename(path), footer.metadata or {}
+    if b"iceberg.schema" in keys and b"ARROW:schema" not in keys:
+        raise _refusal(path, "Iceberg", "iceberg.schema in its footer")
+    if _NAMED_BY_A_LAKE.match(name) and (
+        b"iceberg.schema" in keys or all(b"PARQUET:field_id" in (field.metadata or {}) for field in schema)
+    ):
+        raise _refusal(path, "Iceberg", "numbered fields, in files that are named by a UUID")
 
 
 class Commits:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_bytes, is_text
-from elastic_cp.tensor.input.columns import doubts, samples
+from elastic_cp.tensor.input.columns import counts, doubts, samples
 from elastic_cp.tensor.input.columns.cells import unusable
 from elastic_cp.tensor.input.columns.meanings import meanings_of
 from elastic_cp.tensor.input.columns.timestamps import (
@@ -18,12 +18,13 @@ from elastic_cp.tensor.input.columns.timestamps import (
     check_time_options,
     has_clock,
     holds_dates,
+    holds_timestamps,
     lacks_dates,
     shown_date_order,
 )
 from elastic_cp.tensor.input.formats.delimited import is_unnamed
 from elastic_cp.tensor.input.formats.table import Table
-from elastic_cp.tensor.source import MOST_MODES, Evidence, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import INSTANT, MOST_MODES, Evidence, InputOptions, Mode, Schema
 from elastic_cp.tensor.spellings import fractions_in
 
 _VALUE_NAMES = ("value", "count")
@@ -45,17 +46,21 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     if not table.rows:
         line = tuple(table.stored.untyped) if options.reader_edition >= 5 else ()
         return Schema(modes=(), value=None, only_line=line) if line else None
+    if options.reader_edition >= 6:
+        table.stored.refuse_lake()
     asked = [_split_mode(table, text) for text in options.modes or ()]
     named = [table.find(name) for each in asked for name in (each.column, each.clock_column) if name]
-    value = _value_column(table, options, named)
-    if not asked:
-        named = [name for name in table.types if not _is_value(table, name, value, options)]
+    value, key = _value_column(table, options, named), _key_columns(table, options)
+    if not asked:  # A key of one column is unique by row, and so is no mode.
+        named = [name for name in table.types if not _is_value(table, name, value, options) and [name] != key]
     if not named:
         raise InputError(f"{table.path}: a tensor needs 2 to 8 modes, but the file has only a value")
+    if options.reader_edition >= 6 and options.timezone != "UTC":
+        _refuse_utc_clocks(table.stored, [*named, *key])
     unsure_value = value is not None and not options.value and value.lower() == "value"
     unsure_value = unsure_value and table.first_index is None and not table.ranges()
     all_columns = unsure_value or table.stored.untyped
-    sample = samples.first_rows(table, list(table.types if all_columns else dict.fromkeys(named)))
+    sample = samples.first_rows(table, list(table.types if all_columns else dict.fromkeys([*named, *key])))
     if sample is None:
         return None
     spelled = [table.find(each.column) for each in asked if not each.part] if asked else named
@@ -72,7 +77,12 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     def all_doubts() -> Iterator[str]:
         yield from doubts.of_header(table, sample, options)
         if not options.modes:
-            yield from doubts.of_modes(table, {name: sample[name] for name in named}, value, options)
+            yield from doubts.of_modes(table, {name: sample[name] for name in named}, options)
+        if not (value or options.count_rows):
+            if not options.modes:
+                yield from counts.among_modes(table, named, sample, options)
+            elif options.reader_edition >= 6:
+                yield from counts.among_unfitted(table, [*named, *key], sample, options)
         if value and may_be_price:
             yield doubts.of_price(value)
 
@@ -85,6 +95,7 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
         if doubt:
             raise InputError(doubt) from None
         raise
+    schema = replace(schema, key=tuple(_key_mode(table, name, sample, options) for name in options.key or ()))
     if (options.since or options.until) and not schema.dated_mode:
         raise InputError(
             f"{table.path}: --since and --until need a mode that is made from dates or timestamps"
@@ -94,6 +105,17 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
             names = ", ".join(mode.name for mode in schema.modes)
             raise InputError(f"--leave-out {name}: there is no such mode; the modes are {names}")
     return schema
+
+
+def _refuse_utc_clocks(table: Table, names: list[str]) -> None:
+    """A zone's offset depends on the date, and a column of dates beside them may be local or UTC's."""
+    for name in names:
+        if name in table.types and table.is_utc_clock(name):
+            raise InputError(
+                f"{table.path}, column {name!r}: these times of day are marked as UTC, and cannot be put on "
+                "the local clock. Store timestamps or local times; or say --timezone UTC to take them as "
+                "they are stored"
+            )
 
 
 def _refuse_unusable(table: Table, name: str, cells: pa.Array, *, is_value: bool) -> None:
@@ -114,35 +136,65 @@ def _modes(
         )
     if options.shape is not None and len(options.shape) != len(asked):
         raise InputError(f"--shape has {len(options.shape)} sizes, but {table.path} has {len(asked)} modes")
-    ranges, modes = table.ranges(), []
-    for position, ((column, part, clock), name) in enumerate(zip(asked, _mode_names(asked), strict=True)):
-        own = table.find(column)
-        cells = samples.filled(sample[own], options)
-        wary, is_untyped = options.reader_edition >= 5, part is None and own in table.untyped
-        evidence = Evidence(
-            blank=not len(cells) and len(sample[own]) >= table.rows,
-            has_clock=wary and is_untyped and has_clock(cells),
-        )
-        seems_dates = is_untyped and not evidence.has_clock and holds_dates(cells)
-        if whole_days := seems_dates or (part is None and pa.types.is_date(cells.type)):
-            part = "date"
-        if part is None:
-            mode = _label_mode(table, name, own, ranges.get(own), cells, options)
-        else:
-            mode = replace(_time_mode(table, name, own, part, cells, options), clock_column=clock)
-        mode = replace(mode, first_index=table.first_index, whole_days=wary and whole_days)
-        mode = _with_size(table, mode, options.shape[position] if options.shape else 0)
-        if part is None and mode.declared is None and not options.labels_as_written:
-            evidence = _with_spellings(evidence, cells, options, are_all=len(sample[own]) >= table.rows)
-            evidence = replace(evidence, keeps_zeros_apart=samples.keeps_zeros_apart(table, own, cells))
-        if not options.modes and mode.declared is None and table.first_index is None and len(cells):
-            counts = options.reader_edition >= 5 and samples.counts_rows(cells, table.stored.files)
-            unrepeated = samples.unrepeated(table, own, sample[own])
-            evidence = replace(evidence, unrepeated=unrepeated, counts_rows=counts)
-        modes.append(replace(mode, column=None if column == name else column, evidence=evidence))
+    modes = []
+    for position, (each, name) in enumerate(zip(asked, _mode_names(asked), strict=True)):
+        mode = _mode(table, each, name, sample, options, options.shape[position] if options.shape else 0)
+        cells = samples.filled(sample[own := table.find(each.column)], options) if not options.modes else ()
+        if len(cells) and mode.declared is None and table.first_index is None:
+            evidence = replace(
+                mode.evidence or Evidence(),
+                unrepeated=samples.unrepeated(table, own, sample[own]),
+                counts_rows=options.reader_edition >= 5 and samples.counts_rows(cells, table.stored.files),
+            )
+            mode = replace(mode, evidence=evidence)
+        modes.append(mode)
     if any(mode.evidence and mode.evidence.counts_rows for mode in modes):
         return tuple(_with_constancy(table, mode, sample) for mode in modes)
     return tuple(modes)
+
+
+def _mode(
+    table: Table, asked: _Asked, name: str, sample: dict[str, pa.Array], options: InputOptions, size: int
+) -> Mode:
+    (column, part, clock), own = asked, table.find(asked.column)
+    cells, are_all = samples.filled(sample[own], options), len(sample[own]) >= table.rows
+    wary, is_untyped = options.reader_edition >= 5, part is None and own in table.untyped
+    evidence = Evidence(blank=not len(cells) and are_all, has_clock=wary and is_untyped and has_clock(cells))
+    seems_dates = is_untyped and not evidence.has_clock and holds_dates(cells)
+    if whole_days := seems_dates or (part is None and pa.types.is_date(cells.type)):
+        part = "date"
+    if part is None:
+        mode = _label_mode(table, name, own, table.ranges().get(own), cells, options)
+    else:
+        mode = replace(_time_mode(table, name, own, part, cells, options), clock_column=clock)
+    mode = _with_size(
+        table, replace(mode, first_index=table.first_index, whole_days=wary and whole_days), size
+    )
+    if part is None and mode.declared is None and not options.labels_as_written:
+        evidence = _with_spellings(evidence, cells, options, are_all=are_all)
+        evidence = replace(evidence, keeps_zeros_apart=samples.keeps_zeros_apart(table, own, cells))
+    return replace(mode, column=None if column == name else column, evidence=evidence)
+
+
+def _key_columns(table: Table, options: InputOptions) -> list[str]:
+    try:
+        key = [table.find(name if name in table.types else name.strip()) for name in options.key or ()]
+    except InputError as error:
+        raise InputError(f"--key: {error}") from None
+    if len(set(key)) < len(key) or len(key) > MOST_MODES:
+        raise InputError(f"--key takes up to {MOST_MODES} distinct columns, not {','.join(key)}")
+    return key
+
+
+def _key_mode(table: Table, name: str, sample: dict[str, pa.Array], options: InputOptions) -> Mode:
+    """Timestamps count in full. Any other column is read as it would be as a mode."""
+    name = name if name in table.types else name.strip()
+    cells = samples.filled(sample[own := table.find(name)], options)
+    _refuse_unusable(table, own, cells, is_value=False)
+    if holds_timestamps(cells) or (is_text(cells.type) and holds_dates(cells[:1]) and has_clock(cells)):
+        mode = _time_mode(table, name, own, "date", cells, options)
+        return replace(mode, kind="integer", label_type="int64", time_part=INSTANT)
+    return replace(_mode(table, _Asked(name), name, sample, options, 0), declared=None)
 
 
 def _with_constancy(table: Table, mode: Mode, sample: dict[str, pa.Array]) -> Mode:

@@ -4,15 +4,13 @@ A doubt never changes how a file is read. Naming the columns settles it. A job i
 that accepted it would have asked.
 """
 
-import math
 import re
 from collections.abc import Iterator
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.tensor.arrays import as_numpy, is_text, text_array
+from elastic_cp.tensor.arrays import is_text, text_array
 from elastic_cp.tensor.input.columns import samples
 from elastic_cp.tensor.input.columns.timestamps import TIME_PARTS, holds_dates, holds_timestamps
 from elastic_cp.tensor.input.formats.delimited import NAME_THE_COLUMNS, is_unnamed
@@ -23,14 +21,6 @@ Sample = dict[str, pa.Array]
 
 _NUMBER = r"[-+]?[0-9.]+"
 _INDEX_NAME = re.compile(r"(?i)unnamed: \d+|index|level_\d+|__null_dask_index__|\.\.\.\d+|row_?(nr|number)")
-_ID_NAME = re.compile(r"(?i)(.*[^a-z])?(id|code|key|no|nr|mode\d)")
-_TIME_NAME = re.compile(r"(?i)(.*[^a-z])?(year|month|week|day|hour|minute)")
-_COUNT_NAME = re.compile(
-    r"(?i)0|n|len|size|(n|num|number)[_ ].+|(.*[^a-z])?(counts?|count_star|cnt|sum|total|freq|frequency|qty"
-    r"|quantity|ridership|riders|rides|trips|taps|entries|exits|boardings|passengers|volume)([^a-z].*)?"
-)
-_ROWS_COMPARED = 20_000
-_SURE_COLLISIONS = 20
 _MOST_FARES = 50
 
 
@@ -60,7 +50,7 @@ def of_header(table: Table, sample: Sample, options: InputOptions) -> Iterator[s
 def may_be_price(value: str, sample: Sample) -> bool:
     """On raw events, a column that happens to be named `value` may be a price. `sample` has all columns."""
     others = [cells for name, cells in sample.items() if name != value]
-    return any(map(_holds_clock_times, others)) or (_holds_prices(sample[value]) and _repeats(others))
+    return any(map(holds_clock_times, others)) or (_holds_prices(sample[value]) and samples.repeats(others))
 
 
 def of_price(value: str, *, is_later: bool = False) -> str:
@@ -71,7 +61,7 @@ def of_price(value: str, *, is_later: bool = False) -> str:
     return f"the rows look like single events, and {value!r} may be a price rather than a count. {advice}"
 
 
-def of_modes(table: Table, sample: Sample, value: str | None, options: InputOptions) -> Iterator[str]:
+def of_modes(table: Table, sample: Sample, options: InputOptions) -> Iterator[str]:
     """`sample` has the columns that became modes by default."""
     if table.doubt and not options.first_edition:
         yield table.doubt
@@ -90,18 +80,12 @@ def of_modes(table: Table, sample: Sample, value: str | None, options: InputOpti
                 f"column {name!r} holds fractions, which are rarely labels. "
                 "If it is the value, name it with --value; otherwise choose the modes with --modes"
             )
-        if _holds_clock_times(cells):
+        if holds_clock_times(cells):
             part = "hour-of-week" if holds_timestamps(cells) else "hour"
             taken = advice([f"{other}:{part}" if other == name else other for other in sample])
             yield (
                 f"column {name!r} holds raw timestamps, which make a poor mode. Take a part of them "
                 f"({', '.join(TIME_PARTS)}), as in {taken}; or name the column to keep it raw"
-            )
-        is_spared = options.first_edition or (options.reader_edition == 2 and _TIME_NAME.fullmatch(name))
-        if not (value or options.count_rows or is_spared) and _holds_counts(table, name, cells, sample):
-            yield (
-                f"column {name!r} looks like a count. Make it the value with --value {name} "
-                f"(value={name!r} in Python); or say --count-rows, if it holds labels"
             )
 
 
@@ -119,7 +103,7 @@ def _is_among(name: str, cells: pa.Array) -> bool:
     """Whether a column's name is one of its cells, or is an id of the same make."""
     if len(re.findall("[0-9]", name)) > 2 and samples.all_match(cells, _make_of(name)):
         return True
-    return len(name) > 1 and name in cells[:_ROWS_COMPARED].unique().to_pylist()
+    return len(name) > 1 and name in cells[: samples.ROWS_COMPARED].unique().to_pylist()
 
 
 def _make_of(name: str) -> str:
@@ -127,10 +111,10 @@ def _make_of(name: str) -> str:
 
 
 def _holds_times(texts: pa.Array) -> bool:
-    return _holds_clock_times(texts) or holds_dates(texts)
+    return holds_clock_times(texts) or holds_dates(texts)
 
 
-def _holds_clock_times(cells: pa.Array) -> bool:
+def holds_clock_times(cells: pa.Array) -> bool:
     """Timestamps, or times of day that are too fine to be the names of slots."""
     if holds_timestamps(cells):
         return True
@@ -141,34 +125,5 @@ def _holds_clock_times(cells: pa.Array) -> bool:
 
 
 def _holds_prices(cells: pa.Array) -> bool:
-    distinct = pc.unique(cells[:_ROWS_COMPARED]).cast(pa.string())
+    distinct = pc.unique(cells[: samples.ROWS_COMPARED]).cast(pa.string())
     return len(distinct) <= _MOST_FARES and not samples.all_match(distinct, r"[1-9][0-9]*(\.0+)?|true|false")
-
-
-def _holds_counts(table: Table, name: str, cells: pa.Array, sample: Sample) -> bool:
-    """By its name; or as the last column, where the others have no repeated row although chance would."""
-    stored = [own for own in sample if own in table.stored.types]
-    if name not in stored or _ID_NAME.fullmatch(name) or not samples.holds_integers(cells):
-        return False
-    if _COUNT_NAME.fullmatch(name):
-        return True
-    others = [sample[own][:_ROWS_COMPARED] for own in stored[:-1]]
-    if _TIME_NAME.fullmatch(name) or name != stored[-1] or len(others) < 2 or len(pc.unique(cells)) < 2:
-        return False
-    rows = len(others[0])
-    chance = math.prod(float(((n := np.bincount(_codes(o))) * (n - 1)).sum()) / rows**2 for o in others)
-    return chance * rows**2 / 2 >= _SURE_COLLISIONS and not _repeats(others)
-
-
-def _repeats(columns: list[pa.Array]) -> bool:
-    """Whether two of the first rows are equal."""
-    rows = np.zeros(1, np.int64)
-    for column in columns:
-        if not pa.types.is_nested(column.type) and not isinstance(column, pa.ExtensionArray):
-            combined = rows * _ROWS_COMPARED + _codes(column[:_ROWS_COMPARED])
-            rows = np.unique(combined, return_inverse=True)[1]
-    return bool(rows.max() + 1 < len(rows))
-
-
-def _codes(cells: pa.Array) -> np.ndarray:
-    return as_numpy(cells.dictionary_encode(null_encoding="encode").indices)

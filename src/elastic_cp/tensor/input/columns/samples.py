@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import reduce
 
 import numpy as np
 import pyarrow as pa
@@ -15,10 +16,11 @@ from elastic_cp.tensor.spellings import as_read, without_idle_zeros
 
 REPEAT_SHARE = 0.05
 """A column is nearly unique if fewer of its rows than this repeat a label."""
+ROWS_COMPARED = 20_000
 _ROWS_TO_CONFIRM = 2_000_000
 _WITNESSES = 32
 _DIGITS_KEPT = 64
-_CELLS_MATCHED = 1000
+CELLS_MATCHED = 1000
 
 
 def first_rows(table: Table, names: list[str]) -> dict[str, pa.Array] | None:
@@ -52,7 +54,7 @@ def filled(cells: pa.Array, options: InputOptions) -> pa.Array:
 
 def all_match(texts: pa.Array, pattern: str) -> bool:
     """Whether there are cells, and the first ones match."""
-    matched = pc.match_substring_regex(texts[:_CELLS_MATCHED], f"^({pattern})$")
+    matched = pc.match_substring_regex(texts[:CELLS_MATCHED], f"^({pattern})$")
     return bool(pc.all(matched).as_py())
 
 
@@ -65,6 +67,25 @@ def holds_integers(cells: pa.Array) -> bool:
     if is_text(cells.type):
         return all_match(cells, r"[0-9]+(\.0+)?")
     return bool(pa.types.is_integer(cells.type) or pa.types.is_floating(cells.type))
+
+
+def codes(cells: pa.Array) -> np.ndarray:
+    """Equal numbers, from 0, for those of the first cells that are equal or that cannot be compared."""
+    cells = cells[:ROWS_COMPARED]
+    with suppress(pa.ArrowNotImplementedError):
+        return as_numpy(cells.dictionary_encode(null_encoding="encode").indices).astype(np.int64)
+    return np.zeros(len(cells), np.int64)
+
+
+def paired(one: np.ndarray, other: np.ndarray) -> np.ndarray:
+    """The codes of two columns together."""
+    return codes(as_arrow(one * ROWS_COMPARED + other))
+
+
+def repeats(columns: list[pa.Array]) -> bool:
+    """Whether two of the first rows are equal."""
+    rows = reduce(paired, map(codes, columns))
+    return bool(rows.max() + 1 < len(rows))
 
 
 def spelled(cells: pa.Array) -> pa.Array:

@@ -38,6 +38,7 @@ _DAYS_ALLOWED = range((date(2, 1, 1) - _EPOCH.date()).days, (date(9999, 1, 1) - 
 _EXCEL_EPOCH_DAYS = 25569
 _EARLIEST_UNIX_S = 10**8
 """In 1973. Seconds that are read as milliseconds fall before it."""
+_AFTER_THE_MINUTE = r"^[^:]*(?::[0-9]+:(?P<second>[0-9]{1,2})(?:[.,:](?P<fraction>[0-9]{1,9}))?)?"
 _SAY_HOW = "write it like 2024-01-31 08:15, or say how it is written with --time-format"
 _NOT_A_TIME = f"is not a date and time; {_SAY_HOW}"
 
@@ -73,18 +74,36 @@ def _clock_text(clock: pa.Array) -> pa.Array:
 
 def local_seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> np.ndarray:
     """Since 1970, by the local clock."""
-    seconds, zoned = _seconds(decoded(column), part, order, options)
+    seconds, zoned = _checked_seconds(decoded(column), part, order, options)
+    return seconds + _offsets(seconds, ZoneInfo(options.timezone)) if zoned and options.timezone else seconds
+
+
+def instants(column: pa.Array, order: DateOrder | None, options: InputOptions) -> np.ndarray:
+    """Nanoseconds since 1970, which wrap around. With `--timezone` local times become UTC's."""
+    column = decoded(column)
+    if is_text(column.type) and not options.time_format and (stamps := _iso(column)) is not None:
+        column = stamps
+    seconds, zoned = _checked_seconds(column, "date", order, options)
+    if options.timezone and not zoned:
+        seconds = _as_utc(seconds, ZoneInfo(options.timezone))
+    if pa.types.is_timestamp(column.type):
+        ticks = _TICKS_A_SECOND[column.type.unit]
+        return np.asarray(seconds * 10**9 + as_numpy(column.view(pa.int64())) % ticks * (10**9 // ticks))
+    found = pc.extract_regex(column.cast(pa.string()), _AFTER_THE_MINUTE)
+    second = pc.utf8_lpad(found.field("second"), 2, "0").cast(pa.int64())
+    fraction = pc.utf8_rpad(found.field("fraction"), 9, "0").cast(pa.int64())
+    return np.asarray((seconds // 60 * 60 + as_numpy(second)) * 10**9 + as_numpy(fraction))
+
+
+def _checked_seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> _Seconds:
+    seconds, zoned = _seconds(column, part, order, options)
     if seconds.min() < _DAYS_ALLOWED.start * DAY_S or seconds.max() >= _DAYS_ALLOWED.stop * DAY_S:
         days = seconds // DAY_S
         outside = (days < _DAYS_ALLOWED.start) | (days >= _DAYS_ALLOWED.stop)
         raise BadCell(int(outside.argmax()), "the year is outside 2 to 9998")
-    if zoned:
-        if options.timezone is None:
-            raise BadCell(
-                0, "the timestamps carry a zone; name the local one, as in --timezone Europe/London"
-            )
-        seconds = seconds + _offsets(seconds, ZoneInfo(options.timezone))
-    return seconds
+    if zoned and options.timezone is None:
+        raise BadCell(0, "the timestamps carry a zone; name the local one, as in --timezone Europe/London")
+    return seconds, zoned
 
 
 def hours_in(seconds: np.ndarray, amounts: np.ndarray | None) -> DayHours:

@@ -34,6 +34,7 @@ _SWALLOWS = (
     "a quote opens a cell here and is not closed on its line, so the rows below would be lost in that cell. "
     'Remove it, or write it twice within quotes, as in "36"""; in Spark, write with escape=\'"\''
 )
+_SAY_MULTILINE = "If quoted cells hold line breaks, say --multiline"
 _HEADER_AGAIN = (
     "the header appears again; pass the files that were joined here separately. "
     f"If the first row is no header, {NAME_THE_COLUMNS}"
@@ -62,7 +63,7 @@ class DelimitedTable(Table):
     def __init__(self, text: TextFile, options: InputOptions) -> None:
         super().__init__(text.path)
         self._text, self._plain_quotes = text, options.first_edition
-        self._wary = options.reader_edition >= 5
+        self._wary, self._multiline = options.reader_edition >= 5, options.multiline
         self.types, self.rows, self.pieces = {}, 0, 1
         lines = list(islice(text.first_lines(), 3 * _LINES_LOOKED_AT))
         self._delimiter, header = self._find_header([line for line, _ in lines])
@@ -92,23 +93,7 @@ class DelimitedTable(Table):
             self._start = len(BOM)
         self._headers = HeaderFinder(self._names)
         if self._wary and b'"' in self.heading:
-            self._refuse_rows_in_heading()
-
-    def _refuse_rows_in_heading(self) -> None:
-        """A title or a name may hold a line break, but not whole rows."""
-        lines = self.heading.removeprefix(BOM).splitlines()
-        full = [line.count(self._delimiter.encode()) >= len(self._names) - 1 for line in lines]
-        records = self._records(io.StringIO(self.heading.decode("utf-8-sig"), newline=""), self._delimiter)
-        row = self._text.head[self._start :].lstrip(b"\r\n").splitlines()[:1]
-        spaced = self._delimiter.encode() + b" "
-        is_prose = [spaced in line and not any(spaced in own for own in row) for line in lines]
-        for record in records:
-            if (count := sum(full[record.start : record.end])) > 1 and (
-                count - sum(is_prose[record.start : record.end]) > 2
-                or not row
-                or quotes.has_line_like(lines[record.start + 1 : record.end], row[0], self._delimiter)
-            ):
-                raise self._text.error(0, record.start, _SWALLOWS)
+            self._refuse_swallowed_rows(0, self.heading.replace(BOM, b" " * len(BOM)))
 
     def _is_headed_by(self, names: Sequence[str], first: _Record) -> bool:
         if len(names) != len(first.fields):
@@ -166,6 +151,8 @@ class DelimitedTable(Table):
 
     def _record_start(self, text: bytes) -> int | None:
         otherwise = self._text.after_newline
+        if not self._multiline:
+            return otherwise(text)
         return quotes.record_start(text, self._delimiter, LONGEST_RECORD_BYTES, otherwise, spaced=self._wary)
 
     def _parse(self, offset: int, block: bytes, names: Sequence[str]) -> dict[str, pa.Array]:
@@ -194,8 +181,12 @@ class DelimitedTable(Table):
         return {name: trimmed(columns[name][:-1] if quoted else columns[name]) for name in names}
 
     def _refuse_swallowed_rows(self, offset: int, block: bytes) -> None:
-        head = self._text.head[self._start :]
-        if (at := quotes.swallowing_quote(block, head, self._delimiter, len(self._names))) is not None:
+        if not self._multiline:
+            for line in quotes.open_lines(block, self._delimiter):
+                is_closed = block.count(b'"', line) > 1
+                cause = _SWALLOWS if is_closed else _NOT_CLOSED
+                raise self._text.error(offset + line, 0, f"{cause}. {_SAY_MULTILINE}")
+        elif (at := quotes.stray_quote(block, self._delimiter)) is not None:
             raise self._text.error(offset + at, 0, _SWALLOWS)
 
     def _usual_quotes(self, offset: int, block: bytes) -> bytes:
@@ -243,12 +234,13 @@ class DelimitedTable(Table):
         return self._text.place(offset, record.start)
 
     def _ragged(self, offset: int, block: bytes, otherwise: str) -> InputError:
-        line = 0
+        # The block may begin within a cell, whose opening quote only the reader of the piece before sees.
+        line, advice = 0, f". {_SAY_MULTILINE}" * (b'"' in block and not self._multiline)
         for record in self._filled_records(offset, block):
             line = record.start
             if len(record.fields) != len(self._names):
                 cause = f"{len(record.fields)} fields where the header has {len(self._names)}"
-                return self._text.error(offset, line, f"{cause}; the line is ragged or cut off")
+                return self._text.error(offset, line, f"{cause}; the line is ragged or cut off{advice}")
         return self._text.error(offset, line, _NOT_CLOSED if b'"' in block else otherwise)
 
 

@@ -9,6 +9,7 @@ import pyarrow.csv as arrow_csv
 
 from elastic_cp import objects
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input.formats import damage
 from elastic_cp.tensor.input.formats.table import count_pieces
 
 HEAD_BYTES = 1 << 18
@@ -48,13 +49,13 @@ def first_bytes(path: str, content: bytes | None) -> bytes:
 @contextmanager
 def open_bytes(path: str, content: bytes | None = None) -> Iterator[pa.NativeFile]:
     """The file's content, decompressed. Parquet is compressed inside, whatever its name says."""
-    try:
-        with open_stored(path) if content is None else pa.BufferReader(content) as raw:
-            packed = (codec := codec_of(path)) and raw.read_at(len(PARQUET_MAGIC), 0) != PARQUET_MAGIC
-            raw.seek(0)
-            yield pa.CompressedInputStream(_buffered(raw, path), codec) if packed else raw
-    except (pa.ArrowException, OSError) as error:
-        raise InputError(f"{path}: cut off, damaged or unreadable ({error})") from None
+    with (
+        damage.reported(path, lambda: "cut off, damaged or unreadable"),
+        open_stored(path) if content is None else pa.BufferReader(content) as raw,
+    ):
+        packed = (codec := codec_of(path)) and raw.read_at(len(PARQUET_MAGIC), 0) != PARQUET_MAGIC
+        raw.seek(0)
+        yield pa.CompressedInputStream(_buffered(raw, path), codec) if packed else raw
 
 
 def _buffered(raw: pa.NativeFile, path: str) -> pa.NativeFile:

@@ -1,6 +1,7 @@
 """Parquet files. A piece is a run of row groups."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from datetime import date
 from functools import partial
 
@@ -11,12 +12,15 @@ import pyarrow.parquet as pq
 from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_text, plain_text
+from elastic_cp.tensor.input import lakes
+from elastic_cp.tensor.input.formats import damage
 from elastic_cp.tensor.input.formats.lines import open_stored
 from elastic_cp.tensor.input.formats.parquet_types import (
     INDEX_LEVEL,
     date_span,
     index_levels,
     meanings,
+    utc_clocks,
     wide_by,
 )
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table, count_pieces
@@ -36,11 +40,8 @@ class ParquetTable(Table):
         super().__init__(path)
         # Nanoseconds, which Arrow would take, wrap around outside the years 1678 to 2262.
         self._int96_unit = None if options.first_edition else "us"
-        try:
-            with pq.ParquetFile(open_stored(path), coerce_int96_timestamp_unit=self._int96_unit) as file:
-                self._footer, self._schema = file.metadata, file.schema_arrow
-        except (pa.ArrowException, OSError) as error:
-            raise InputError(f"{path}: cut off, damaged or not a Parquet file ({error})") from None
+        with damage.reported(path, lambda: "cut off, damaged or not a Parquet file"):
+            self._footer, self._schema = _read_footer(path, self._int96_unit)
         if len(set(self._schema.names)) < len(self._schema):
             raise InputError(f"{path}: two columns have the same name: {', '.join(self._schema.names)}")
         self._meanings = (
@@ -73,6 +74,12 @@ class ParquetTable(Table):
         except msgspec.DecodeError as error:
             raise InputError(f"{self.path}: bad {RANGES_KEY.decode()} metadata ({error})") from None
 
+    def refuse_lake(self) -> None:
+        lakes.refuse_by_footer(self.path, self._footer, self._schema)
+
+    def is_utc_clock(self, name: str) -> bool:
+        return pa.types.is_time(self.types[name]) and self._stored_names[name] in utc_clocks(self._footer)
+
     def exceeds_int64(self, name: str) -> bool:
         for group in range(self._footer.num_row_groups):
             statistics = self._stored(group, name).statistics
@@ -96,24 +103,24 @@ class ParquetTable(Table):
         remote = objects.is_url(self.path)  # Then Arrow fetches the piece's columns in a few large requests.
         stored = [self._stored_names[name] for name in names]
         coded = [self._stored_names[name] for name in names if self._is_coded_text(groups.start, name)]
-        try:
-            with open_stored(self.path) as stream:
-                file = pq.ParquetFile(
-                    stream,
-                    metadata=self._footer,
-                    read_dictionary=coded,
-                    buffer_size=0 if remote else _READ_BUFFER_BYTES,
-                    pre_buffer=remote,
-                    page_checksum_verification=True,
-                    coerce_int96_timestamp_unit=self._int96_unit,
-                )
-                has_text = any(is_text(self.types[name]) for name in names)
-                size = _SMALL_BATCH_ROWS if small else BATCH_ROWS if has_text else _CACHED_BATCH_ROWS
-                for batch in file.iter_batches(size, list(groups), stored, use_threads=False):
-                    yield Chunk({name: self._column(batch, name) for name in names}, partial(_place, start))
-                    start += batch.num_rows
-        except (pa.ArrowException, OSError) as error:
-            raise InputError(f"{self.path}: damaged at or after row {start + 1:,} ({error})") from None
+        with (
+            damage.reported(self.path, lambda: f"damaged at or after row {start + 1:,}"),
+            open_stored(self.path) as stream,
+        ):
+            file = pq.ParquetFile(
+                stream,
+                metadata=self._footer,
+                read_dictionary=coded,
+                buffer_size=0 if remote else _READ_BUFFER_BYTES,
+                pre_buffer=remote,
+                page_checksum_verification=True,
+                coerce_int96_timestamp_unit=self._int96_unit,
+            )
+            has_text = any(is_text(self.types[name]) for name in names)
+            size = _SMALL_BATCH_ROWS if small else BATCH_ROWS if has_text else _CACHED_BATCH_ROWS
+            for batch in file.iter_batches(size, list(groups), stored, use_threads=False):
+                yield Chunk({name: self._column(batch, name) for name in names}, partial(_place, start))
+                start += batch.num_rows
 
     def _groups(self, piece: int) -> range:
         total = self._footer.num_row_groups
@@ -139,6 +146,23 @@ class ParquetTable(Table):
             stored.has_dictionary_page
             and stored.total_uncompressed_size < _CODED_BYTES_A_ROW * stored.num_values
         )
+
+
+def _read_footer(path: str, int96_unit: str | None) -> tuple[pq.FileMetaData, pa.Schema]:
+    """Arrow opens no file whose stored schema has a type that it lacks, such as Polars' Int128.
+
+    Parquet's own types are used then. Such a column is among the fixed bytes, so none of those can be fitted.
+    """
+    with open_stored(path) as stream:
+        with suppress(pa.ArrowNotImplementedError):
+            file = pq.ParquetFile(stream, coerce_int96_timestamp_unit=int96_unit)
+            return file.metadata, file.schema_arrow
+        length = 8 + int.from_bytes(stream.read_at(4, stream.size() - 8), "little")
+        footer = stream.read_at(length, stream.size() - length).replace(b"ARROW:schema", b"ARROW:unused")
+    file = pq.ParquetFile(pa.BufferReader(footer), coerce_int96_timestamp_unit=int96_unit)
+    unknown = pa.struct([("Int128, or another type that Arrow lacks", pa.binary())])
+    fields = [f.with_type(unknown) if pa.types.is_fixed_size_binary(f.type) else f for f in file.schema_arrow]
+    return file.metadata, pa.schema(fields, file.schema_arrow.metadata)
 
 
 def _place(start: int, row: int) -> str:

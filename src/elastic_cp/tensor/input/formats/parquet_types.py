@@ -20,6 +20,7 @@ INDEX_LEVEL = re.compile(r"__index_level_(\d+)__")
 _WRITERS_ZONE = b"writer.time.zone"
 _UTC_WRITERS = (b"org.apache.spark.", _WRITERS_ZONE)
 """Footer keys of Spark and Hive, whose INT96 holds UTC. Impala and Trino write the local clock."""
+_MARKS_EVERY_CLOCK = re.compile(r"fastparquet|parquet-cpp(-arrow)? version (1?\d|2[01])\.")
 _TICKS_A_DAY = {
     "days": 1,
     "milliseconds": 864 * 10**5,
@@ -70,6 +71,15 @@ def date_span(statistics: pq.Statistics | None) -> tuple[int, int] | None:
         return None
     ticks, epoch = _TICKS_A_DAY[logical.get("timeUnit", "days")], date(1970, 1, 1).toordinal()
     return epoch + statistics.min_raw // ticks, epoch + statistics.max_raw // ticks
+
+
+def utc_clocks(footer: pq.FileMetaData) -> list[str]:
+    """The columns whose times of day are marked as UTC, by a writer that does not mark them all."""
+    if _MARKS_EVERY_CLOCK.match(footer.created_by or ""):
+        return []
+    columns = map(footer.schema.column, range(footer.num_columns))
+    kinds = {column.path: json.loads(column.logical_type.to_json()) for column in columns}
+    return [name for name, kind in kinds.items() if kind["Type"] == "Time" and kind["isAdjustedToUTC"]]
 
 
 def index_levels(schema: pa.Schema) -> dict[str, str]:

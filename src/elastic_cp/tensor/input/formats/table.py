@@ -69,6 +69,14 @@ class Table(ABC):
         """A piece's rows, if it is known without reading them that none falls on these dates. Otherwise 0."""
         return 0
 
+    def refuse_lake(self) -> None:
+        """Raises InputError if the file itself shows that it is of a table that keeps superseded rows."""
+        return
+
+    def is_utc_clock(self, name: str) -> bool:
+        """Whether a column holds times of day in UTC."""
+        return False
+
     def exceeds_int64(self, name: str) -> bool:
         """Whether a uint64 column may hold labels of 2^63 or more."""
         return False

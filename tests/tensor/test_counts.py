@@ -1,0 +1,62 @@
+"""With `--modes`, no column of counts is passed over, and single events need nothing said."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from elastic_cp.errors import InputError
+
+from .reading_support import read, save
+
+
+def taps(seed, rows=6000, cards=300):
+    rng = np.random.default_rng(seed)
+    stops, seconds = rng.integers(8, size=rows), rng.integers(7 * 86400, size=rows)
+    return pd.DataFrame(
+        {
+            "transaction": rng.permutation(rows) + 5000,
+            "card": rng.integers(cards, size=rows),
+            "stop": [f"S{stop}" for stop in stops],
+            "zone": stops // 3,
+            "time": pd.Timestamp("2025-03-03") + pd.to_timedelta(seconds, "s"),
+            "tag": seconds // 86400,
+            "stunde": seconds // 3600 % 24,
+            "fare": rng.geometric(0.7, size=rows),
+            "total_price": rng.choice([0, 2.4, 1.75], size=rows),
+        }
+    )
+
+
+@pytest.fixture(params=["a.csv", "a.parquet"])
+def saved(request, tmp_path):
+    return lambda frame: save(tmp_path / request.param, frame.to_dict("list"))
+
+
+@pytest.mark.parametrize("name", ["Ridership", "Einsteiger"])
+@pytest.mark.parametrize("modes", [["stop", "tag", "stunde"], ["stop", "stunde"], ["stop", "tag"]])
+def test_the_counts_of_a_grouped_table_are_asked_about_under_any_name(saved, name, modes):
+    table = taps(0).groupby(["tag", "stunde", "stop", "zone"]).size().reset_index(name=name)
+    path = saved(table.assign(source="gates"))
+    with pytest.raises(InputError, match=f"--value {name} .*--count-rows"):
+        read(path, modes=modes)
+    assert sum(row[-1] for row in read(path, modes=modes, value=name).rows) == 6000
+    assert sum(row[-1] for row in read(path, modes=modes, count_rows=True).rows) == len(table)
+
+
+def test_so_are_those_of_a_sparse_table(saved):
+    table = taps(1, 500, 10**6)[["card", "stop", "stunde", "fare"]].rename(columns={"fare": "anzahl"})
+    with pytest.raises(InputError, match="--value anzahl"):
+        read(saved(table), modes=["card", "stop", "stunde"])
+
+
+def test_so_are_counts_at_single_events_if_they_are_named_so(saved):
+    table, modes = taps(2), ["stop", "time:hour"]
+    assert len(read(saved(table.assign(boardings=1)), modes=modes).rows) == 6000
+    with pytest.raises(InputError, match="--value boardings"):
+        read(saved(table.assign(boardings=table.card % 9)), modes=modes)
+
+
+@pytest.mark.parametrize("rows", [3, 40, 400, 6000])
+@pytest.mark.parametrize("modes", [["card", "stop", "time:hour-of-week"], ["stop", "tag"], ["card", "stop"]])
+def test_single_events_are_counted_whatever_numbers_they_carry(saved, rows, modes):
+    assert len(read(saved(taps(rows, rows)), modes=modes).rows) == rows
