@@ -23,6 +23,7 @@ from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.registry import Registry, follows
 from elastic_cp.protocol.core.tasks import Signal, both, every, now
 from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs import messages as m
 from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.allocation import Allocation, Claim, Share
@@ -179,6 +180,11 @@ class JobWriter:
         if needed:
             await self.write(change)
 
+    def losses(self) -> int:
+        """How many epochs a failure has ended, at most. A stall that passes costs no work."""
+        stalls = sum(event.kind == "failure" for event in self.record.events)
+        return min(stalls, self.record.epoch - 1)
+
     def noted(self, record: JobRecord, text: str, *, failure: bool = False) -> JobRecord:
         return record.with_event(
             Event(self._cluster.host.wall_clock(), "failure" if failure else "note", encodable(text))
@@ -219,6 +225,7 @@ class View:
         self.down = Downward(cluster.forwarder, tree.grow(cluster.members.known(), self.members))
         self.mesh = arrange(cluster.members.known(), self.workers)
         self.by_id = {member.id: member for member in self.members}
+        self.topology = Topology(self.usable)
         self.keepers = refuges.keepers(share.keepers, cluster.members.known(), share.refuges)
         self.blind, self.hung = blind, blind.hung
         self.opened: dict[Member, m.Opened] = {}
