@@ -115,7 +115,7 @@ def test_a_warm_start_keeps_the_options(cluster, tmp_path, text, options, total)
 
 def test_what_a_warm_start_is_told_comes_first(cluster, tmp_path):
     path = write(tmp_path / "a.tns", "1 1 1\n2 2 3\n")
-    earlier = fit(path, 1, cluster=cluster, first_index=1, leave_out={"mode1": [2]})
+    earlier = fit(path, 1, cluster=cluster, first_index=1)
     path = write(tmp_path / "b.tns", "0 1 5\n1 1 1\n2 2 3\n")
-    result = fit(path, warm_start=earlier, cluster=cluster, first_index=0, leave_out={"mode1": []})
+    result = fit(path, warm_start=earlier, cluster=cluster, first_index=0)
     assert result.weights.sum() == pytest.approx(9, rel=1e-3)

@@ -35,9 +35,10 @@ def test_a_list_from_a_pipe(cluster, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("given", "left"), [({"stop": ["10"]}, 285), ({"stop": []}, 380), ({"CARD": ["C02"]}, 390)]
+    ("given", "left"),
+    [({"stop": ["10"]}, 285), ({"stop": []}, 380), ({"CARD": ["C02"]}, 370), ({"card": []}, 380)],
 )
-def test_lists_are_inherited_mode_by_mode(cluster, tmp_path, given, left):
+def test_lists_add_to_the_earlier_ones(cluster, tmp_path, given, left):
     earlier = fit(path := write(tmp_path / "a.csv", week()), 1, cluster=cluster, leave_out=STAFF)
     assert total(fit(path, warm_start=earlier, cluster=cluster, leave_out=given)) == left
 

@@ -6,7 +6,7 @@ MARKUP = '<script>alert("x")</script>'
 
 
 LABELS = {
-    "rider": [f"secret-{number}" for number in range(30)],
+    "rider": [f"secret-{number}" for number in range(60)],
     "station": [MARKUP, *(f"Stop {number}" for number in range(14))],
     "hour-of-week": list(range(167, -1, -1)),
     "fare": ["adult", "child"],

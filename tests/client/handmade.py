@@ -30,6 +30,10 @@ def random_matrices(labels, rank, seed=0):
     return [random.dirichlet(np.ones(len(each)), rank).T.astype(np.float32) for each in labels.values()]
 
 
+def even_matrices(labels, rank):
+    return [np.full((len(each), rank), 1 / len(each), np.float32) for each in labels.values()]
+
+
 def write_result(folder, labels, matrices, weights, dense=None, loss="poisson", **changes):
     shape = [len(each) for each in labels.values()]
     dense = np.ones(shape) if dense is None else dense
@@ -43,8 +47,8 @@ def write_result(folder, labels, matrices, weights, dense=None, loss="poisson", 
     for (mode, column), matrix in zip(labels.items(), matrices, strict=True):
         table = pa.table({"label": column, **{f"c{r}": matrix[:, r] for r in range(len(weights))}})
         (folder / "factors" / mode).mkdir(parents=True)
-        pq.write_table(table[:2], folder / "factors" / mode / "part-0.parquet")
-        pq.write_table(table[2:], folder / "factors" / mode / "part-1.parquet")
+        pq.write_table(table[:2], folder / "factors" / mode / "part-000000.parquet")
+        pq.write_table(table[2:], folder / "factors" / mode / "part-000001.parquet")
     summary = Summary(
         format=FORMAT,
         software_version="0",

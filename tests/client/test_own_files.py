@@ -70,7 +70,7 @@ def test_a_report_is_synced_with_its_name(result, monkeypatch):
     assert {result.report().stat().st_ino, result.path.stat().st_ino} <= synced
 
 
-@pytest.mark.parametrize("name", ["result.json", "part-0.parquet"])
+@pytest.mark.parametrize("name", ["result.json", "part-000000.parquet"])
 def test_a_write_error_that_only_the_writers_descriptor_sees_fails_the_copy(result, monkeypatch, name):
     def sync(descriptor):
         is_writer = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
@@ -119,4 +119,4 @@ def test_a_copy_without_the_dates_names_none(tmp_path):
         tmp_path / "out", labels, random_matrices(labels, 2), WEIGHTS, dates=days, warm_start=origin
     )
     assert "2025-03" not in (result.strip(tmp_path / "a", omit=["date"]).path / "result.json").read_text()
-    assert result.strip(tmp_path / "b", omit=["rider"]).summary.dates == days
+    assert result.strip(tmp_path / "b", public="date").summary.dates == days

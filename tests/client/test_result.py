@@ -42,10 +42,10 @@ def test_conversions_put_rows_in_the_order_of_their_labels(result):
 
 
 def test_damage_is_named(result):
-    (result.path / "factors/rider/part-0.parquet").unlink()
+    (result.path / "factors/rider/part-000000.parquet").unlink()
     with pytest.raises(InputError, match="28 rows, not 30"):
         result.matrix("rider")
-    (result.path / "factors/fare/part-0.parquet").write_bytes(b"PAR1")
+    (result.path / "factors/fare/part-000000.parquet").write_bytes(b"PAR1")
     with pytest.raises(InputError, match="cannot be read"):
         result.factor("fare")
     (result.path / "result.json").write_text('{"format": 99}')

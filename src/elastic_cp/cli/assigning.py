@@ -19,7 +19,7 @@ def assign(
         list[str] | None,
         Argument(metavar="[INPUT...]", help="Fit these labels against the result's other modes."),
     ] = None,
-    mode: Annotated[str | None, Option(help="Default: the longest mode that may be people.")] = None,
+    mode: Annotated[str | None, Option(help="Default: the cards, or the longest private mode.")] = None,
     nodes: Annotated[int | None, Option(help="Of the local cluster that fits INPUT.")] = None,
     cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
     upload: p.Upload = None,
@@ -27,7 +27,7 @@ def assign(
     as_json: p.Json = False,
 ) -> None:
     """Write each card, or label of another mode, with its components and its expected counts."""
-    from elastic_cp.client.results.privacy import mode_to_assign
+    from elastic_cp.client.results.people import mode_to_assign
 
     result = elastic_cp.Result(result_dir)
     if mode is None:

@@ -1,7 +1,7 @@
 """Commands that write, check and present results."""
 
-import shlex
 import warnings
+from collections.abc import Collection
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -14,6 +14,10 @@ from elastic_cp.cli.watching import announce, showing_stalls, status_line
 from elastic_cp.errors import ElasticError, InputError
 
 _MOST_ANOMALIES = 30
+
+_Public = Annotated[
+    list[str] | None, Option(metavar="MODES", help="Further modes whose labels may be shown to others.")
+]
 
 
 def export(
@@ -91,32 +95,45 @@ def _verified(found: "elastic_cp.Verification") -> str:
 def report(
     result_dir: p.ResultDir,
     out: Annotated[str | None, Option(help="Default: report.html in the result.")] = None,
-    show_mode: Annotated[
-        list[str] | None,
-        Option(metavar="MODE", help="Show the labels of this mode, which are not people."),
-    ] = None,
+    public: _Public = None,
+    show_mode: Annotated[list[str] | None, Option(metavar="MODE", help="As --public, for one mode.")] = None,
     hide_mode: Annotated[list[str] | None, Option(metavar="MODE", help="Leave this mode out too.")] = None,
 ) -> None:
     """Write one self-contained HTML page that shows each component."""
-    result, show, hide = elastic_cp.Result(result_dir), show_mode or (), hide_mode or ()
-    page = result.report(out, show=show, hide=hide)
-    for mode, reason in result.hidden_modes(show, hide).items():
-        if mode in result.exported_modes and mode not in hide:
-            say(f"hid the labels of {mode}: {reason} (--show-mode {shlex.quote(mode)} shows them)")
+    result, named, hide = elastic_cp.Result(result_dir), _names(public) + (show_mode or []), hide_mode or ()
+    page = result.report(out, public=named, hide=hide)
+    _say_hidden(result.hidden_modes(named), result.exported_modes, hide)
     answer(str(page))
 
 
 def strip(
     result_dir: p.ResultDir,
     out: p.Out,
+    public: _Public = None,
     omit_mode: Annotated[
-        list[str] | None, Option(metavar="MODE", help="Repeatable. Default: every mode that may be people.")
+        list[str] | None, Option(metavar="MODE", help="Leave this mode out too. Repeatable.")
     ] = None,
     overwrite: p.Overwrite = False,
 ) -> None:
-    """Copy a result without its cards' labels and rows, so that it can be shared."""
-    stripped = elastic_cp.Result(result_dir).strip(out, omit=omit_mode or (), overwrite=overwrite)
-    answer(f"{out}: without {', '.join(stripped.summary.omitted_modes) or 'its report, and with every mode'}")
+    """Copy a result without its private modes' labels and rows, so that it can be shared."""
+    result, named, omit = elastic_cp.Result(result_dir), _names(public), omit_mode or ()
+    hidden = result.hidden_modes(named)  # Before the copy may take the result's place.
+    stripped = result.strip(out, public=named, omit=omit, overwrite=overwrite).summary
+    _say_hidden(hidden, result.exported_modes, omit)
+    if stripped.omitted_components:
+        names = ", ".join(f"c{number}" for number in stripped.omitted_components)
+        say(f"left out {names}, which a handful of private labels make; the others are numbered anew")
+    answer(f"{out}: without {', '.join(stripped.omitted_modes) or 'its report, and with every mode'}")
+
+
+def _names(lists: list[str] | None) -> list[str]:
+    return [name for each in lists or () for name in each.split(",")]
+
+
+def _say_hidden(reasons: dict[str, str], held: Collection[str], on_request: Collection[str]) -> None:
+    for mode, reason in reasons.items():
+        if mode in held and mode not in on_request:
+            say(f"hid the labels of {mode}: {reason}")
 
 
 def anomalies(

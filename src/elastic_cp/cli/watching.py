@@ -110,7 +110,12 @@ def announce(summary: "Summary", folder: str, as_json: bool) -> None:
         phases = ", ".join(f"{phase} {duration(seconds)}" for phase, seconds in summary.seconds.items())
         answer(f"{outcome}: fit {summary.fit:.4f}, loss {summary.loss:.10g}, version {summary.version}")
         if summary.predictive_fit is not None:
-            answer(f"predictive fit: {summary.predictive_fit:.3f} (about 0 or less means no pattern)")
+            ends = (
+                "{:.3f} to {:.3f}; ".format(*summary.predictive_interval)
+                if summary.predictive_interval
+                else ""
+            )
+            answer(f"predictive fit: {summary.predictive_fit:.3f} ({ends}about 0 or less means no pattern)")
         elif summary.no_predictive_fit:
             answer(f"no predictive fit: {summary.no_predictive_fit}")
         if len(summary.ranks) > 1:

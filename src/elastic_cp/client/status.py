@@ -28,6 +28,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     fit: float | None
     epoch: int
     submitted_at: float
+    ended_at: float | None = None
     name: str | None = None
     submitter: str | None = None
     machines: tuple[str, ...] = ()
@@ -61,6 +62,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
 class Node(msgspec.Struct, frozen=True, kw_only=True):
     id: str
     machine: str
+    zone: str | None = None
     host: str
     address: str
     pid: int

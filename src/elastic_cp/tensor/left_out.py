@@ -2,7 +2,7 @@
 
 import base64
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -15,6 +15,8 @@ from elastic_cp.tensor.float_ids import ROUNDED, SPOILT
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.spellings import as_read, without_comma_and_zeros, without_idle_zeros
 
+_MOST_BYTES = 640_000
+"""Of hashes, which are part of a job's record in the ledger. A label takes 8 to 32."""
 _SIEVE_PLACES = 1 << 20
 _UNPADDED = np.uint64(1 << 63)
 """Flipped in the hash of a listed id without its leading zeros."""
@@ -44,6 +46,21 @@ def packed(labels: Sequence[str]) -> str:
     near = unpadded.hashes() ^ _UNPADDED, lowered.hashes() ^ _LOWERED
     distinct = np.unique(np.concatenate([*hashes, *near]))
     return base64.b64encode(distinct.astype("<u8").tobytes()).decode()
+
+
+def joined(lists: Iterable[tuple[str, str]]) -> tuple[tuple[str, str], ...]:
+    """One list for each mode, with the labels of all its lists that were `packed`."""
+    by_mode: dict[str, tuple[str, bytes]] = {}
+    for mode, listed in lists:
+        name, earlier = by_mode.get(mode.lower(), (mode, b""))
+        hashes = np.unique(np.frombuffer(earlier + base64.b64decode(listed), "<u8"))
+        by_mode[mode.lower()] = name, hashes.tobytes()
+    if sum(len(hashes) for _, hashes in by_mode.values()) > _MOST_BYTES:
+        raise InputError(
+            "--leave-out adds to the earlier result's lists, and together they are too long; "
+            "filter the input instead, and fit it afresh"
+        )
+    return tuple((mode, base64.b64encode(hashes).decode()) for mode, hashes in by_mode.values())
 
 
 def among(column: pa.Array, listed: str, *, but_for_zeros: bool = False) -> np.ndarray:

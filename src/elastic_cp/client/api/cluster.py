@@ -11,6 +11,7 @@ from typing import Any, Self, Unpack
 import msgspec
 
 from elastic_cp.client import scratch
+from elastic_cp.client.api import public
 from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.fixed_result import FixedResult
@@ -33,6 +34,7 @@ from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.registry import OnStall
 from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.files import check_present, local_files
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
@@ -136,12 +138,17 @@ class Cluster:
         settings = msgspec.convert(values, Settings)
         loss_named(settings.loss)
         assigned = earlier.assigned if isinstance(earlier, FixedResult) else None
-        rows = (earlier.modes, warm.rows_of(earlier, settings, assigned)) if earlier else None
+        named = values.get("public") or ()
+        rows = (earlier.modes, warm.rows_of(earlier, settings, assigned, named)) if earlier else None
         reading = warm.reading_as(earlier, values) if earlier else InputOptions.for_new_job(values)
+        if earlier and assigned:
+            own = {name: getattr(reading, name) for name in ("multiline", "since", "until", "closed")}
+            reading = msgspec.structs.replace(earlier.summary.reading(), **own)
+        notes = public.notes_on(named, reading.modes, earlier)
         with as_paths(data) as paths:
             spec = Spec(
                 inputs=tuple(paths),
-                options=earlier.summary.reading() if earlier and assigned else reading,
+                options=reading,
                 assigns=assigned,
                 earlier=warm.figures_of(earlier, settings) if earlier and not assigned else None,
                 settings=settings,
@@ -152,11 +159,13 @@ class Cluster:
                 time_limit_s=values.get("time_limit"),
                 name=values.get("name"),
                 submitter=_user(),
-                notes=warm.notes_on(earlier) if earlier else {},
+                notes=notes | (warm.notes_on(earlier) if earlier else {}),
             )
             if not self.config.is_local:
                 self._run(control.until_assembled())
             uploads = self._uploads(control, paths, True if paths_in(data) is None else upload)
+            if uploads:
+                manifests.check_here(paths, uploads, reading)
             return self._job(self._run(control.submit(spec, uploads, rows)))
 
     def job(self, id: str, *, stall_timeout: float | None = None) -> Job:
@@ -206,6 +215,7 @@ class Cluster:
             Node(
                 id=node.member.id,
                 machine=node.member.machine,
+                zone=node.member.zone or None,
                 host=node.member.host,
                 address=node.member.address,
                 pid=node.member.pid,

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from elastic_cp.client.api import warm_start
+from elastic_cp.client.api import public, warm_start
 from elastic_cp.client.api.previous import keep_previous
 from elastic_cp.client.api.unused_labels import unused_labels
 from elastic_cp.client.results.changes import with_told_changes
@@ -73,17 +73,19 @@ async def export_into(
 
     async def describe(exported: Exported) -> None:
         nonlocal summary
-        record, layout = exported.record, exported.layout
+        record = exported.record
         patience = Patience(stall_timeout_s)
         inputs = await patience.during(patience.with_ledger(partial(control.inputs, record)))
         if inputs and not inputs.sources:
             raise InputError(f"job {job} was deleted during its export")
         unused = await patience.during(unused_labels(control, record, patience))
         summary = msgspec.structs.replace(_summary(exported, inputs), unused_labels=unused)
+        summary = public.recorded(summary, record)
         summary = summary.without(omit) if omit else summary
         if record.warm_start:
-            names = [mode.name for mode in layout.schema.modes]
-            kept = [name for name in names if name not in omit and name != names[layout.grid.slice_mode]]
+            long, size = summary.modes[summary.slice_mode], summary.shape[summary.slice_mode]
+            has_long = warm_start.is_compared_though_long(long, size, summary.public)
+            kept = [name for name in summary.modes if name not in omit and (name != long or has_long)]
             await patience.during(keep_previous(control, record, kept, folder, patience))
             summary.write(folder)
             summary = await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)))
@@ -161,6 +163,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
     record, layout, manifest, spec = exported.record, exported.layout, exported.manifest, exported.record.spec
     assert spec is not None
     modes = [mode.name for mode in layout.schema.modes]
+    first = layout.schema.modes[0]
     files = [source.file for source in inputs.sources] if inputs else []
     history = [saved for saved in history_of(record) if saved.rank == manifest.rank]
     found, before = record.searches.get(manifest.rank, Found()), spec.earlier.weights if spec.earlier else ()
@@ -179,6 +182,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         saturated_loss=layout.baseline.saturated,
         fit=layout.baseline.fit(manifest.score.loss),
         predictive_fit=manifest.predictive_fit,
+        predictive_interval=manifest.predictive_interval,
         no_predictive_fit=_why_no_predictive_fit(manifest),
         rank=manifest.rank,
         ranks=_ranks(exported),
@@ -189,10 +193,14 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         shape=list(layout.problem.shape),
         value=layout.schema.value,
         total=layout.problem.totals.total,
-        first_index=layout.schema.modes[0].first_index,
+        first_index=first.declared[0]
+        if first.declared and first.first_index is not None
+        else first.first_index,
         nnz=layout.problem.totals.nnz,
         repeats=layout.repeats,
         dropped_rows=layout.dropped,
+        superseded_rows=layout.superseded,
+        equal_rows=layout.equal_rows,
         exchanges=manifest.exchanges,
         global_exchanges=manifest.exchanges,
         barriers=barriers_in(manifest.controller),
@@ -232,7 +240,8 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         },
         changes=[
             Change(number, before[number], after, *found.errors[number : number + 1])
-            for number, after in enumerate(found.counts)
+            for number, after in enumerate(found.counts[: len(before)])
         ],
+        unexplained=found.counts[-1] if len(found.counts) > len(before) else None,
         date_orders={mode.name: mode.date_order for mode in layout.schema.modes if mode.date_order},
     )

@@ -2,7 +2,7 @@
 
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location
-from elastic_cp.client.results.privacy import mode_to_assign
+from elastic_cp.client.results.people import mode_to_assign
 
 
 class FixedResult(Result):

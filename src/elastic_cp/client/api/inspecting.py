@@ -1,16 +1,20 @@
 """`inspect`: the input as a fit would see it."""
 
+import datetime
+from functools import partial
 from typing import Any, Unpack
 
 from msgspec.structs import replace
 
 from elastic_cp.client.api.sizing import nodes_for
 from elastic_cp.client.options import Options, checked
-from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people
-from elastic_cp.client.results.privacy import is_harmless
+from elastic_cp.client.results import privacy
+from elastic_cp.client.results.names import ModeNames
 from elastic_cp.client.tables import as_paths
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.input import inspection
-from elastic_cp.tensor.input.inspection import Inspection, ModeFacts
+from elastic_cp.tensor.input.inspection import Inspection
 from elastic_cp.tensor.source import InputOptions
 
 
@@ -20,11 +24,24 @@ def inspect(data: Any, rank: int = 32, **options: Unpack[Options]) -> Inspection
     with as_paths(data) as paths:
         input_options, loss = InputOptions.for_new_job(values), values.get("loss", "poisson")
         found = inspection.inspect(paths, input_options, rank, loss, nodes=nodes_for(paths, None))
-    return replace(found, modes=tuple(map(_without_people, found.modes)))
+    return _without_private_labels(found, input_options.modes, values.get("public") or [])
 
 
-def _without_people(mode: ModeFacts) -> ModeFacts:
-    """The longest mode has no labels already, but a small network has more stops than cards."""
-    column = mode.column if mode.name == "date" else mode.name
-    is_personal = speaks_of_birth(mode.column) or (speaks_of_people(column) and not is_harmless(column))
-    return replace(mode, busiest=()) if is_personal else mode
+def _without_private_labels(
+    found: Inspection, asked: tuple[str, ...] | None, public: list[str]
+) -> Inspection:
+    names = ModeNames([mode.name for mode in found.modes], asked)
+    named = [names.called(name) or name for name in public]
+    for name in set(named).difference(names.own):
+        raise InputError(f"--public {name}: there is no such mode; the modes are {', '.join(names.own)}")
+    modes = []
+    for mode in found.modes:
+        part, labels = names.made_from(mode.name)[1], partial(text_array, mode.busiest)
+        is_public = privacy.is_public(mode.name, part, mode.size, labels, named)
+        modes.append(mode if is_public else replace(mode, busiest=(), is_private=True))
+    dates = [datetime.date.fromisoformat(day) for day in found.rows_by_day]
+    shows_dates = any(
+        mode.gives_dates and not mode.is_private and privacy.shows_dates(names, mode.name, dates, named)
+        for mode in modes
+    )
+    return replace(found, modes=tuple(modes), rows_by_day=found.rows_by_day if shows_dates else {})

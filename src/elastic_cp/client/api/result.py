@@ -1,7 +1,11 @@
 """A result as users get it: its folder, and what can be made from it."""
 
+import copy
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Self
+
+from msgspec.structs import replace
 
 from elastic_cp import objects
 from elastic_cp.client.options import Location, several
@@ -25,17 +29,25 @@ class Result(ResultFolder):
         super().__init__(path)
         self.summary = with_told_changes(self)
 
-    def hidden_modes(self, show: Sequence[str] = (), hide: Sequence[str] = ()) -> dict[str, str]:
+    def hidden_modes(
+        self, show: Sequence[str] = (), hide: Sequence[str] = (), *, public: Sequence[str] = ()
+    ) -> dict[str, str]:
         """The modes whose labels a report leaves out, each with the reason."""
-        return hidden_modes(self, several(show), several(hide))
+        return hidden_modes(self._with_public(public, show), several(hide))
 
     def report(
-        self, path: Location | None = None, *, show: Sequence[str] = (), hide: Sequence[str] = ()
+        self,
+        path: Location | None = None,
+        *,
+        public: Sequence[str] = (),
+        show: Sequence[str] = (),
+        hide: Sequence[str] = (),
     ) -> Path | str:
-        """Writes the HTML report, by default into the result. Modes that may be people are left out."""
+        """Writes the HTML report, by default into the result. `show` is another word for `public`."""
         from elastic_cp.client.pages.report import report_page
 
-        page = report_page(self, self.hidden_modes(show, hide))
+        named = self._with_public(public, show)
+        page = report_page(named, hidden_modes(named, several(hide)))
         target = f"{self.location}/{REPORT}" if path is None else path
         if objects.is_url(target):
             is_inside = (url := objects.absolute(target)).rpartition("/")[0] == self.location
@@ -44,9 +56,21 @@ class Result(ResultFolder):
         write_whole(Path(target), page, is_report, "report", self.check_unchanged)
         return Path(target)
 
-    def strip(self, out: Location, *, omit: Sequence[str] = (), overwrite: bool = False) -> "Result":
-        """Copies the result without the modes in `omit`: by default, those that a report would hide."""
-        return just_written(out, stripping.strip(self, out, several(omit), overwrite))
+    def strip(
+        self, out: Location, *, public: Sequence[str] = (), omit: Sequence[str] = (), overwrite: bool = False
+    ) -> "Result":
+        """Copies the result without private modes, those in `omit`, and components of a few riders."""
+        return just_written(out, stripping.strip(self._with_public(public), out, several(omit), overwrite))
+
+    def _with_public(self, *given: Sequence[str]) -> Self:
+        """As if its job had named these modes too."""
+        summary, named = self.summary, copy.copy(self)
+        more = [
+            self.mode_index(summary.names.called(name) or name) for each in given for name in several(each)
+        ]
+        public = [mode for index, mode in enumerate(self.modes) if mode in summary.public or index in more]
+        named.summary = replace(summary, public=public)
+        return named
 
 
 def just_written(out: Location, summary: Summary) -> Result:

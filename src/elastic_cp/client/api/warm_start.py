@@ -1,7 +1,7 @@
 """What a job takes from an earlier result."""
 
 import itertools
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 import msgspec
@@ -12,12 +12,15 @@ from msgspec.structs import replace
 from elastic_cp.client.options import Options
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days
-from elastic_cp.client.results.summary import Origin
+from elastic_cp.client.results.privacy import is_public_by_name
+from elastic_cp.client.results.summary import Origin, Spread
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search.continuing import Earlier
 from elastic_cp.protocol.core.records import Spec
+from elastic_cp.tensor import left_out
+from elastic_cp.tensor.calendar import MOST_DATES
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import InputOptions
@@ -43,10 +46,12 @@ def reading_as(earlier: ResultFolder, given: Mapping[str, Any]) -> InputOptions:
     kept += ["found_date_order"] * ("date_order" in kept)
     if not (own.value or own.count_rows):
         kept += ["value"] + ["count_rows"] * ("count_rows" not in given)
+    if own.value_is is None and not own.count_rows and own.value in (None, before.value):
+        kept.append("value_is")
     relisted = _plain(given.get("leave_out") or ())
-    lists = [(mode, listed) for mode, listed in before.leave_out if mode.lower() not in relisted]
+    lists = [(mode, listed) for mode, listed in before.leave_out if listed or mode.lower() not in relisted]
     inherited = {name: getattr(before, name) for name in kept}
-    options = replace(own, leave_out=(*lists, *own.leave_out), **inherited)
+    options = replace(own, leave_out=left_out.joined([*lists, *own.leave_out]), **inherited)
     require_lists(earlier, options)
     return options
 
@@ -59,11 +64,18 @@ def require_lists(result: ResultFolder, options: InputOptions) -> None:
     for mode in (mode for mode, listed in options.leave_out if not listed):
         raise InputError(
             f"{result.location} was fitted with --leave-out {mode}, and that list was stripped from it; "
-            "use the whole result, or give a warm start the list again"
+            "use the whole result, or give a warm start that whole list again"
         )
 
 
-def rows_of(earlier: ResultFolder, settings: Settings, assigned: str | None) -> dict[str, EarlierRows]:
+def is_compared_though_long(mode: str, size: int, public: Collection[str]) -> bool:
+    """Without riders the stations may be the longest mode, and a closed one must still be reported."""
+    return size <= MOST_DATES and is_public_by_name(mode, public)
+
+
+def rows_of(
+    earlier: ResultFolder, settings: Settings, assigned: str | None, public: Iterable[str] = ()
+) -> dict[str, EarlierRows]:
     """A mode that is clearly the longest is not sent: its rows are refitted from the others in one pass."""
     if earlier.rank != settings.rank:
         raise InputError(
@@ -75,7 +87,9 @@ def rows_of(earlier: ResultFolder, settings: Settings, assigned: str | None) -> 
             f"a fit with the {settings.loss} loss"
         )
     *_, (second, _), (longest, long_mode) = sorted(zip(earlier.shape, earlier.modes, strict=True))
-    refitted = longest >= 2 * second or long_mode not in earlier.exported_modes
+    named = [*earlier.summary.public, *filter(None, map(earlier.summary.names.called, public))]
+    is_long = longest >= 2 * second and not is_compared_though_long(long_mode, longest, named)
+    refitted = is_long or long_mode not in earlier.exported_modes
     if assigned:
         long_mode, refitted = assigned, True
     rows = {}
@@ -98,7 +112,7 @@ def rows_of(earlier: ResultFolder, settings: Settings, assigned: str | None) -> 
 
 def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:
     summary = earlier.summary
-    if summary.loss_name != "poisson" or summary.options.get("ridge") or not settings.is_poisson:
+    if not summary.has_counts or summary.omitted_components or not settings.is_poisson:
         return None
     gain = (summary.null_loss - summary.loss) / sum(summary.weights)
     is_known = not summary.may_be_cut and (mode := mode_of_days(earlier)) and has_the_dates(earlier, mode)
@@ -108,9 +122,11 @@ def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:
 def notes_on(earlier: ResultFolder) -> dict[str, str]:
     summary, dates = earlier.summary, sorted(earlier.summary.dates)
     period = dates[:1] + dates[-1:]
-    origin = Origin(earlier.location, *summary.identity, summary.weights, period, summary.has_counts)
+    has_counts = summary.has_counts and not summary.omitted_components
+    origin = Origin(earlier.location, *summary.identity, summary.weights, period, has_counts)
     origin = replace(origin, total=summary.total, weekdays=summary.weekdays, may_be_cut=summary.may_be_cut)
     origin = replace(origin, weekday_hours=summary.weekday_hours, weekday_bounds=summary.weekday_bounds)
+    origin = replace(origin, spread={mode: Spread(own.effective) for mode, own in summary.spread.items()})
     return {_NOTE: msgspec.json.encode(origin).decode()}
 
 

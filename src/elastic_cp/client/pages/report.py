@@ -10,9 +10,11 @@ from elastic_cp.client.pages.coverage import coverage
 from elastic_cp.client.pages.index import LEAST_SHARE, index
 from elastic_cp.client.pages.profiles import Profile, describe_week, profiles
 from elastic_cp.client.pages.rendering import fit_curve, render
-from elastic_cp.client.results import modes, privacy
+from elastic_cp.client.results import modes
 from elastic_cp.client.results.comparison import compare, with_similarities
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.people import HANDFUL, maybe_people
+from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.summary import LEAST_PREDICTIVE_FIT, Spread
 from elastic_cp.model.block import Array
@@ -21,7 +23,6 @@ from elastic_cp.model.search.samples import COUNTED
 LEAST_STABILITY = 0.8
 LEAST_ENTRIES = 4
 """Of a label of the long mode. With three, the loss itself prefers wrong patterns."""
-FEW = 10
 _PANEL_ORDER = ("top", "week", "series", "mix")
 
 
@@ -70,10 +71,12 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
     by_mode = [profiles(result, mode, signs[mode], compared.get(mode)) for mode in shown]
     by_mode.sort(key=lambda columns: _PANEL_ORDER.index(columns[0].kind))
     nouns = {mode: modes.plural(result, mode) for mode in result.modes}
-    people = privacy.people_in(result)
-    spreads = {mode: held for mode in privacy.maybe_people(result) if (held := spread_of(result, mode))}
+    private = maybe_people(result)
+    people = private[0] if private and result.nonnegative else None
+    spreads = {mode: held for mode in private if (held := spread_of(result, mode))}
     spread = spreads.get(people or "")
 
+    dated = whole.summary.dated_by if whole.summary.dates else None
     shares, changed = _shares(summary.weights), changes(whole, result.summary, list(compared.values()))
     components = []
     for number, name in enumerate(result.components):
@@ -115,6 +118,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         least_share=LEAST_SHARE,
         member_share=spread and spread.member_share,
         hidden=hidden,
+        to_show_dates=how_to_show([dated]) if dated and dated in shown and not summary.dates else None,
         entries_each=summary.nnz / max(result.shape),
         least_entries=LEAST_ENTRIES,
         long_noun=nouns[result.modes[int(np.argmax(result.shape))]],
@@ -125,11 +129,11 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
 
 
 def _few(spread: Spread, number: int, noun: str) -> str | None:
-    if spread.heavy is None:
-        is_few = 0 < spread.effective[number] < FEW
-        return f"as concentrated as {spread.effective[number]:.0f} of the {noun}" if is_few else None
-    count, share = spread.heavy[number]
-    return f"{share:.0%} of it is {count} of the {noun}" if share >= 1 / 3 else None
+    count, share = spread.heavy[number] if spread.heavy else (0, 0.0)
+    if share >= 1 / 3:
+        return f"{share:.0%} of it is {count} of the {noun}"
+    is_few = 0 < spread.effective[number] < HANDFUL
+    return f"as concentrated as {spread.effective[number]:.0f} of the {noun}" if is_few else None
 
 
 def _signs(result: ResultFolder, mode: str) -> Array:

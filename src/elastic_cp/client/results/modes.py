@@ -14,9 +14,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.client.results import privacy
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.names import speaks_of_birth, speaks_of_people, words_of
+from elastic_cp.client.results.names import is_among, subject, words_of
 from elastic_cp.tensor import calendar
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time
 from elastic_cp.tensor.factor_files import LABEL
@@ -29,6 +28,7 @@ Kind = Literal["week", "series", "mix", "top"]
 """How a page draws the mode."""
 
 _OF_DAYS: tuple[Time, ...] = ("hour-of-week", "weekday", "date")
+_BIRTH = frozenset(("birth", "birthday", "birthdate", "born", "dob"))
 _NO_CLOCK = frozenset(("quarter", "half", "month", "year"))
 
 
@@ -43,7 +43,7 @@ def time_of(result: ResultFolder, mode: str) -> Time | None:
         is_from_0 = _largest(result, mode) < DAYS_A_WEEK and pc.min(result.labels(mode)).as_py() == 0
         return "weekday" if is_from_0 else None
     says_week = "hour" in name and "week" in name.replace("weekday", "").replace("weekend", "")
-    if not (says_week or (privacy.subject(mode) in ("hour", "hr") and _NO_CLOCK.isdisjoint(words))):
+    if not (says_week or (subject(mode) in ("hour", "hr") and _NO_CLOCK.isdisjoint(words))):
         return None
     largest = _largest(result, mode)
     if largest < 2 * HOURS_A_DAY and not says_week:
@@ -57,7 +57,7 @@ def mode_of_days(result: ResultFolder, among: Sequence[str] | None = None) -> st
     modes = [
         mode
         for mode in result.exported_modes
-        if mode in (among or result.modes) and not (_is_of_people(result, mode) or is_of_months(result, mode))
+        if mode in (among or result.modes) and not (_is_of_births(result, mode) or is_of_months(result, mode))
     ]
     times = {time_of(result, mode): mode for mode in reversed(modes)}
     return next((times[time] for time in _OF_DAYS if time in times), None)
@@ -97,14 +97,14 @@ def _certain_time(result: ResultFolder, mode: str) -> Time | None:
     return None if calendar.named_weekdays(labels) is None else "weekday"
 
 
-def _is_of_people(result: ResultFolder, mode: str) -> bool:
-    column, part = result.summary.made_from(mode)
-    return speaks_of_birth(column) if part else speaks_of_people(mode)
+def _is_of_births(result: ResultFolder, mode: str) -> bool:
+    """A day of birth is not the day of a count."""
+    return not _BIRTH.isdisjoint(words_of(result.summary.made_from(mode)[0]))
 
 
 def _tells_days(result: ResultFolder, mode: str) -> bool:
-    is_of_days = _certain_time(result, mode) in _OF_DAYS or privacy.is_among(mode, "weekday day dow date")
-    return is_of_days and not _is_of_people(result, mode)
+    is_of_days = _certain_time(result, mode) in _OF_DAYS or is_among(mode, "weekday day dow date")
+    return is_of_days and not _is_of_births(result, mode)
 
 
 def _largest(result: ResultFolder, mode: str) -> float:
@@ -123,7 +123,7 @@ def kind_of(result: ResultFolder, mode: str) -> Kind:
         return "top"
     if time == "hour-of-week":
         return "week"
-    is_in_order = privacy.is_among(mode, "hour") and _largest(result, mode) < np.inf
+    is_in_order = is_among(mode, "hour") and _largest(result, mode) < np.inf
     if time or is_in_order or is_of_dates(result, mode):
         return "series"
     return "mix" if size <= MOST_IN_A_MIX and result.nonnegative else "top"
@@ -147,7 +147,7 @@ def named(label: str, mode: str) -> str:
 
 def plural(result: ResultFolder, mode: str) -> str:
     """`cards` for `card_id`. Modes of one noun keep their other words, or else their whole names."""
-    for noun in (privacy.subject, _phrase):
+    for noun in (subject, _phrase):
         own, *others = (_many(noun(each)) for each in sorted(result.modes, key=lambda each: each != mode))
         if own and own not in others:
             return own
@@ -156,7 +156,7 @@ def plural(result: ResultFolder, mode: str) -> str:
 
 def _phrase(mode: str) -> str:
     """`start station` for `start_station_id` and for `station_start`."""
-    noun, words = privacy.subject(mode), words_of(mode)
+    noun, words = subject(mode), words_of(mode)
     others = [word for word in words if word not in (noun, "id")]
     return " ".join([*others, noun]) if noun and "of" not in words else ""
 
@@ -171,5 +171,5 @@ def unit(result: ResultFolder) -> str | None:
     """What the weights count, where they add up to the input's total."""
     if not result.summary.has_counts:
         return None
-    is_transit = any(privacy.is_among(mode, "station stop fare") for mode in result.modes)
+    is_transit = any(is_among(mode, "station stop fare") for mode in result.modes)
     return "taps" if is_transit and result.summary.value in (None, "count", "value", "taps") else "counts"

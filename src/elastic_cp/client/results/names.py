@@ -1,36 +1,49 @@
-"""What the name of a mode or a column suggests. A word for people counts anywhere, also within a word."""
+"""What modes are called, and the words in a name, for the sentences that speak of them."""
 
 import re
+from collections.abc import Sequence
+from typing import NamedTuple
 
-_BIRTH = "birth|born|dob"
-_JOINING = "since$|sign(ed)?_?up|registration|registered|enrol|joined"
-_PEOPLE = (
-    "card|rider|user|custom|client|passenger|travell?er|person|member|account|holder|ticket|token|device|phone|"
-    "mail|driver|staff|employee|agent|worker|subscri|student|pupil|patient|resident(?!ial)|citizen|visitor|"
-    f"guest|owner|buyer|shopper|payer|cyclist|people|{_JOINING}|{_BIRTH}"
-)
-_EVENTS = """tap taps trip journey ride travel service operating business transaction txn event boarding
-    alighting departure arrival pickup dropoff entry exit validation checkin checkout hire rental register
-    order sale sales purchase invoice visit click log logged reading measured observed flight calendar"""
-_PLAIN_TIMES = """time times timestamp stamp ts dt datetime date dates day week month quarter year period t
-    hour hr minute when at on of local utc start started end ended begin stop in out id key
-    starttime stoptime endtime"""
+from elastic_cp.tensor.calendar import TIMES, Time
+
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[^\W\d_a-zA-Z]+")
+_QUALIFIERS = "id name code number no nr num key label index idx in out on off from to start end"
+
+
+class ModeNames(NamedTuple):
+    own: Sequence[str]
+    asked: Sequence[str] | None
+    """`--modes`, if it was given."""
+
+    def asked_as(self, mode: str) -> str:
+        return (self.asked or self.own)[self.own.index(mode)].strip()
+
+    def called(self, name: str) -> str | None:
+        """The mode with that name, or that was asked for so, in any case."""
+        plain = name.strip().lower()
+        alike = [mode for mode in self.own if plain in (mode.lower(), self.asked_as(mode).lower())]
+        return name if name in self.own else alike[0] if len(alike) == 1 else None
+
+    def made_from(self, mode: str) -> tuple[str, Time | None]:
+        """The mode's column, and the part of its times that was asked for."""
+        column, _, part = self.asked_as(mode).rpartition(":")
+        for time in TIMES:
+            if column and part == time and ":" not in mode.removeprefix(column):
+                return column, time
+        return mode, None
 
 
 def words_of(name: str) -> list[str]:
     return [word.lower() for word in _WORD.findall(name)]
 
 
-def speaks_of_events(name: str) -> bool:
-    """Of a column of times: it names an event, or nothing but a time."""
-    words = set(words_of(name))
-    return not words.isdisjoint(_EVENTS.split()) or words.issubset(_PLAIN_TIMES.split())
+def subject(mode: str) -> str:
+    """The word that says what a mode's labels are: `station` in `start_station_id`, `type` in `cardType`."""
+    words = words_of(mode)
+    words = words[: words.index("of")] if "of" in words else words
+    nouns = [word for word in words if word not in _QUALIFIERS.split()]
+    return nouns[-1] if nouns else ""
 
 
-def speaks_of_people(name: str) -> bool:
-    return re.search(_PEOPLE, name, re.IGNORECASE) is not None
-
-
-def speaks_of_birth(name: str) -> bool:
-    return re.search(_BIRTH, name, re.IGNORECASE) is not None
+def is_among(mode: str, subjects: str) -> bool:
+    return any(subject(mode) in (word, f"{word}s") for word in subjects.split())

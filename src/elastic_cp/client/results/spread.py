@@ -17,13 +17,13 @@ def memberships(counts: Array) -> Array:
 
 
 def spread_of(result: ResultFolder, mode: str) -> Spread | None:
-    """From the factor if the result has it. None for signed factors, whose entries are no shares."""
-    if not result.nonnegative or mode not in result.exported_modes:
+    """From the factor if the result has it. A signed column has length 1, so its squares are its shares."""
+    if mode not in result.exported_modes:
         return result.summary.spread.get(mode)
     weights = result.weights[:, None]
 
     def sums(rows: Array) -> Array:
-        columns = rows.T  # As they lie in memory.
+        columns = rows.T if result.nonnegative else np.square(rows.T)  # As they lie in memory.
         figures = []
         for column, members in zip(columns, memberships(columns * weights), strict=True):
             heavy = column[column >= HEAVY_SHARE]
@@ -34,4 +34,7 @@ def spread_of(result: ResultFolder, mode: str) -> Spread | None:
 
     total, squares, members, counts, shares = np.sum(result.map_parts(mode, sums), axis=0).tolist()
     heavy = [(int(count), round(share, 4)) for count, share in zip(counts, shares, strict=True)]
-    return Spread(Spread.of(total, squares).effective, list(map(int, members)), heavy, MEMBER_SHARE)
+    effective = Spread.of(total, squares).effective
+    if not result.nonnegative:
+        return Spread(effective, heavy=heavy)
+    return Spread(effective, list(map(int, members)), heavy, MEMBER_SHARE)

@@ -1,42 +1,73 @@
-"""A copy of a finished result without some of its modes, made without a cluster."""
+"""A copy of a finished result that can be shared, made without a cluster."""
 
 import os
 import shutil
+from collections.abc import Collection
 from pathlib import Path
 
+import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 from elastic_cp.client.results.changes import with_own_calendar
+from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
-from elastic_cp.client.results.privacy import why_hidden
+from elastic_cp.client.results.people import handfuls
+from elastic_cp.client.results.privacy import hidden_modes, how_to_show
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.factor_files import LABEL
 
 
 def strip(result: ResultFolder, out: str | os.PathLike[str], omit: list[str], overwrite: bool) -> Summary:
     """Only what is known to be harmless is copied: not a report, which may show any mode."""
-    for mode in omit:
-        result.mode_index(mode)
-    omit = omit or [mode for mode in result.modes if why_hidden(result, mode)]
-    kept = [mode for mode in result.exported_modes if mode not in omit]
-    if not kept:
-        raise InputError(
-            f"no mode of {result.location} would be left; name those to leave out with --omit-mode"
-        )
-    spread = {mode: found for mode in result.modes if (found := spread_of(result, mode))}
+    summary, few = _shared(result, hidden_modes(result, omit))
+    columns = [name for number, name in enumerate(result.components) if number not in few]
+    has_lost_origin = result.summary.warm_start and not summary.warm_start
     with staged(out, overwrite) as staging:
-        for mode in kept:
+        for mode in (mode for mode in result.modes if mode not in summary.omitted_modes):
             result.labels(mode)  # Refuses a damaged factor.
-            for path in filter(Path.exists, [*result.files(mode), previous_file(result.path, mode)]):
-                copy = staging / "result" / path.relative_to(result.path)
-                copy.parent.mkdir(parents=True, exist_ok=True)
-                with path.open("rb") as original, written(copy) as file:
-                    shutil.copyfileobj(original, file)
-        result.summary.check_unchanged(result.path)
-        omitted = [mode for mode in result.modes if mode not in kept]
-        replace(result.summary, spread=spread).without(omitted).write(staging / "result")
+            earlier = [] if few or has_lost_origin else [previous_file(result.path, mode)]
+            for path in filter(Path.exists, [*result.files(mode), *earlier]):
+                _copy(path, staging / "result" / path.relative_to(result.path), columns if few else None)
+        result.check_unchanged()
+        summary.write(staging / "result")
         with_own_calendar(ResultFolder(staging / "result")).write(staging / "result")
         return Summary.read(staging / "result")
+
+
+def _shared(result: ResultFolder, hidden: Collection[str]) -> tuple[Summary, Collection[int]]:
+    """The copy's summary, and the components that it lacks."""
+    if len(hidden) == len(result.modes):
+        raise InputError(
+            f"no mode of {result.location} would be left; name with --public those of "
+            f"{', '.join(result.exported_modes)} whose labels may be shown"
+        )
+    spread = {mode: found for mode in result.modes if (found := spread_of(result, mode))}
+    summary = replace(result.summary, spread=spread).without(hidden)
+    few, origin = handfuls(result, spread, summary.weights), summary.warm_start
+    if len(few) == result.rank:
+        modes = list(dict.fromkeys(few.values()))
+        raise InputError(
+            f"no component of {result.location} would be left, since a handful of the labels of "
+            f"{', '.join(modes)} make each one; if those name nobody, say {how_to_show(modes)}"
+        )
+    if few or (origin and handfuls(result, origin.spread, origin.weights)):
+        # The earlier factors would show a handful's pattern, and without it they give wrong sums.
+        summary = summary.without_origin()
+    return summary.without_components(few), few
+
+
+def _copy(original: Path, copy: Path, components: list[str] | None) -> None:
+    """With only these components, if any are named. They are numbered anew."""
+    copy.parent.mkdir(parents=True, exist_ok=True)
+    with original.open("rb") as source, written(copy) as file:
+        if components is None:
+            shutil.copyfileobj(source, file)
+            return
+        with damage_named(original):
+            table = pq.ParquetFile(source).read().select([LABEL, *components])
+        names = [LABEL, *(f"c{number}" for number in range(len(components)))]
+        pq.write_table(table.rename_columns(names), file)

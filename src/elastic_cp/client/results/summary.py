@@ -4,21 +4,23 @@ import datetime
 import re
 from collections.abc import Collection, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.client.results.dates import may_be_peoples
 from elastic_cp.client.results.layout import SUMMARY
-from elastic_cp.client.results.names import speaks_of_birth
+from elastic_cp.client.results.names import ModeNames
+from elastic_cp.client.results.privacy import shows_dates
 from elastic_cp.client.results.synced import write_synced
 from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
-from elastic_cp.tensor.calendar import EPOCH, TIMES, Time, WeekdayBounds, WeekdayHours, are_months
+from elastic_cp.tensor.calendar import EPOCH, Time, WeekdayBounds, WeekdayHours, are_months
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.source import InputOptions
+
+T = TypeVar("T")
 
 FORMAT = 3
 LEAST_PREDICTIVE_FIT = 0.02
@@ -116,6 +118,7 @@ class Origin(msgspec.Struct, frozen=True):
     """How many Mondays, Tuesdays and so on it had. Empty where that was not recorded."""
     may_be_cut: bool = False
     """It may have had only a part of some day, so that `weekdays` is not certain."""
+    spread: dict[str, Spread] = {}
     weekday_hours: WeekdayHours = ()
     weekday_bounds: WeekdayBounds = ()
 
@@ -150,13 +153,16 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     saturated_loss: float
     fit: float
     predictive_fit: float | None = None
+    predictive_interval: tuple[float, float] | None = None
     no_predictive_fit: str | None = None
     rank: int
     ranks: list[FittedRank] = []
     weights: list[float]
     stability: list[float] = []
     modes: list[str]
+    public: list[str] = []
     omitted_modes: list[str]
+    omitted_components: list[int] = []
     shape: list[int]
     value: str | None
     total: float | None = None
@@ -164,6 +170,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     nnz: int
     repeats: int
     dropped_rows: int
+    superseded_rows: int = 0
+    equal_rows: int = 0
     exchanges: float
     global_exchanges: float | None = None
     barriers: int | None = None
@@ -218,7 +226,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def reading(self) -> InputOptions:
         """How another week's input is read: as this one's was, but for its dates."""
         options = msgspec.convert(self.options, InputOptions)
-        options = replace(options, value=self.value, since=None, until=None)
+        options = replace(options, value=self.value, since=None, until=None, closed=None)
+        options = replace(options, multiline=bool(self.options.get("multiline")))
         orders = set(self.date_orders.values())
         if len(orders) != 1:
             return options
@@ -227,42 +236,38 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def events_without_paths(self) -> list[Event]:
         return [replace(event, text=without_paths(event.text)) for event in self.events]
 
-    def made_from(self, mode: str) -> tuple[str, Time | None]:
-        """The mode's column, and the part of its times that `--modes` asked for."""
-        asked = (self.options.get("modes") or self.modes)[self.modes.index(mode)]
-        column, _, part = asked.strip().rpartition(":")
-        for time in TIMES:
-            if column and part == time and ":" not in mode.removeprefix(column):
-                return column, time
-        return mode, None
+    @property
+    def names(self) -> ModeNames:
+        return ModeNames(self.modes, self.options.get("modes"))
 
-    def may_be_peoples_dates(self, mode: str, days: Collection[int]) -> bool:
-        column = self.made_from(mode)[0]
-        parts = {part for own, part in map(self.made_from, self.modes) if own == column}
-        return may_be_peoples(column, days, has_hours=not parts.isdisjoint(("hour", "hour-of-week")))
+    def made_from(self, mode: str) -> tuple[str, Time | None]:
+        return self.names.made_from(mode)
 
     def without_dates_of(self, modes: Collection[str]) -> "Summary":
-        """`dates` are those of one mode's column. They go with that mode, and if they may be people's."""
+        """`dates` are those of one mode's column. They go with that mode, and where they are private."""
 
         def may_give(mode: str) -> bool:
             """Format 1 does not say which. A mode of dates has as many labels as there are dates."""
             has_as_many = self.shape[self.modes.index(mode)] == len(self.dates)
             return mode == self.dated_by if self.dated_by else has_as_many or bool(self.made_from(mode)[1])
 
-        def is_private(mode: str) -> bool:
-            is_part = self.made_from(mode)[1] not in (None, "date")
-            days = [date.toordinal() for date in self.dates]
-            return mode in modes or (is_part and self.may_be_peoples_dates(mode, days))
-
-        if not any(may_give(mode) and is_private(mode) for mode in self.modes):
+        sources = list(filter(may_give, self.modes))
+        is_kept = set(modes).isdisjoint(sources)
+        if is_kept and all(shows_dates(self.names, mode, self.dates, self.public) for mode in sources):
             return self
-        origin = self.warm_start and replace(
-            self.warm_start, dates=[], weekdays=[], may_be_cut=False, weekday_hours=(), weekday_bounds=()
+        declared = dict.fromkeys(self.options.keys() & {"since", "until", "closed"})
+        summary = replace(self, dates=[], slight_dates=[], options=self.options | declared)
+        origin = self.warm_start and replace(self.warm_start, dates=[])
+        if is_kept:
+            # The mode's rows cannot be compared without the number of each weekday, which names no date.
+            return replace(
+                summary, weekday_counts=self.weekdays, has_partial_days=self.may_be_cut, warm_start=origin
+            )
+        origin = origin and replace(
+            origin, weekdays=[], may_be_cut=False, weekday_hours=(), weekday_bounds=()
         )
         return replace(
-            self,
-            dates=[],
-            slight_dates=[],
+            summary,
             has_partial_days=False,
             weekday_counts=[],
             weekday_hours=(),
@@ -274,31 +279,50 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         """For a result that is to be shared, and lacks these modes."""
         # A list of cards that were left out can be guessed from its hashes.
         withheld = [(mode, "") for mode, _ in self.options.get("leave_out", ())]
-        summary, dated = self.without_dates_of(omit), self.dated_by
-        if (
-            not summary.dates
-            and dated
-            and dated not in omit
-            and not speaks_of_birth(self.made_from(dated)[0])
-        ):
-            # The mode's rows cannot be compared without the number of each weekday, which names no date.
-            origin = self.warm_start and replace(self.warm_start, dates=[])
-            summary = replace(
-                summary,
-                weekday_counts=self.weekdays,
-                weekday_hours=self.weekday_hours,
-                weekday_bounds=self.weekday_bounds,
-                has_partial_days=self.may_be_cut,
-                warm_start=origin,
-            )
+        summary = self.without_dates_of(omit)
         return replace(
             summary,
-            options=self.options | {"leave_out": withheld},
+            options=summary.options | {"leave_out": withheld},
             omitted_modes=[mode for mode in self.modes if mode in omit],
             events=self.events_without_paths(),
             inputs=[],
             unused_labels={mode: own for mode, own in self.unused_labels.items() if mode not in omit},
             warm_start=summary.warm_start and replace(summary.warm_start, path=""),
+        )
+
+    def without_origin(self) -> "Summary":
+        """As after a cold start."""
+        return replace(
+            self, warm_start=None, similarities=[], changed_components=[], changes=[], unexplained=None
+        )
+
+    def without_components(self, omit: Collection[int]) -> "Summary":
+        """The others are numbered anew. It must have no origin."""
+        if not omit:
+            return self
+
+        def kept(figures: Sequence[T]) -> list[T]:
+            return [figure for number, figure in enumerate(figures) if number not in omit]
+
+        fitted = range(self.rank + len(self.omitted_components))
+        left = kept([number for number in fitted if number not in self.omitted_components])
+        spread = {
+            mode: Spread(
+                kept(own.effective),
+                own.members and kept(own.members),
+                own.heavy and kept(own.heavy),
+                own.member_share,
+            )
+            for mode, own in self.spread.items()
+        }
+        return replace(
+            self,
+            format=FORMAT,
+            rank=len(left),
+            omitted_components=[number for number in fitted if number not in left],
+            weights=kept(self.weights),
+            stability=kept(self.stability),
+            spread=spread,
         )
 
     def check_unchanged(self, folder: Path) -> None:

@@ -1,0 +1,67 @@
+"""Which private modes may be riders, and which components a handful of those make.
+
+Any private mode may be, unless it is a time, or so short that an average label is heavy, as a direction is.
+A mode that is called a card or a rider is one at any size.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.modes import time_of
+from elastic_cp.client.results.names import is_among
+from elastic_cp.client.results.privacy import is_public_by_name, why_hidden
+from elastic_cp.client.results.spread import HEAVY_SHARE
+from elastic_cp.client.results.summary import Spread
+
+HANDFUL = 10
+_RIDERS = "card rider"
+
+
+def maybe_people(result: ResultFolder) -> list[str]:
+    """Cards and riders first, and then the longest."""
+    summary, sizes = result.summary, dict(zip(result.modes, result.shape, strict=True))
+
+    def may_be(mode: str) -> bool:
+        if is_public_by_name(mode, summary.public) or not why_hidden(result, mode) or _is_time(result, mode):
+            return False
+        return is_among(mode, _RIDERS) or not _is_short(result, mode)
+
+    return sorted(filter(may_be, result.modes), key=lambda mode: (not is_among(mode, _RIDERS), -sizes[mode]))
+
+
+def mode_to_assign(result: ResultFolder) -> str:
+    """People, or else the longest mode that is not a time: a week has more hours than a town has stops."""
+    sizes = dict(zip(result.modes, result.shape, strict=True))
+    people = maybe_people(result)
+    return people[0] if people else max(sizes, key=lambda mode: (not _is_time(result, mode), sizes[mode]))
+
+
+def _is_time(result: ResultFolder, mode: str) -> bool:
+    return bool(result.summary.made_from(mode)[1] or time_of(result, mode))
+
+
+def handfuls(result: ResultFolder, spreads: Mapping[str, Spread], weights: Sequence[float]) -> dict[int, str]:
+    """The components that a handful of people make, each with their mode. `spreads` may be the warm start's.
+
+    Beside the first mode, one does not count if most of the weight is like that in it, as among places. Nor
+    does a short one in which every component is: the whole input is then that of a few.
+    """
+    found: dict[int, str] = {}
+    people, sizes = maybe_people(result), np.abs(weights)
+    for mode in reversed([mode for mode in people if mode in spreads]):
+        few = [number for number in range(len(sizes)) if _is_a_handful(spreads[mode], number)]
+        is_all = len(few) == len(sizes) and _is_short(result, mode)
+        if not is_all and (mode == people[0] or 2 * sizes[few].sum() < sizes.sum()):
+            found |= dict.fromkeys(few, mode)
+    return dict(sorted(found.items()))
+
+
+def _is_short(result: ResultFolder, mode: str) -> bool:
+    return result.shape[result.mode_index(mode)] * HEAVY_SHARE <= 1
+
+
+def _is_a_handful(spread: Spread, number: int) -> bool:
+    count, share = spread.heavy[number] if spread.heavy else (0, 0.0)
+    return 0 < spread.effective[number] < HANDFUL or (count < HANDFUL and share > 1 / 2)
