@@ -9,11 +9,14 @@ from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load import loading, shuffler
 from elastic_cp.protocol.search import teams
 from tests.simulation import inputs, users
+from tests.simulation.checkers.zones import declare
 from tests.simulation.faults import Faults
 from tests.simulation.world import World, narrow_tree
 
 CROWDED_FROM = 10**9
 """From this seed on jobs are small, so they run side by side, and there are more of them."""
+ZONED_FROM = CROWDED_FROM // 2
+"""The later half of the seeds of either kind have zones, and now and then lose a whole one."""
 GRIDS = (None, None, None, (1, 1, 1), (2, 1, 1), (3, 1, 1), (2, 2, 1), (1, 3, 1), (1, 1, 5), (3, 2, 1))
 SMALL_TEAMS = [(allocation, "SMALLEST_TEAM", 2), (teams, "SMALLEST_TEAM", 2)]
 """So that ranks are searched side by side on the few blocks that the counting model can have."""
@@ -55,7 +58,28 @@ def make_world(seed, log=None):
         world.limits.append((loading, "NODES_A_SPARE", 3))
     if seed % 5 == 4 and len(world.places) > 6:
         world.limits += SMALL_TEAMS
+    if seed % CROWDED_FROM >= ZONED_FROM and not world.one_host:
+        declare(world, _zones(world.random("zones"), machines))
     return world
+
+
+def _zones(draw, machines):
+    """Two are left without any one machine of three or more, since its disk may stay full."""
+    while True:
+        zones = draw.choices(draw.choice(("ab", "abc", "aaab", "aabc-")), k=machines)
+        if max(map(zones.count, "abc")) <= max(1, machines - 2):
+            return zones
+
+
+async def _zone_outage(world, faults, stormy_s):
+    draw = world.random("zone outage")
+    zone = draw.choice("aabc")
+    await asyncio.sleep(draw.uniform(0, stormy_s / 2))
+    cures = [faults.power_loss(place) for place in world.places if world.zones.get(place.machine) == zone]
+    world.counts["fault: power loss of a zone"] += bool(cures)
+    await asyncio.sleep(draw.uniform(0, stormy_s / 2))
+    for cure in cures:
+        cure()
 
 
 async def story(world):
@@ -90,6 +114,8 @@ async def story(world):
         people.append(_summer(world, stormy_s))
     if draw.random() < 0.2 and not cure:
         people.append(_operator(world, draw, expendable, stormy_s))
+    if world.zones:
+        people.append(_zone_outage(world, faults, stormy_s))
     busy = asyncio.gather(*people)
     await asyncio.sleep(stormy_s * draw.uniform(1.0, 1.5))
     world.note("CALM")

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core.placement import copysets
 from tests.simulation import inputs, users
 from tests.simulation.checkers.records import is_sound, kept_files
 from tests.simulation.scenarios import (
@@ -48,7 +49,9 @@ async def stop_when_safe(world, machines, within_s=120):
 
 
 async def drain_a_triple(world):
-    triple = ["m3", "m4", "m5"] if world.leader.machine < "m3" else ["m0", "m1", "m2"]
+    triple = next(
+        each for each in copysets(world.roster.members.values()) if world.leader.machine not in each
+    )
     for machine in triple:
         await world.control.drain(machine)
     return triple

@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.mesh import arrange
-from elastic_cp.protocol.core.placement import keepers
 from tests.simulation.scenarios import scenario
 from tests.simulation.test_placement import cluster
 from tests.simulation.test_tree import A_ROUND_OF_GREETINGS_S, watch_connections
@@ -34,12 +33,10 @@ def test_survivors_keep_their_places_and_reach_each_other_in_two_hops(seed):
         assert hop in peers[source] or len(peers[source] & peers[destination]) == 0
 
 
-def test_among_512_a_node_has_44_peers_and_its_triple_is_among_them():
+def test_among_512_a_node_has_44_peers():
     nodes = addressed(512)
-    mesh, kept_by = arrange(nodes, nodes), keepers(nodes)
+    mesh = arrange(nodes, nodes)
     assert max(len(mesh.peers(node.address)) for node in nodes) == 44
-    for node in nodes:
-        assert {keeper.address for keeper in kept_by[node.id][:2]} <= set(mesh.peers(node.address))
 
 
 def test_gaps_are_closed_when_they_are_many():

@@ -5,7 +5,7 @@ import pytest
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.tasks import Scope
 from elastic_cp.protocol.storage.messages import Keeper
-from elastic_cp.protocol.storage.store import replicate
+from elastic_cp.protocol.storage.replication import replicate
 
 KEEPERS = [
     Keeper.of(

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from tests.simulation.checkers.records import FINISHED, folder_files, is_sound, kept_files
+from tests.simulation.checkers.zones import shared_zone
 
 IDLE_TASKS = {"follower": 8, "leader": 16}
 
@@ -60,7 +61,7 @@ def litter(world):
 
 
 def wanting_copies(world):
-    """Kept files that could be on more machines than they are. Damage shows only when a file is read."""
+    """Kept files that could be on more machines, or in two zones. Damage shows only when a file is read."""
     usable = [place for place in running(world) if not world.roster.is_drained(place.member)]
     wanted = min(2 if world.one_host else 3, len({place.machine for place in usable}))
     for record in world.records.values():
@@ -69,7 +70,13 @@ def wanting_copies(world):
             machines = {place.machine for place in usable if name in place.platter.files}
             if len(machines) < wanted:
                 return f"repair: {name} is on {sorted(machines)}, and should be on {wanted} machines"
+            if (zone := _zone_of(world, machines)) and not _zone_of(world, {e.machine for e in usable}):
+                return f"repair: {name} is only in zone {zone}"
     return None
+
+
+def _zone_of(world, machines):
+    return machines and shared_zone(map(world.zones.get, machines))
 
 
 def leaked_tasks(world):

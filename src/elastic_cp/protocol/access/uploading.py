@@ -14,11 +14,12 @@ from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Network, R
 from elastic_cp.protocol.core.records import Folder, Stored, Upload, WarmStart
 from elastic_cp.protocol.core.registry import OnStall
 from elastic_cp.protocol.core.tasks import Scope, first, now
+from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.jobs.messages import NodeStatus
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S, RollCall
 from elastic_cp.protocol.storage import pieces
 from elastic_cp.protocol.storage.messages import Keeper, Put
-from elastic_cp.protocol.storage.store import SAVED_AT_COPIES, replicate
+from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, replicate
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input.files import whole_content
 from elastic_cp.tensor.source import InputFile
@@ -97,7 +98,8 @@ class Uploader:
             except Refused as refusal:
                 stall.note_refusal()
                 turn += 1
-                others = {node.member.machine for node in self._nodes if not node.drained} - no_room
+                allowed = [node.member for node in self._nodes if not node.drained]
+                others = set(map(Topology(allowed).domain, (e for e in allowed if e.machine not in no_room)))
                 if len(others) < SAVED_AT_COPIES or stall.lasted_s > patience_s:
                     kind = ElasticError if timeout_s is None or len(others) < SAVED_AT_COPIES else Stalled
                     raise kind(f"the cluster could not keep a file on two machines ({refusal})") from None

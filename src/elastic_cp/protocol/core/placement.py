@@ -2,11 +2,12 @@
 
 import itertools
 import math
-from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.zones import Topology, name_order
 from elastic_cp.tensor.grid import Sharding
 
 STAND_IN_KEEPERS = 3
@@ -34,28 +35,95 @@ def spread(members: Sequence[Member]) -> list[Member]:
     return [member for slot in itertools.zip_longest(*by_machine(members)) for member in slot if member]
 
 
-def keepers(members: Sequence[Member], known: Sequence[Member] = ()) -> dict[str, list[Member]]:
-    """For each node, who keeps its copies: the other two machines of its triple, then stand-ins.
+def copysets(members: Iterable[Member]) -> list[list[str]]:
+    """The machines in disjoint triples, each with one from every third of them, by zone and then by name.
 
-    Disjoint triples lose data far less often than a ring does when several machines fail at once. The last
-    group takes the one or two machines that are left over. Machines that are only `known` keep their places.
+    Disjoint triples lose data far less often than a ring does when several machines fail at once. A triple's
+    two gaps have no common factor, so it also outlives every second or third machine. The one or two
+    machines that are left over join the first groups. See journal/zones.md.
     """
+    zones = {member.machine: member.zone for member in members}
+    names = sorted(zones, key=lambda name: (zones[name], name_order(name)))
+    count, left_over = divmod(len(names), 3)
+    if count < 2:
+        return [names]
+    last, shift = names[-count:], left_over != 1
+    groups = [[names[index], names[count + index], last[index - shift]] for index in range(count)]
+    for group, name in zip(groups, names[2 * count : -count], strict=False):
+        group.append(name)
+    return groups
+
+
+def by_copyset(members: Sequence[Member], known: Sequence[Member]) -> list[Member]:
+    """As `spread`, but a triple at a time, so that any first few can keep each other's copies."""
     present = {nodes[0].machine: nodes for nodes in by_machine(members)}
-    names = sorted({*present, *(member.machine for member in known)})
-    last_group = max(0, len(names) // 3 - 1) * 3
-    chosen = {}
-    for index, name in enumerate(names):
-        start = min(index // 3 * 3, last_group)
-        size = 3 if start < last_group else len(names) - start
-        mates = (start + (index - start + step) % size for step in range(1, size))
-        beyond = ((start + step) % len(names) for step in range(size, len(names)))
-        others = (
-            present[names[other]] for other in itertools.chain(mates, beyond) if names[other] in present
-        )
-        machines = list(itertools.islice(others, size - 1 + STAND_IN_KEEPERS))
-        for slot, node in enumerate(present.get(name, ())):
-            chosen[node.id] = [nodes[slot % len(nodes)] for nodes in machines]
+    machines = (present.get(name, ()) for group in copysets([*known, *members]) for name in group)
+    return [member for slot in itertools.zip_longest(*machines) for member in slot if member]
+
+
+def keepers(
+    members: Sequence[Member], known: Sequence[Member] = (), topology: Topology | None = None
+) -> dict[str, list[Member]]:
+    """For each node, who keeps its copies: two machines with which they are spread, then stand-ins.
+
+    Those two are the others of its triple if they can be. Machines that are only `known` keep their places.
+    `topology` is the cluster's, where `members` are only a part of it.
+    """
+    topology = topology or Topology(members)
+    present = {nodes[0].machine: nodes for nodes in by_machine(members)}
+    groups = [
+        [present[name][0] for name in group if name in present] for group in copysets([*known, *members])
+    ]
+    machines = list(itertools.chain(*groups))
+    names = sorted({member.machine for member in (*known, *members)}, key=name_order)
+    places = {name: place for place, name in enumerate(names)}
+    by_name = sorted(machines, key=lambda each: places[each.machine])
+    ends, outsiders = by_name[:1] + by_name[-1:], Outsiders(machines)
+
+    def best_pair(own: Member, near: list[Member]) -> tuple[Member, ...]:
+        """The first that spreads the copies, and if possible in a way that no regular pattern takes."""
+        periodic: tuple[Member, ...] = ()
+        for pair in itertools.combinations(dict.fromkeys(each for each in near + ends if each != own), 2):
+            if topology.are_spread((own, *pair)):
+                if own.zone or math.gcd(*(places[each.machine] - places[own.machine] for each in pair)) == 1:
+                    return pair
+                periodic = periodic or pair
+        return periodic
+
+    chosen, end = {}, 0
+    for group in filter(None, groups):
+        end += len(group)
+        beyond = [machines[(end + step) % len(machines)] for step in range(2 + STAND_IN_KEEPERS)]
+        for index, own in enumerate(group):
+            # A copy in the node's own zone cannot make the file saved.
+            mates = sorted(group[index + 1 :] + group[:index], key=lambda each: each.zone == own.zone)
+            near = list(dict.fromkeys([own, *mates, *beyond]))[: max(3, len(group)) + STAND_IN_KEEPERS]
+            near = outsiders.added_to(near)[1:]
+            others = [present[each.machine] for each in dict.fromkeys([*best_pair(own, near), *near])]
+            for slot, node in enumerate(present[own.machine]):
+                chosen[node.id] = [nodes[slot % len(nodes)] for nodes in others]
     return chosen
+
+
+class Outsiders:
+    """Nodes on different machines, which take turns as keepers for the zones that they are not in."""
+
+    def __init__(self, nodes: Sequence[Member]) -> None:
+        self._nodes = nodes
+        self._turns: dict[str, deque[Member]] = {}
+
+    def added_to(self, holders: Sequence[Member]) -> list[Member]:
+        """With more, if need be, so that a keeper and its stand-ins are left outside any one zone."""
+        zone, inside = Counter(each.zone for each in holders).most_common(1)[0]
+        if not zone or len(holders) - inside >= STAND_IN_KEEPERS:
+            return list(holders)
+        if zone not in self._turns:
+            self._turns[zone] = deque(each for each in self._nodes if each.zone != zone)
+        machines = {each.machine: each for each in holders}
+        for each in itertools.islice(self._turns[zone], STAND_IN_KEEPERS):
+            machines.setdefault(each.machine, each)
+        self._turns[zone].rotate(-1)
+        return list(machines.values())
 
 
 def owner_count(workers: Sequence[Member], blocks: int, shared_bytes: int, mesh: Mesh) -> int:

@@ -63,5 +63,5 @@ def group_size(count: int) -> int:
 
 
 def side_for(count: int) -> int:
-    """About the root. A multiple of three, so that the machines of a triple stay together."""
+    """About the root, in steps of three."""
     return 3 * math.ceil(math.sqrt(count) / 3)

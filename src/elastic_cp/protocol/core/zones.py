@@ -11,18 +11,19 @@ import functools
 import re
 from collections import Counter
 from collections.abc import Collection, Iterable
-from typing import TypeAlias
+from typing import Protocol, TypeAlias
 
 from elastic_cp.protocol.core.ports import Member
 
 Domain: TypeAlias = tuple[str, str]
 
 
-def domain(member: Member) -> Domain:
-    return (member.zone, "") if member.zone else ("", member.machine)
+class Zoned(Protocol):
+    @property
+    def zone(self) -> str: ...
 
 
-def only_zone(members: Iterable[Member]) -> str:
+def only_zone(members: Iterable[Zoned]) -> str:
     """The declared zone that all of them are in, or "" if there is none."""
     zones = {member.zone for member in members}
     return zones.pop() if len(zones) == 1 else ""
@@ -44,7 +45,7 @@ class Topology:
         self.only_zone = only_zone(usable)
 
     def domain(self, member: Member) -> Domain:
-        return ("", member.machine) if self.only_zone else domain(member)
+        return member.zone, "" if member.zone and not self.only_zone else member.machine
 
     def are_spread(self, holders: Collection[Member]) -> bool:
         """Holders on machines that cannot be used do not count."""

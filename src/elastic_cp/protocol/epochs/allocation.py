@@ -19,6 +19,7 @@ from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import JobRecord, Source
 from elastic_cp.protocol.core.tasks import Signal, first, now
+from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.nodes.membership import Membership
 
 SMALLEST_TEAM = ENOUGH[1] // ENOUGH[0]
@@ -34,6 +35,8 @@ SERVING_AS_JOBS = 2
 CROWDED_FOR_S = 30.0
 """How long jobs that ran side by side count. A job cannot give nodes back, so it leaves room in a lull."""
 LOAN_S = 10.0
+WORKERS_A_FAR_KEEPER = 3
+"""So that it has as many copies to write as any worker."""
 
 
 class Loan(msgspec.Struct, frozen=True):
@@ -207,7 +210,8 @@ class Allocation:
         room = most - (left if is_large else len(serving | taken.keys()))
         wanted = _wanted(claim, most, room if company or self._crowds else None)
 
-        ranked = _ranked(claim, everyone.members, small_jobs, taken, serving)
+        in_order = placement.by_copyset(everyone.members, self._members.known())
+        ranked = _ranked(claim, in_order, small_jobs, taken, serving)
         workers = [node for node in ranked if node.works][: max(len(claim.workers), wanted)]
         if claim.share is None:
             if is_large:
@@ -298,7 +302,7 @@ def _ranked(
         )
         return node not in had, is_full, large[node], jobs, node in serving, node not in holders
 
-    return sorted(placement.spread(nodes), key=lambda node: busyness(node.id))
+    return sorted(nodes, key=lambda node: busyness(node.id))
 
 
 def _is_large(claim: Claim, most: int) -> bool:
@@ -328,7 +332,7 @@ def _kept_busy(claim: Claim, most: int, room: int) -> int:
 
 
 def _around(workers: list[Member], ranked: Sequence[Member], claim: Claim) -> Share:
-    """Adds machines enough for three copies, and a reader for each file that only some nodes have."""
+    """Adds machines enough to spread three copies, and a reader for each file that only some nodes have."""
     keepers = set(workers)
     for place in (attrgetter("machine"), attrgetter("host")):
         places = set(map(place, keepers))
@@ -336,6 +340,9 @@ def _around(workers: list[Member], ranked: Sequence[Member], claim: Claim) -> Sh
             if len(places) < 3 and place(node) not in places:
                 places.add(place(node))
                 keepers.add(node)
+    if not (topology := Topology(ranked)).are_spread(keepers):
+        far = [node for node in ranked if topology.are_spread([*keepers, node])]
+        keepers.update(far[: math.ceil(len(workers) / WORKERS_A_FAR_KEEPER)])
     members = set(keepers)
     for source in claim.sources:
         holders, machines = source.upload.stored.holders if source.upload else (), source.machines or ()

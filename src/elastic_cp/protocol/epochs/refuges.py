@@ -12,6 +12,7 @@ from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.zones import Domain, Topology
 from elastic_cp.protocol.epochs.messages import GetRoom
 from elastic_cp.protocol.nodes.membership import Membership
 
@@ -29,8 +30,11 @@ async def measure(caller: Caller, members: Membership) -> Room:
 
 
 def on_two_machines(room: Room) -> int:
-    by_machine = {node.machine: free for node, free in room.items()}
-    return min(heapq.nlargest(2, [0, 0, *by_machine.values()]))
+    """The room that two failure domains each have on some machine."""
+    topology, most = Topology(room.keys()), dict[Domain, int]()
+    for node, free in room.items():
+        most[topology.domain(node)] = max(free, most.get(topology.domain(node), 0))
+    return min(heapq.nlargest(2, [0, 0, *most.values()]))
 
 
 def choose(room: Room, workers: Sequence[Member], had: Sequence[Member]) -> list[Member]:
@@ -43,16 +47,20 @@ def choose(room: Room, workers: Sequence[Member], had: Sequence[Member]) -> list
     roomy = [nodes[0] for nodes in placement.by_machine([node for node in room if 2 * room[node] >= most])]
     roomy.sort(key=lambda node: (node not in had, -room[node]))
     count = max(placement.STAND_IN_KEEPERS, len({node.machine for node in workers}))
-    return sorted(roomy[:count], key=lambda node: node.id)
+    return sorted(placement.Outsiders(roomy).added_to(roomy[:count]), key=lambda node: node.id)
 
 
 def keepers(
-    nodes: Sequence[Member], known: Sequence[Member], refuges: Sequence[Member]
+    nodes: Sequence[Member],
+    known: Sequence[Member],
+    refuges: Sequence[Member],
+    topology: Topology | None = None,
 ) -> dict[str, list[Member]]:
     """Each node's usual keepers among `nodes`, and then a few of the refuges, which take turns."""
-    chosen, turns = placement.keepers(nodes, known), itertools.cycle(refuges)
+    chosen, turns = placement.keepers(nodes, known, topology), itertools.cycle(refuges)
+    outsiders = placement.Outsiders(refuges)
     for node in nodes if refuges else ():
         tried = {each.machine for each in (node, *chosen[node.id])}
-        offered = itertools.islice(turns, min(len(refuges), placement.STAND_IN_KEEPERS))
-        chosen[node.id] += [refuge for refuge in offered if refuge.machine not in tried]
+        offered = list(itertools.islice(turns, min(len(refuges), placement.STAND_IN_KEEPERS)))
+        chosen[node.id] += [refuge for refuge in outsiders.added_to(offered) if refuge.machine not in tried]
     return chosen

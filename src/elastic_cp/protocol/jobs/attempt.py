@@ -13,6 +13,7 @@ from elastic_cp.model.control.controller import Controller
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, Layout, State
 from elastic_cp.protocol.core.tasks import both, every, first, now
+from elastic_cp.protocol.core.zones import only_zone
 from elastic_cp.protocol.epochs import time_shares
 from elastic_cp.protocol.epochs.view import (
     Recover,
@@ -28,6 +29,8 @@ from elastic_cp.protocol.train.steps import Steps
 from elastic_cp.protocol.train.versions import Versions
 
 MOST_FRUITLESS_EPOCHS = 10
+_ZONES = "zones: "
+_SPREAD = f"{_ZONES}files are saved in two again"
 
 log = logging.getLogger(__name__)
 
@@ -66,6 +69,7 @@ class Attempt:
 
     async def fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
         view, writer = self.view, self._writer
+        await self._note_zones()
         if ranks.are_fitted(writer.record):
             return await ranks.conclude(writer)
         if writer.record.setbacks > ranks.MOST_SETBACKS + 1 and writer.record.latest:
@@ -80,6 +84,16 @@ class Attempt:
             if not self.inputs:
                 copies.place_blocks(view, layout)
             await self._search_and_train(layout.at_rank(writer.record.rank), earned, on_running)
+
+    async def _note_zones(self) -> None:
+        """Before the job saves anything within one zone, and when it no longer has to."""
+        zone, writer = self.view.topology.only_zone, self._writer
+        if only_zone(self.view.cluster.members.known()):
+            return
+        text = f"{_ZONES}only {zone} can be used, so files are saved within it" if zone else _SPREAD
+        said = [_SPREAD, *(event.text for event in writer.record.events if event.text.startswith(_ZONES))]
+        if text != said[-1]:
+            await writer.write(lambda record: writer.noted(record, text))
 
     @contextlib.asynccontextmanager
     async def _past_blind_machines(self) -> AsyncIterator[None]:

@@ -14,9 +14,10 @@ from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs.view import Cluster, some
 from elastic_cp.protocol.jobs.catalog import Catalog
-from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.storage.inventory import Inventory, is_whole
 
 LOOKING = "the leader is looking at the jobs"
 
@@ -101,14 +102,14 @@ class Drains:
         usable = set(self._members.usable())
         copies, others = placement.copy_count(list(usable)), {node.machine for node in usable}
         jobs: dict[str, dict[str, list[str]]] = {node.machine: defaultdict(list) for node in drained}
-        nodes_of = functools.cache(self._nodes_of)
+        nodes_of, topology = functools.cache(self._nodes_of), Topology(usable)
         for node in drained:
             for name, (until, lent) in self._loans.items():
                 if node.id in lent and now() < until:
                     jobs[node.machine]["is still using it"].append(name)
             for record in self._catalog.records.values():
                 reason = self._use_by(record, node, nodes_of(record.id), others) or self._files_on(
-                    record, node, usable, copies
+                    record, node, usable, copies, topology
                 )
                 if reason:
                     jobs[node.machine][reason].append(record.id)
@@ -133,12 +134,16 @@ class Drains:
         )
         return next((f"has yet to load {path} from it" for path in needed), None)
 
-    def _files_on(self, record: JobRecord, node: Member, usable: set[Member], copies: int) -> str | None:
+    def _files_on(
+        self, record: JobRecord, node: Member, usable: set[Member], copies: int, topology: Topology
+    ) -> str | None:
         closed, held = self._counts.get(record.id, (None, {}))
         if closed and closed.drain_serial == self._looked_at and node.id in held:
-            if all(len({each.machine for each in group & usable}) >= copies for group in held[node.id]):
+            if all(is_whole(group & usable, copies, topology) for group in held[node.id]):
                 return None
             reason = f"has files on it that are not yet on {copies} other machines"
+            if all(len({each.machine for each in group & usable}) >= copies for group in held[node.id]):
+                reason = "has files on it whose other copies share a zone, or are close in the order of names"
         elif record.id in self._earlier:
             reason = "may have files on it"
         else:

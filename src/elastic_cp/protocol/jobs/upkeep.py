@@ -1,4 +1,4 @@
-"""The leader's care for every job's stored files: replacing lost copies, and looking for damage.
+"""The leader's care for every job's stored files: replacing and spreading copies, and looking for damage.
 
 Ended jobs pile up for years. So the audit asks each node one question for all of them, and looks closer only
 at those for which the answers have changed.
@@ -13,6 +13,7 @@ from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Stored
 from elastic_cp.protocol.core.tasks import Scope, every, first
+from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs.view import Cluster
 from elastic_cp.protocol.jobs import scrubbing
 from elastic_cp.protocol.jobs.catalog import Catalog
@@ -174,13 +175,16 @@ class Upkeep:
             self._drains.note_copies(record.id, closed, (), Inventory({}), [])
             return math.inf if record.ended else 0.0
         alive, usable = members.alive(), members.usable()
+        topology = Topology(usable)
         sound = {copy for copy in self._sound.pop((record.id, generation), ()) if copy[0] in files}
 
         async def mend() -> tuple[Inventory, bool]:
             found = await Inventory.for_files(down, alive, files, members.patience_s)
-            if any(map(found.of, inventory.tally(files, found, usable)[1])):
+            if any(map(found.of, inventory.tally(files, found, usable, topology)[1])):
                 self.being_copied.add(record.id)
-            has_copied = await inventory.replace_copies(down, files, found, usable, members.known(), sound)
+            has_copied = await inventory.replace_copies(
+                down, files, found, usable, members.known(), topology, sound
+            )
             if not (await inventory.prove(down, files, found, usable, sound) or has_copied):
                 return found, False
             return await Inventory.for_files(down, alive, files, members.patience_s), True
@@ -192,7 +196,7 @@ class Upkeep:
             return 0.0
         found, has_tried = outcome
         unproven = set(inventory.unproven(files, found, usable, sound))
-        mended, wanting = inventory.tally(files, found, usable)
+        mended, wanting = inventory.tally(files, found, usable, topology)
         if sound:
             self._sound[record.id, generation] = sound
 

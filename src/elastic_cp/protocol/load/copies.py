@@ -187,7 +187,13 @@ async def _say_loaded(view: View) -> None:
         # A warm start was sent before the job had its nodes, so its copies may lie on others.
         others = [node for node in members.alive() if node.id in holders and node.id not in view.by_id]
         mended, complete = await inventory.repair(
-            peers, files, [*view.members, *others], keepers, members.known(), members.patience_s
+            peers,
+            files,
+            [*view.members, *others],
+            keepers,
+            members.known(),
+            members.patience_s,
+            view.topology,
         )
         if complete:
             break

@@ -7,7 +7,7 @@ every read checks the checksum, so an old or empty disk can only look like a mis
 import dataclasses
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -16,7 +16,11 @@ from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Folder, JobRecord, Stored
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.storage.messages import Copy, ListFolders, Located
+
+MOST_TARGETS = 64
+"""That one repair tries for a file."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -100,12 +104,13 @@ async def repair(
     usable: Sequence[Member],
     known: Sequence[Member],
     timeout_s: float,
+    topology: Topology,
 ) -> tuple[dict[str, Stored], bool]:
     """Returns the files with their holders as they now are, and whether no copy is wanting."""
     inventory = await Inventory.for_files(caller, alive, files, timeout_s)
-    if await replace_copies(caller, files, inventory, usable, known):
+    if await replace_copies(caller, files, inventory, usable, known, topology):
         inventory = await Inventory.for_files(caller, alive, files, timeout_s)
-    mended, wanting = tally(files, inventory, usable)
+    mended, wanting = tally(files, inventory, usable, topology)
     return mended, not wanting
 
 
@@ -115,9 +120,10 @@ async def replace_copies(
     inventory: Inventory,
     usable: Sequence[Member],
     known: Sequence[Member],
+    topology: Topology,
     sound: set[tuple[str, Member]] | None = None,
 ) -> bool:
-    """Brings every file to its number of copies on usable machines. False if there was nothing to try.
+    """Gives every file its copies, spread over usable machines. False if there was nothing to try.
 
     A copy may take any time, so the caller must stop this when a usable node is lost. The copies that it
     writes or reads are added to `sound`.
@@ -125,20 +131,18 @@ async def replace_copies(
     sound = set() if sound is None else sound
     inventory = dataclasses.replace(inventory, is_usable=set(usable).__contains__)
     if not usable or not (
-        wanting := [name for name in _wanting(files, inventory, usable) if inventory.of(name)]
+        wanting := [name for name in _wanting(files, inventory, usable, topology) if inventory.of(name)]
     ):
         return False
-    keepers, copies = placement.keepers(usable, known), placement.copy_count(usable)
+    keepers, copies = placement.keepers(usable, known, topology), placement.copy_count(usable)
 
     async def mend(turn: int, name: str) -> None:
         kept = list(filter(inventory.is_usable, inventory.of(name)))
         start, source = turn % len(usable), inventory.source(name, files[name])
         nearby = keepers[kept[0].id] if kept else []
-        for target in itertools.islice(itertools.chain(nearby, usable[start:], usable[:start]), 64):
-            machines = {member.machine for member in kept}
-            if len(machines) >= copies:
-                break
-            if target.machine not in machines and await _copy(caller, target, source, sound):
+        targets = _targets(kept, [*nearby, *usable[start:], *usable[:start]], copies, topology)
+        for target in itertools.islice(targets, MOST_TARGETS):
+            if await _copy(caller, target, source, sound):
                 kept.append(target)
         # The next loss may be near, so the older copies must prove sound, or be replaced.
         older = filter(inventory.is_usable, inventory.of(name))
@@ -149,6 +153,26 @@ async def replace_copies(
 
     await every(itertools.starmap(mend, enumerate(wanting)))
     return True
+
+
+def _targets(
+    kept: list[Member], nodes: Sequence[Member], copies: int, topology: Topology
+) -> Iterator[Member]:
+    """Where to try a copy next, while the caller adds to `kept`. A copy close by is better than none."""
+    tried = set()
+    for must_spread in (True, False):
+        for node in nodes:
+            if is_whole(kept, copies, topology):
+                return
+            if node in tried or node.machine in (machines := {member.machine for member in kept}):
+                continue
+            if len(machines) + must_spread < copies or topology.are_spread([*kept, node]):
+                tried.add(node)
+                yield node
+
+
+def is_whole(holders: Collection[Member], copies: int, topology: Topology) -> bool:
+    return len({member.machine for member in holders}) >= copies and topology.are_spread(holders)
 
 
 def unproven(
@@ -186,10 +210,10 @@ async def prove(
 
 
 def tally(
-    files: Mapping[str, Stored], inventory: Inventory, usable: Sequence[Member]
+    files: Mapping[str, Stored], inventory: Inventory, usable: Sequence[Member], topology: Topology
 ) -> tuple[dict[str, Stored], list[str]]:
-    """The files with their holders, and those with too few copies. These keep their absent holders too."""
-    wanting = _wanting(files, inventory, usable)
+    """The files with their holders, and those that want copies. These keep their absent holders too."""
+    wanting = _wanting(files, inventory, usable, topology)
     holders = {name: [member.id for member in inventory.of(name)] for name in files}
     for name in wanting:
         holders[name] += files[name].holders
@@ -199,12 +223,12 @@ def tally(
     return mended, wanting
 
 
-def _wanting(names: Iterable[str], inventory: Inventory, usable: Sequence[Member]) -> list[str]:
+def _wanting(
+    names: Iterable[str], inventory: Inventory, usable: Sequence[Member], topology: Topology
+) -> list[str]:
     copies, counted = placement.copy_count(usable), set(usable)
     return [
-        name
-        for name in names
-        if len({member.machine for member in inventory.of(name) if member in counted}) < copies
+        name for name in names if not is_whole(counted.intersection(inventory.of(name)), copies, topology)
     ]
 
 

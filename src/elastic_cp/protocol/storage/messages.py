@@ -22,10 +22,11 @@ class Keeper(msgspec.Struct, frozen=True, array_like=True):
     id: str
     incarnation: str
     address: str
+    zone: str
 
     @classmethod
     def of(cls, member: Member) -> "Keeper":
-        return cls(member.id, member.incarnation, member.address)
+        return cls(member.id, member.incarnation, member.address, member.zone)
 
 
 class Retention(msgspec.Struct, frozen=True):
