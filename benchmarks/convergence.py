@@ -22,9 +22,9 @@ from rig import Rig, Running
 from scipy.optimize import linear_sum_assignment
 
 from elastic_cp import Result
-from elastic_cp.tensor.changing import CHANGES
-from elastic_cp.tensor.generate import generate
-from elastic_cp.tensor.standin import PATTERNS, StandIn
+from elastic_cp.synthetic.changing import CHANGES
+from elastic_cp.synthetic.generate import generate
+from elastic_cp.synthetic.standin import PATTERNS, StandIn
 
 SEED = 711
 """Of the tensors. Nothing was tuned on it, and nothing should be."""

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from job import COMMAND, timed_fit
 
-from elastic_cp.tensor.generate import generate
+from elastic_cp.synthetic.generate import generate
 
 SEED = 907
 """Of the tensors. Nothing was tuned on it, and nothing should be."""

@@ -28,8 +28,8 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 
-from elastic_cp.tensor.generate import generate
-from elastic_cp.tensor.standin import DAYS, ENTRIES_A_RIDER, FARES, HOURS_A_DAY, WEEKDAYS, Lottery, StandIn
+from elastic_cp.synthetic.generate import generate
+from elastic_cp.synthetic.standin import DAYS, ENTRIES_A_RIDER, FARES, HOURS_A_DAY, WEEKDAYS, Lottery, StandIn
 
 HOURS = DAYS * HOURS_A_DAY
 ROWS_A_GROUP = 1_000_000

@@ -19,6 +19,7 @@ LAYERS = [
     "resources",
     "model",
     "tensor",
+    "synthetic",
     "protocol",
     "cluster",
     "client",

@@ -25,7 +25,8 @@ if TYPE_CHECKING:
     from elastic_cp.client.verify.verification import Verification, verify
     from elastic_cp.client.verify.verification_in_parts import save_part, verify_parts
     from elastic_cp.errors import Stalled
-    from elastic_cp.tensor.generate import generate
+    from elastic_cp.synthetic.generate import generate
+    from elastic_cp.synthetic.raw import generate_raw
 
 _HOMES = {
     "Anomaly": "client.anomalies.findings",
@@ -43,7 +44,8 @@ _HOMES = {
     "assign": "client.api.assigning",
     "anomalies": "client.api.anomalies",
     "fit": "client.api.fitting",
-    "generate": "tensor.generate",
+    "generate": "synthetic.generate",
+    "generate_raw": "synthetic.raw",
     "inspect": "client.api.inspecting",
     "save_part": "client.verify.verification_in_parts",
     "verify": "client.verify.verification",
@@ -70,6 +72,7 @@ __all__ = [
     "assign",
     "fit",
     "generate",
+    "generate_raw",
     "inspect",
     "save_part",
     "verify",

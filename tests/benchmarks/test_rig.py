@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from elastic_cp import Result
-from elastic_cp.tensor.generate import generate
+from elastic_cp.synthetic.generate import generate
 
 
 @pytest.fixture

@@ -4,7 +4,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from benchmarks import tensors
-from elastic_cp.tensor.generate import generate
+from elastic_cp.synthetic.generate import generate
 
 
 @pytest.mark.parametrize("kind", tensors.IN_MEMORY)

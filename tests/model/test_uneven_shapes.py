@@ -7,8 +7,8 @@ import pytest
 
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search import grouping, samples, tournament
-from elastic_cp.tensor.neighbourhoods import Neighbourhoods
-from elastic_cp.tensor.weeks import COLUMNS
+from elastic_cp.synthetic.neighbourhoods import Neighbourhoods
+from elastic_cp.synthetic.weeks import COLUMNS
 from tests.model.counts import cosines
 from tests.model.inprocess import Job, Partitioned
 

@@ -5,9 +5,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.generate import generate
-from elastic_cp.tensor.standin import Lottery, StandIn
-from elastic_cp.tensor.weeks import COLUMNS
+from elastic_cp.synthetic.generate import generate
+from elastic_cp.synthetic.standin import Lottery, StandIn
+from elastic_cp.synthetic.weeks import COLUMNS
 
 
 def read(folder):

@@ -2,8 +2,9 @@
 
 import re
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 from typer import Argument, Option
 
@@ -16,11 +17,12 @@ from elastic_cp.errors import InputError
 
 _MOST_ROWS = 40
 _END_ROWS = 7
+_for_raw = partial(Option, rich_help_panel="With --raw")
 
 
 def generate(
     folder: Annotated[Path, Argument(metavar="DIR")],
-    riders: Annotated[int, Option(help="Each has about 75 nonzeros.")] = 40_000_000,
+    riders: Annotated[int, Option(help="Each has about 75 nonzeros, or 17 raw taps a week.")] = 40_000_000,
     stations: int = 12_000,
     kind: Annotated[
         str, Option(help="Or neighbourhoods or lines, with far more patterns than any rank.")
@@ -34,26 +36,40 @@ def generate(
     part: Annotated[
         str | None, Option(metavar="I/N", help="Write only part I of N, counted from 0: 0/4 to 3/4.")
     ] = None,
+    raw: Annotated[bool, Option("--raw", help="Write a row for each tap, in daily files.")] = False,
+    weeks: Annotated[int | None, _for_raw(help="How many weeks. Default: 1.")] = None,
+    format: Annotated[str | None, _for_raw(help="parquet, the default, or csv.gz.")] = None,
+    late: Annotated[float | None, _for_raw(help="The share of taps that arrive up to a day late.")] = None,
+    repeated: Annotated[float | None, _for_raw(help="The share that are sent twice.")] = None,
+    corrected: Annotated[float | None, _for_raw(help="The share that are wrong until sent again.")] = None,
+    outages: Annotated[float | None, _for_raw(help="The share of stations' hours that are lost.")] = None,
 ) -> None:
-    """Write a synthetic week of transit taps (rider x station x hour x fare) as Parquet."""
+    """Write synthetic transit taps: a week of counts (rider x station x hour x fare), or raw taps."""
     numbers = re.fullmatch(r"(\d{1,9})/(\d{1,9})", "0/1" if part is None else part)
     if not numbers:
         raise InputError(f"--part takes I/N with 0 <= I < N, as in 0/4, not {part!r}")
-    with progress_line() as show:
-        generated = elastic_cp.generate(
-            folder,
-            riders,
-            stations,
-            kind=kind,
-            changes=change or (),
-            seed=seed,
-            week=week,
-            part=(int(numbers[1]), int(numbers[2])),
-            progress=lambda done, files: show("writing", f"wrote {done} of {files} files"),
-        )
-    answer(
-        f"{folder}: {generated.nnz:,} nonzeros in {len(generated.files)} files, {size(generated.size_bytes)}"
+    given = dict(
+        weeks=weeks, format=format, late=late, repeated=repeated, corrected=corrected, outages=outages
     )
+    options: dict[str, Any] = {name: value for name, value in given.items() if value is not None}
+    if options and not raw:
+        raise InputError(f"--{next(iter(options))} needs --raw")
+    if raw and (change or kind != "stand-in"):
+        raise InputError("raw taps have no --kind or --change")
+    options |= {"seed": seed, "week": week, "part": (int(numbers[1]), int(numbers[2]))}
+    with progress_line() as show:
+        options["progress"] = lambda done, files: show("writing", f"wrote {done} of {files} files")
+        if raw:
+            taps = elastic_cp.generate_raw(folder, riders, stations, **options)
+            said = (
+                f"{taps.rows:,} rows in {len(taps.files)} files, {size(taps.size_bytes)}\n"
+                f"{taps.taps:,} taps, of which {taps.late:,} are late, {taps.repeated:,} repeated and "
+                f"{taps.corrected:,} corrected; {taps.lost:,} more were lost in outages"
+            )
+        else:
+            counts = elastic_cp.generate(folder, riders, stations, kind=kind, changes=change or (), **options)
+            said = f"{counts.nnz:,} nonzeros in {len(counts.files)} files, {size(counts.size_bytes)}"
+    answer(f"{folder}: {said}")
 
 
 @p.with_flags

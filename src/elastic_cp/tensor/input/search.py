@@ -47,7 +47,7 @@ class Search:
 
     With `by_suffix`, it takes only files with a table's suffix, as readers of the first edition did.
     With `uncommitted`, it takes the parts that Databricks does not count, as those before the fifth did.
-    `on_folder` is told the real path of each folder in which it looks for files.
+    `on_folder` is told each folder in which it looks for files, by the name that led there.
     `on_manifest` is given each manifest that may speak of those files.
     """
 
@@ -151,7 +151,7 @@ class Search:
                 with readable(path):
                     os.stat(path)
             return
-        self._on_folder(self._real(path))
+        self._on_folder(path)
         self._take_manifest(path, os.path.lexists)
         if not glob.has_magic(part):
             if exists(inner := os.path.join(path, part)):
@@ -171,7 +171,7 @@ class Search:
         if real in above:
             return
         check_allowed(folder, self._allowed)
-        self._on_folder(real)
+        self._on_folder(folder)
         self._take_manifest(folder, os.path.lexists)
         for entry, is_a_folder in entries(folder):
             if not _is_hidden(entry.name):

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from elastic_cp.tensor.weeks import DAYS, ENTRIES_A_RIDER, FARES, HOURS_A_DAY, Riders, Stream, Week
+from elastic_cp.synthetic.weeks import DAYS, ENTRIES_A_RIDER, FARES, HOURS_A_DAY, Riders, Stream, Week
 
 WEEKDAYS = 5
 PATTERNS = 40
@@ -40,6 +40,11 @@ class Lottery:
         tickets = rng.integers(self._tickets_a_row, size=len(rows), dtype=np.int32)
         return np.asarray(self._table.take(rows * self._tickets_a_row + tickets))
 
+    def pick(self, rows: np.ndarray, bits: np.ndarray) -> np.ndarray:
+        """The same, by 32 random bits for each."""
+        tickets = bits.astype(np.int64) * self._tickets_a_row >> 32
+        return np.asarray(self._table.take(rows * self._tickets_a_row + tickets))
+
 
 @dataclass(frozen=True)
 class _Riders(Riders):
@@ -55,9 +60,8 @@ class StandIn(Week[_Riders]):
 
         rng = self._rng(Stream.PATTERNS)
         self._pattern_shares = rng.dirichlet(np.full(PATTERNS, 5.0))
-        self._reach = _reach(stations, rng)
-        rhythms = _rhythms(rng)
-        self._hour_lottery = Lottery(rhythms)
+        self._reach = reaches(PATTERNS, stations, rng)
+        self._hour_lottery = Lottery(rhythms(PATTERNS, rng))
         self._fare_lottery = Lottery(rng.dirichlet(np.full(FARES, 0.2), PATTERNS) + 1e-3)
         weekend_levels = rng.choice([0.1, 0.5, 3.0], (PATTERNS, 1))
         day_levels = np.where(np.arange(DAYS) < WEEKDAYS, 1.0, weekend_levels)
@@ -129,17 +133,17 @@ class StandIn(Week[_Riders]):
         return self._merged(riders, day, rider, station, hour, fare)
 
 
-def _reach(stations: int, rng: np.random.Generator) -> np.ndarray:
+def reaches(patterns: int, stations: int, rng: np.random.Generator) -> np.ndarray:
     """patterns × stations. Stations lie on a ring, and a pattern favours, unevenly, one stretch of it."""
-    offsets = rng.random(stations) - rng.random((PATTERNS, 1))
+    offsets = rng.random(stations) - rng.random((patterns, 1))
     distances = np.abs(offsets - np.rint(offsets))
     nearness = np.exp(-np.square(distances / 0.05)) + 0.003
     return np.asarray(nearness * rng.exponential(size=nearness.shape) + 1e-9)
 
 
-def _rhythms(rng: np.random.Generator) -> np.ndarray:
+def rhythms(patterns: int, rng: np.random.Generator) -> np.ndarray:
     """patterns × hours of the day: two peaks on a low floor."""
-    peak_hours = rng.uniform(5, 23, (PATTERNS, 2, 1))
-    widths = rng.uniform(0.8, 3, (PATTERNS, 2, 1))
+    peak_hours = rng.uniform(5, 23, (patterns, 2, 1))
+    widths = rng.uniform(0.8, 3, (patterns, 2, 1))
     peaks = np.exp(-np.square((np.arange(HOURS_A_DAY) - peak_hours) / widths))
     return np.asarray(peaks.sum(axis=1) + 0.01)

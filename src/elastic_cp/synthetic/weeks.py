@@ -26,6 +26,11 @@ class Stream(IntEnum):
     RIDERS = 1
     TAPS = 2
     PILOT = 3
+    OUTAGES = 4
+
+
+def rng_of(seed: int, *stream: int) -> np.random.Generator:
+    return np.random.default_rng(np.random.SeedSequence(seed, spawn_key=stream))
 
 
 @dataclass(frozen=True)
@@ -67,7 +72,7 @@ class Week(Generic[R]):
         return self._entries(self._cohort(cohort), day, self._rng(Stream.TAPS, self._week, day, cohort))
 
     def _rng(self, *stream: int) -> np.random.Generator:
-        return np.random.default_rng(np.random.SeedSequence(self._seed, spawn_key=stream))
+        return rng_of(self._seed, *stream)
 
     def _cohort(self, cohort: int) -> R:
         first, end = (self._riders * edge // self.cohorts for edge in (cohort, cohort + 1))

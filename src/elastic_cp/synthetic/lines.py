@@ -9,8 +9,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from elastic_cp.tensor.changing import ChangingWeek, RidersOfKinds
-from elastic_cp.tensor.weeks import DAYS, FARES
+from elastic_cp.synthetic.changing import ChangingWeek, RidersOfKinds
+from elastic_cp.synthetic.weeks import DAYS, FARES
 
 LINES = 90
 LINES_A_STATION = 3

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from elastic_cp.tensor.changing import ChangingWeek, RidersOfKinds
-from elastic_cp.tensor.weeks import DAYS, FARES
+from elastic_cp.synthetic.changing import ChangingWeek, RidersOfKinds
+from elastic_cp.synthetic.weeks import DAYS, FARES
 
 KINDS = 7
 STOPS_AN_AREA = 20

@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from elastic_cp.tensor.weeks import DAYS, ENTRIES_A_RIDER, FARES, HOURS_A_DAY, Riders, Stream, Week
+from elastic_cp.synthetic.weeks import DAYS, ENTRIES_A_RIDER, FARES, HOURS_A_DAY, Riders, Stream, Week
 
 CHANGES = ("new-fare", "closed-station", "lost-group")
 

@@ -1,0 +1,1 @@
+"""Synthetic input with planted patterns: weeks of counts, and raw taps."""
