@@ -43,6 +43,12 @@ def test_the_counts_of_a_grouped_table_are_asked_about_under_any_name(saved, nam
     assert sum(row[-1] for row in read(path, modes=modes, count_rows=True).rows) == len(table)
 
 
+def test_so_are_those_of_a_table_of_slots(saved):
+    table = taps(0).assign(time=lambda rows: rows.time.dt.floor("15min")).groupby(["time", "stop"]).size()
+    with pytest.raises(InputError, match="--value pax"):
+        read(saved(table.reset_index(name="pax")), modes=["stop", "time:hour"])
+
+
 def test_so_are_those_of_a_sparse_table(saved):
     table = taps(1, 500, 10**6)[["card", "stop", "stunde", "fare"]].rename(columns={"fare": "anzahl"})
     with pytest.raises(InputError, match="--value anzahl"):

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.tensor.arrays import is_text
+from elastic_cp.tensor.arrays import as_arrow, is_text
 from elastic_cp.tensor.input.columns import samples
 from elastic_cp.tensor.input.columns.doubts import Sample, holds_clock_times
 from elastic_cp.tensor.input.formats.table import Table
@@ -48,11 +48,15 @@ def among_unfitted(table: Table, fitted: list[str], sample: Sample, options: Inp
     """Where `--modes` leaves columns out. `sample` has at least the fitted ones."""
     kinds = {name: kind for name, kind in table.types.items() if not pa.types.is_nested(kind)}
     unfitted = [name for name in kinds if name not in fitted and name in table.stored.types]
+    is_timed = any(_holds_exact_times(sample[name]) for name in fitted)  # Then no rows were grouped.
     possible = [
         name
         for name in unfitted
         if not _ID_NAME.fullmatch(name)
-        and (name in table.untyped or _is_numeric(kinds[name]) or _COUNT_NAME.fullmatch(name))
+        and (
+            _COUNT_NAME.fullmatch(name)
+            or (not is_timed and (name in table.untyped or _is_numeric(kinds[name])))
+        )
     ]
     own = _first_rows(table, possible, sample)
     texts = {name: _first_texts(own[name], options) for name in possible}
@@ -62,7 +66,7 @@ def among_unfitted(table: Table, fitted: list[str], sample: Sample, options: Inp
         are_ones = samples.all_match(texts[name], "1") and samples.is_constant(table, name, own[name])
         if samples.all_match(texts[name], _WHOLE_NUMBER) and not are_ones:
             yield f"{_question(name)} to count each row as 1"
-    if numbers := [name for name in numbers if not _TIME_NAME.fullmatch(name)]:
+    if not is_timed and (numbers := [name for name in numbers if not _TIME_NAME.fullmatch(name)]):
         others = [name for name in unfitted if name not in numbers]
         for name in _measures(fitted, others, numbers, _first_rows(table, list(kinds), sample)):
             yield f"{_question(name)} to count each row as 1"
@@ -94,7 +98,7 @@ def _measures(fitted: list[str], others: list[str], numbers: list[str], sample: 
     if _are_grouped(list(grouping.values())):
         return left
     # In a sparse table chance repeats no row either. Its counts are mostly 1, and it has no exact times.
-    is_timed = any(map(holds_clock_times, sample.values()))
+    is_timed = any(map(_holds_exact_times, sample.values()))
     return [name for name in left if not is_timed and _falls_from_one(sample[name])]
 
 
@@ -111,6 +115,15 @@ def _are_grouped(columns: Sequence[np.ndarray]) -> bool:
 
 def _are_distinct(codes: np.ndarray) -> bool:
     return bool(codes.max() + 1 == len(codes))
+
+
+def _holds_exact_times(cells: pa.Array) -> bool:
+    """As opposed to the starts of slots, which are multiples of five minutes."""
+    if not holds_clock_times(cells):
+        return False
+    some = cells.take(as_arrow(np.arange(0, len(cells), 1 + len(cells) // 100)))
+    some = some.view(pa.timestamp(some.type.unit)) if pa.types.is_timestamp(some.type) else some
+    return not samples.all_match(some.cast(pa.string()), r"[^:]*(:[0-9][05](:00([.,]0+)?)?([^:.,0-9].*)?)?")
 
 
 def _falls_from_one(cells: pa.Array) -> bool:
