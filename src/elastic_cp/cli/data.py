@@ -115,6 +115,8 @@ def inspect(
         answer("")
         days = [(day, f"{rows:,}") for day, rows in found.rows_by_day.items()]
         answer_table(("DAY", "ROWS" if found.complete else "ROWS READ"), _ends(days))
+    if hidden := [m.name for m in found.modes if m.is_private or (m.gives_dates and not found.rows_by_day)]:
+        answer(f"\nprivate, so without labels or dates: {', '.join(hidden)} (--public MODES shows them)")
 
 
 def _count(number: int, exact: bool) -> str:
