@@ -45,7 +45,7 @@ def test_one_loop_never_gets_parts_of_two_results(result):
 
 
 def test_a_loop_goes_on_if_the_same_version_is_exported_again(result):
-    whole, parts = result.matrix("rider"), result.parts("rider")
+    whole, parts = result.stored("rider").matrix(), result.parts("rider")
     first = next(parts)[1]
     replace(result.path, result.summary.job, seed=0)
     assert np.array_equal(np.concatenate([first, next(parts)[1]]), whole)

@@ -51,7 +51,7 @@ def test_ids_under_any_other_name_are_hidden_until_it_is_named(tmp_path, mode):
         ("Hour of day", numbered("{:02d}", 24), True),
         ("quarter_hour", list(range(96)), True),
         ("day_of_week", list(range(1, 8)), True),
-        ("weekday", ["Mon", "Tue", "Sunday"], True),
+        ("day_name", ["Mon", "Tue", "Sunday"], True),
         ("weekday", ["Mon", "Tue", "Ann"], False),
         ("hour", list(range(5000, 5050)), False),
         ("badge_hour", list(range(50)), False),

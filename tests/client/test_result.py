@@ -43,7 +43,7 @@ def test_conversions_put_rows_in_the_order_of_their_labels(result):
 
 def test_damage_is_named(result):
     (result.path / "factors/rider/part-000000.parquet").unlink()
-    with pytest.raises(InputError, match="28 rows, not 30"):
+    with pytest.raises(InputError, match="58 rows, not 60"):
         result.matrix("rider")
     (result.path / "factors/fare/part-000000.parquet").write_bytes(b"PAR1")
     with pytest.raises(InputError, match="cannot be read"):

@@ -2,13 +2,13 @@
 
 import contextlib
 import time
-import weakref
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack
 
 from elastic_cp import objects
 from elastic_cp.client.api import sizing
 from elastic_cp.client.options import Location, Options, Ranks, checked_ranks, paths_in, settled
+from elastic_cp.client.results.held import HeldFolder
 from elastic_cp.client.results.staging import check_destination, nearest_folder
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.status import OnStatus
@@ -56,8 +56,11 @@ def fit(
 
     with contextlib.ExitStack() as stack, contextlib.ExitStack() as unless_returned:
         stack.enter_context(objects.patience(stall_timeout))
+        held = None
         if out is None:
-            out = unless_returned.enter_context(working_folder(work_folder())) / "result"
+            held = HeldFolder()
+            unless_returned.callback(held.remove)
+            out = held.folder / "result"
         check_destination(out, overwrite)
 
         starting = None
@@ -96,7 +99,9 @@ def fit(
             where = _rescue(job) if starting else f"on the cluster, as job {job.id}"
             kind = type(error) if isinstance(error, ElasticError) else ElasticError
             raise kind(f"{error}. The finished fit is kept {where}") from None
-        weakref.finalize(result, unless_returned.pop_all().close)
+        if held:
+            result.hold(held)
+        unless_returned.pop_all()
         return result
 
 

@@ -31,7 +31,7 @@ class Index:
 
 
 def index(result: ResultFolder, mode: str) -> Index:
-    labels, amounts = pa.array([], result.labels(mode).type), np.empty((0, result.rank))
+    labels, amounts = pa.array([], result.stored(mode).labels().type), np.empty((0, result.rank))
     least = -1.0
     for more_labels, rows in result.parts(mode):
         rivals = np.flatnonzero(np.abs(rows) @ np.abs(result.weights).astype(rows.dtype) > least)

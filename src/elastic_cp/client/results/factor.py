@@ -69,8 +69,12 @@ class Factor:
             parts = [part.cast(pa.large_string()) for part in parts]
         return pa.concat_arrays(parts)
 
-    def table(self) -> pa.Table:
-        return pa.Table.from_batches(self._all_batches([LABEL, *self._components]))
+    def table(self, order: pa.Array) -> pa.Table:
+        """With its rows in this order. Each column is let go once it has been reordered."""
+        names = [LABEL, *self._components]
+        columns = dict(zip(names, pa.Table.from_batches(self._all_batches(names)).columns, strict=True))
+        with resources.thread_pool() as pool:
+            return pa.table(list(pool.map(lambda name: columns.pop(name).take(order), names)), names)
 
     def parts(self) -> Iterator[tuple[pa.Array, Array]]:
         for group in self._groups:

@@ -1,11 +1,11 @@
 """A result folder, read lazily."""
 
-import contextlib
+import copy
 import math
 import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -14,17 +14,16 @@ import pyarrow.parquet as pq
 
 from elastic_cp import objects
 from elastic_cp.client.results.factor import Factor, damage_named
+from elastic_cp.client.results.held import HeldFolder
 from elastic_cp.client.results.layout import PARTS, PREVIOUS
 from elastic_cp.client.results.mirror import Mirror
 from elastic_cp.client.results.prediction import RowsByLabel, as_cells, predict, predict_smoothed
 from elastic_cp.client.results.summary import Summary
-from elastic_cp.client.scratch import finalize, working_folder
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.prediction.smoothing import is_sparse, smoothed_odds
-from elastic_cp.resources import work_folder
-from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.factor_files import mode_folder
 
 if TYPE_CHECKING:
@@ -38,16 +37,13 @@ class ResultFolder:
     """Weights and labelled factors. Opening one reads only `result.json`.
 
     The model at a cell is the sum over r of `weights[r]` times the product of the modes' columns `c<r>`.
-    `labels`, `matrix` and `factor` give a mode's rows in the same, otherwise arbitrary, order.
+    `labels`, `matrix` and `factor` give a mode's rows in the order of their labels, as `to_ktensor` does.
     """
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.location = objects.absolute(path)
-        self._mirror = None
-        if objects.is_url(path):
-            cleanup = contextlib.ExitStack()
-            finalize(self, cleanup.close)
-            self._mirror = Mirror(self.location, cleanup.enter_context(working_folder(work_folder())))
+        self._scratch = HeldFolder() if objects.is_url(path) else None
+        self._mirror = Mirror(self.location, self._scratch.folder) if self._scratch else None
         self.path = self._mirror.folder if self._mirror else Path(path).absolute()
         """A folder of this machine. If `location` is a URL, it is a copy that is filled as needed."""
         self.summary = Summary.read(self.path)
@@ -62,10 +58,49 @@ class ResultFolder:
         self.predictive_fit = self.summary.predictive_fit
         self.components = tuple(f"c{number}" for number in range(self.rank))
         self.exported_modes = tuple(mode for mode in self.modes if mode not in self.summary.omitted_modes)
+        self._orders: dict[str, pa.Array] = {}
         self._by_label: dict[str, RowsByLabel] = {}
 
     def __repr__(self) -> str:
         return f"<Result {self.location}: rank {self.rank}, fit {self.fit:.4f}, converged={self.converged}>"
+
+    def __copy__(self) -> Self:
+        twin = object.__new__(type(self))
+        vars(twin).update(vars(self))
+        return twin
+
+    def __deepcopy__(self, memo: dict[int, object]) -> Self:
+        """The files are shared, since nothing writes to them."""
+        twin = copy.copy(self)
+        twin.summary, twin.weights, twin._by_label = (
+            copy.deepcopy(self.summary, memo),
+            self.weights.copy(),
+            {},
+        )
+        return twin
+
+    def __getstate__(self) -> tuple[str, Summary, dict[Path, bytes]]:
+        """Temporary files go along, since they end with this object."""
+        paths = filter(Path.is_file, self.path.rglob("*")) if self._scratch and not self._mirror else ()
+        return self.location, self.summary, {path.relative_to(self.path): path.read_bytes() for path in paths}
+
+    def __setstate__(self, state: tuple[str, Summary, dict[Path, bytes]]) -> None:
+        location, summary, files = state
+        if files:
+            scratch = HeldFolder()
+            for name, content in files.items():
+                (path := scratch.folder / "result" / name).parent.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(content)
+            ResultFolder.__init__(self, scratch.folder / "result")
+            self.hold(scratch)
+        else:
+            ResultFolder.__init__(self, location)
+        self.summary = summary
+        self.check_unchanged()
+
+    def hold(self, scratch: HeldFolder) -> None:
+        """Keeps the temporary folder that the result lies in, for as long as it or a copy is in use."""
+        self._scratch = scratch
 
     @property
     def nonnegative(self) -> bool:
@@ -73,7 +108,7 @@ class ResultFolder:
         return loss_named(self.summary.loss_name).nonnegative
 
     def previous_factor(self, mode: str) -> pa.Table | None:
-        """The factor that the job was warm-started from. A result keeps all but the long mode's."""
+        """The factor that the job was warm-started from. A private long mode's is not kept."""
         path = previous_file(self.path, mode)
         try:
             with damage_named(path):
@@ -104,24 +139,32 @@ class ResultFolder:
 
     def factor(self, mode: str) -> pa.Table:
         """The columns `label` and `c0`, `c1`, ... Use `.to_pandas()` or `polars.from_arrow` to convert it."""
-        return self.stored(mode).table()
+        return self.stored(mode).table(self._order(mode))
 
     def labels(self, mode: str) -> pa.Array:
-        return self.stored(mode).labels()
+        labels = self.stored(mode).labels()
+        return labels.take(self._order(mode, labels))
 
     def matrix(self, mode: str) -> Array:
         """The factor as (rows, rank)."""
-        factor = self.stored(mode)
-        whole = factor.empty_matrix()
-        factor.fill(whole)
-        return whole
+        return self.stored(mode).matrix(as_numpy(self._order(mode)))
+
+    def _order(self, mode: str, labels: pa.Array | None = None) -> pa.Array:
+        """The stored rows, by label."""
+        if mode not in self._orders:
+            labels = self.stored(mode).labels() if labels is None else labels
+            are_integers = pa.types.is_integer(labels.type)  # NumPy sorts those several times as fast.
+            self._orders[mode] = (
+                as_arrow(np.argsort(as_numpy(labels))) if are_integers else pc.sort_indices(labels)
+            )
+        return self._orders[mode]
 
     def stored(self, mode: str) -> Factor:
         """The factor with its rows in the order of its files, which is that of the job's layers."""
         return Factor(self.path, self.summary, mode, self.files(mode), self.components)
 
     def parts(self, mode: str) -> Iterator[tuple[pa.Array, Array]]:
-        """The labels and rows of a factor, a few tens of megabytes at a time."""
+        """The labels and rows of a factor, a few tens of megabytes at a time, in no useful order."""
         return self._kept_for(self.stored(mode).parts())
 
     def map_parts(self, mode: str, work: Callable[[Array], T]) -> list[T]:
@@ -185,8 +228,10 @@ class ResultFolder:
         """An unused index has no label, and gets a row of zeros."""
         labels, matrix, first = self.labels(mode), self.matrix(mode), self.summary.first_index
         if first is None or not pa.types.is_integer(labels.type):
-            return np.asfortranarray(matrix[as_numpy(pc.sort_indices(labels))], np.float64)
-        rows = as_numpy(labels) - min(first, pc.min(labels).as_py())
+            return np.asfortranarray(matrix, np.float64)
+        if self.summary.options.get("first_index") != 0:
+            first = 1  # Format 2 gives 0 for every `sptensor`. One that does count from 0 has that label.
+        rows = as_numpy(labels) - min(first, labels[0].as_py())
         whole = np.zeros((rows.max() + 1, self.rank), order="F")
         whole[rows] = matrix
         return whole

@@ -38,12 +38,12 @@ def is_public(
     """`part` is that of a time which the mode was made from. `named` are the modes that `--public` names."""
     if is_public_by_name(mode, named) or part in _TIMES:
         return True
-    largest = _TIMES.get(re.sub("[ _]", "-", mode.lower()))
-    if largest is None or size > largest + 1:
-        return False
-    own, numbers = labels(), set(map(str, range(largest + 1)))
-    are_numbers = all((str(label).lstrip("0") or "0") in numbers for label in own.to_pylist())
-    return are_numbers or named_weekdays(own) is not None
+    if size <= DAYS_A_WEEK and named_weekdays(labels()) is not None:
+        return True
+    numbers = set(map(str, range(_TIMES.get(re.sub("[ _]", "-", mode.lower()), -1) + 1)))
+    return size <= len(numbers) and all(
+        (str(each).lstrip("0") or "0") in numbers for each in labels().to_pylist()
+    )
 
 
 def is_public_by_name(mode: str, named: Collection[str]) -> bool:

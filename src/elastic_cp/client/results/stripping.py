@@ -28,7 +28,7 @@ def strip(result: ResultFolder, out: str | os.PathLike[str], omit: list[str], ov
     has_lost_origin = result.summary.warm_start and not summary.warm_start
     with staged(out, overwrite) as staging:
         for mode in (mode for mode in result.modes if mode not in summary.omitted_modes):
-            result.labels(mode)  # Refuses a damaged factor.
+            result.stored(mode).labels()  # Refuses a damaged factor.
             earlier = [] if few or has_lost_origin else [previous_file(result.path, mode)]
             for path in filter(Path.exists, [*result.files(mode), *earlier]):
                 _copy(path, staging / "result" / path.relative_to(result.path), columns if few else None)
