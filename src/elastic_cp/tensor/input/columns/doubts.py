@@ -20,7 +20,7 @@ from elastic_cp.tensor.source import MOST_MODES, InputOptions
 Sample = dict[str, pa.Array]
 
 _NUMBER = r"[-+]?[0-9.]+"
-_INDEX_NAME = re.compile(r"(?i)unnamed: \d+|index|level_\d+|__null_dask_index__|\.\.\.\d+|row_?(nr|number)")
+INDEX_NAME = re.compile(r"(?i)unnamed: \d+|index|level_\d+|__null_dask_index__|\.\.\.\d+|row_?(nr|number)")
 _MOST_FARES = 50
 
 
@@ -70,7 +70,7 @@ def of_modes(table: Table, sample: Sample, options: InputOptions) -> Iterator[st
         cells = samples.filled(cells, options)
         if is_unnamed(name):
             yield f"a column has no name; name it, or leave it out with {without}"
-        if _INDEX_NAME.fullmatch(name) and not options.first_edition:
+        if INDEX_NAME.fullmatch(name) and not options.first_edition:
             yield (
                 f"column {name!r} looks like a stored index, or a level of one without a name of its own. "
                 f"Leave it out with {without}; or name it in --modes to keep it"
