@@ -164,3 +164,19 @@ def test_the_dates_of_another_column_are_not_the_inputs_calendar(fitted):
     )
     result = fitted(first, ["card", "expiry", "station", "time:hour-of-week"])
     assert listed(result, closed(second)) == {("Stop 03", 2)}
+
+
+def test_a_result_of_a_table_lists_no_error_of_its_model_and_can_be_given_that_table(cluster):
+    """Stop 03 is always quiet on Sundays, by too little to move its week's total."""
+
+    def quiet(rows, weekday):
+        return pd.concat([closed(rows, weekday=weekday), rows.drop(closed(rows, weekday=weekday).index)[::3]])
+
+    before, now = quiet(taps(), 6), quiet(later(taps(seed=1)), 6)
+    result = fit(before, 1, modes=BY_HOUR, cluster=cluster)
+    assert listed(result, before) == listed(result, now, earlier=before) == set()
+    with pytest.warns(CellsLeftOut, match="--earlier"):
+        assert listed(result, now) == set()
+    assert listed(result, quiet(now, 2), earlier=before) == {("Stop 03", 2)}
+    with pytest.raises(InputError, match="not the very input"):
+        listed(result, now, earlier=now)

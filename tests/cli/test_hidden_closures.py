@@ -63,10 +63,10 @@ def test_an_outage_is_found_on_a_day_that_the_earlier_week_lacks(tmp_path):
         assert stations(anomalies(result, week(rates, 0), ["station", "weekday"])) == {None, "S7"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each cent is taken for an event of its own")
 def test_an_ordinary_week_in_cents_has_no_anomalies(tmp_path):
     rows = week(rates := np.full((40, 168), 1.0), 0).to_pandas()
-    assert not anomalies(exact_model(tmp_path, 250 * rates), rows.assign(count=250 * rows["count"]), HOURLY)
+    cents = rows.assign(count=250 * rows["count"])
+    assert not anomalies(exact_model(tmp_path, 250 * rates), cents, HOURLY, value_is="amount")
 
 
 def test_outages_in_daily_counts_are_found_beside_a_sunday_that_most_stations_lack(cluster, tmp_path):
@@ -82,5 +82,5 @@ def test_outages_in_daily_counts_are_found_beside_a_sunday_that_most_stations_la
     rows = table("2025-03-10", 1)
     day, station = rows["date"].dt.day_of_week, rows["station"]
     is_shut = (station < 10) & (day == 1) | (station % 5 < 3) & (day == 6)
-    found = anomalies(result, rows[~is_shut], ["station", "weekday"])
+    found = anomalies(result, rows[~is_shut], ["station", "weekday"], value_is="count")
     assert {int(each.labels["station"]) for each in found if each.labels["weekday"] == 1} == set(range(10))

@@ -11,7 +11,8 @@ from elastic_cp import DaysLeftOut, Result, anomalies, fit
 from tests.cli.travellers import BY_HOUR, MONDAY, later, taps, text_of, what_changed
 
 HOUR, WEEK = pd.Timedelta(hours=1), pd.Timedelta(weeks=1)
-NOT_COMPARED = "Days were not compared"
+NOT_COMPARED = "Days were not compared; name the period"
+SECOND_WEEK = {"since": "2025-03-10", "until": "2025-03-16"}
 
 
 def period(first, hours, seed=0):
@@ -69,16 +70,26 @@ def by_day(rows):
     return rows[rows["time"].dt.hour >= 9]
 
 
-@pytest.mark.parametrize("count", [10, 150])
-@pytest.mark.parametrize("order", [1, -1])
-def test_late_taps_are_not_a_day_of_the_period(cluster, count, order):
-    opening = what_changed(warm(cluster, *[by_day(taps()), with_late_taps(count)][::order]))
-    assert "calendars differ" not in opening and NOT_COMPARED not in opening and "None of these" in opening
+@pytest.mark.parametrize(("count", "order"), [(10, 1), (150, -1)])
+def test_late_taps_leave_the_days_uncompared_until_the_period_is_named(cluster, count, order):
+    def opening(named):
+        (before, first), (after, second) = [(by_day(taps()), {}), (with_late_taps(count), named)][::order]
+        earlier = fit(before, 3, modes=BY_HOUR, cluster=cluster, **first)
+        return what_changed(fit(after, warm_start=earlier, cluster=cluster, **second))
+
+    unnamed, named = opening({}), opening(SECOND_WEEK)
+    assert NOT_COMPARED in unnamed and not re.search(r"(?<!input) has [\d,]+ (more|fewer)", unnamed)
+    assert "calendars differ" not in named and NOT_COMPARED not in named and "None of these" in named
 
 
-def test_late_taps_are_no_anomaly(cluster):
+def test_late_taps_are_no_anomaly_in_either_period(cluster):
     result = fit(by_day(taps()), 3, modes=BY_HOUR, cluster=cluster)
-    assert not anomalies(result, with_late_taps(30), ["station", "weekday"])
+    with pytest.warns(DaysLeftOut, match="input has nothing on Sunday 2025-03-09 .* name the period"):
+        assert not anomalies(result, with_late_taps(30), ["station", "weekday"])
+    assert not anomalies(result, with_late_taps(30), ["station", "weekday"], **SECOND_WEEK)
+    result = fit(with_late_taps(30), 3, modes=BY_HOUR, cluster=cluster)
+    with pytest.warns(DaysLeftOut, match="earlier period has nothing on a Sunday .* name the period"):
+        assert not anomalies(result, by_day(taps()), ["station", "weekday"])
 
 
 def test_a_period_in_many_small_files_has_its_days_beside_a_large_file(cluster, tmp_path):
@@ -169,46 +180,35 @@ def test_files_with_the_same_hours_each_count(tmp_path):
     assert fit(tmp_path, 1, modes=["station", "time:hour-of-week"], nodes=1).summary.has_partial_days
 
 
-def test_late_taps_are_no_day_of_a_table_of_counts(cluster):
+def test_late_taps_are_no_whole_day_of_a_table_of_counts(cluster):
     rows = with_late_taps(60)
     counts = rows.groupby(["station", rows["time"].dt.floor("h")]).size().reset_index(name="taps")
     result = fit(counts, 1, modes=["station", "time:hour-of-week"], value="taps", cluster=cluster)
-    assert result.summary.weekdays == [1] * 7
-
-
-def after_late_rows(cluster, *shares):
-    """A week from Wednesday, and the next with these shares of the days before it."""
-    late = [taps(f"2025-03-{11 - n}", days=1, seed=n + 1, scale=share) for n, share in enumerate(shares)]
-    earlier = fit(taps("2025-03-05"), 3, modes=BY_HOUR, cluster=cluster)
-    rows = pd.concat([*late, later(taps("2025-03-05"))])
-    return earlier, rows, what_changed(fit(rows, warm_start=earlier, cluster=cluster))
+    assert result.summary.weekday_bounds == (*[(1, 1)] * 6, (1, 2))
 
 
 @pytest.mark.filterwarnings("error::elastic_cp.DaysLeftOut")
-@pytest.mark.parametrize("shares", [[0.07], [0.15, 0.06]])
-def test_a_thin_day_before_the_week_is_no_day_of_it(cluster, shares):
-    earlier, rows, opening = after_late_rows(cluster, *shares)
-    assert NOT_COMPARED not in opening and "calendars differ" not in opening and "fewer" not in opening
-    assert not anomalies(earlier, rows, ["station", "weekday"])
-
-
-@pytest.mark.parametrize("shares", [[0.4], [0.3, 0.25]])
-def test_a_fair_part_of_a_day_before_the_week_is_not_counted_as_a_whole_one(cluster, shares):
-    earlier, rows, opening = after_late_rows(cluster, *shares)
+@pytest.mark.parametrize("shares", [[0.07], [0.15, 0.06], [0.4], [0.3, 0.25]])
+def test_thin_days_before_the_week_are_in_doubt_until_since_leaves_them_out(cluster, shares):
+    late = [taps(f"2025-03-{11 - n}", days=1, seed=n + 1, scale=share) for n, share in enumerate(shares)]
+    earlier = fit(taps("2025-03-05"), 3, modes=BY_HOUR, cluster=cluster)
+    rows = pd.concat([*late, later(taps("2025-03-05"))])
+    opening = what_changed(fit(rows, warm_start=earlier, cluster=cluster))
     assert NOT_COMPARED in opening and "fewer" not in opening
-    with pytest.warns(DaysLeftOut, match="Tuesday 2025-03-11 but what may be late"):
+    with pytest.warns(DaysLeftOut, match="Tuesday 2025-03-11 but what may be stray"):
         assert not anomalies(earlier, rows, ["station", "weekday"])
+    assert not anomalies(earlier, rows, ["station", "weekday"], since="2025-03-12")
 
 
 @pytest.mark.filterwarnings("error::elastic_cp.DaysLeftOut")
 @pytest.mark.parametrize(("first", "days"), [("2025-04-03", 14), ("2025-05-01", 31)])
-def test_a_period_that_begins_with_a_holiday_keeps_it(cluster, first, days):
+def test_a_period_that_begins_with_a_holiday_keeps_it_once_since_names_it(cluster, first, days):
     rows = pd.concat([taps(first, 1, scale=0.1), taps(pd.Timestamp(first) + 24 * HOUR, days - 1, seed=1)])
     earlier = fit(taps(days=14), 3, modes=BY_HOUR, cluster=cluster)
-    assert re.search(
-        r"Thursday has [\d,]+ fewer", what_changed(fit(rows, warm_start=earlier, cluster=cluster))
-    )
-    found = anomalies(earlier, rows, ["station", "weekday"])
+    assert NOT_COMPARED in what_changed(fit(rows, warm_start=earlier, cluster=cluster))
+    opening = what_changed(fit(rows, warm_start=earlier, cluster=cluster, since=first))
+    assert re.search(r"Thursday has [\d,]+ fewer", opening)
+    found = anomalies(earlier, rows, ["station", "weekday"], since=first)
     assert [each.labels for each in found] == [{"station": None, "weekday": 3}] * (days == 14)
 
 
@@ -236,13 +236,17 @@ def test_a_holiday_that_since_names_is_no_late_rows(cluster):
     assert [each.labels for each in found] == [{"station": None, "weekday": 3}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="late rows fill the hours before the cut")
-def test_a_week_that_is_cut_in_utc_keeps_its_days_beside_late_rows(cluster):
+def test_a_week_that_is_cut_in_utc_has_its_days_and_beside_late_rows_needs_a_period(cluster):
     """From Sunday at 16:00 to the next, with three rows from earlier on its first date."""
     first = MONDAY + WEEK - 8 * HOUR
     late = taps()[:3].assign(time=[first - hours * HOUR for hours in (2, 5, 7)])
     rows = pd.concat([late, period(first, 168, 1)])
-    assert NOT_COMPARED not in what_changed(warm(cluster, period(first - WEEK, 168), rows))
+    earlier = fit(period(first - WEEK, 168), 3, modes=BY_HOUR, cluster=cluster)
+    assert NOT_COMPARED not in what_changed(fit(rows[3:], warm_start=earlier, cluster=cluster))
+    assert NOT_COMPARED in what_changed(fit(rows, warm_start=earlier, cluster=cluster))
+    rows = pd.concat([rows, period(first + WEEK, 168, 2)])
+    opening = what_changed(fit(rows, warm_start=earlier, cluster=cluster, **SECOND_WEEK))
+    assert NOT_COMPARED not in opening and "None of these" in opening
 
 
 @pytest.mark.filterwarnings("error::elastic_cp.DaysLeftOut")

@@ -6,6 +6,7 @@ from typing import Annotated
 from typer import Argument, Option
 
 import elastic_cp
+from elastic_cp.cli import later_input
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import answer, answer_json, say
 from elastic_cp.cli.watching import watching
@@ -20,6 +21,10 @@ def assign(
         Argument(metavar="[INPUT...]", help="Fit these labels against the result's other modes."),
     ] = None,
     mode: Annotated[str | None, Option(help="Default: the cards, or the longest private mode.")] = None,
+    since: later_input.Since = None,
+    until: later_input.Until = None,
+    closed: later_input.Closed = None,
+    multiline: later_input.Multiline = False,
     nodes: Annotated[int | None, Option(help="Of the local cluster that fits INPUT.")] = None,
     cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
     upload: p.Upload = None,
@@ -39,6 +44,10 @@ def assign(
             inputs or None,
             out=out,
             mode=mode,
+            since=since,
+            until=until,
+            closed=closed.split(",") if closed else None,
+            multiline=multiline,
             cluster=cluster,
             nodes=nodes,
             upload=upload,

@@ -3,11 +3,12 @@
 import warnings
 from collections.abc import Collection
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from typer import Option
 
 import elastic_cp
+from elastic_cp.cli import later_input
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
 from elastic_cp.cli.watching import announce, showing_stalls, status_line
@@ -144,8 +145,16 @@ def anomalies(
         list[str] | None, Option(metavar="RESULT", help="Another earlier week to judge against. Repeatable.")
     ] = None,
     cluster: Annotated[Path | None, Option(help="Have this cluster's nodes read INPUT.")] = None,
-    since: Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The first date to read.")] = None,
-    until: Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The last date to read.")] = None,
+    since: later_input.Since = None,
+    until: later_input.Until = None,
+    closed: later_input.Closed = None,
+    multiline: later_input.Multiline = False,
+    value_is: Annotated[
+        Literal["count", "amount"] | None, Option(help="What the value is, unless the result records that.")
+    ] = None,
+    earlier: Annotated[
+        list[str] | None, Option(metavar="INPUT", help="The result's own input, if it has moved. Repeatable.")
+    ] = None,
     as_json: p.Json = False,
 ) -> None:
     """List where INPUT departs from what a result expects, worst first."""
@@ -156,7 +165,17 @@ def anomalies(
     with progress_line() as show, warnings.catch_warnings(record=True) as notes:
         show("reading", "reading the input")
         found = elastic_cp.anomalies(
-            result, inputs, names, baselines=baseline or (), cluster=cluster, since=since, until=until
+            result,
+            inputs,
+            names,
+            baselines=baseline or (),
+            cluster=cluster,
+            since=since,
+            until=until,
+            closed=closed.split(",") if closed else None,
+            multiline=multiline,
+            value_is=value_is,
+            earlier=earlier or None,
         )
     for note in notes:
         say(str(note.message))

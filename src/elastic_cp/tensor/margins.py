@@ -11,7 +11,15 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor import sightings
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.calendar import EPOCH, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
+from elastic_cp.tensor.calendar import (
+    EPOCH,
+    HOURS_A_DAY,
+    HOURS_A_WEEK,
+    DayHours,
+    Time,
+    hours_of,
+    joined_hours,
+)
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Batch, InputOptions, Schema
 from elastic_cp.tensor.survey import encode_column
@@ -64,18 +72,23 @@ class Margin(msgspec.Struct, eq=False):
     clock: Clock | None = None
     hours: "Margin | None" = None
     """With a clock: the sums for each of its hours."""
+    squares: "Margin | None" = None
+    """Where the values are amounts: the sums of their squares, in the same cells."""
+    days: DayHours = ()
     sightings: bytes = b""
 
     @classmethod
-    def empty(cls, modes: int, clock: Clock | None = None) -> "Margin":
+    def empty(cls, modes: int, clock: Clock | None = None, options: InputOptions | None = None) -> "Margin":
         modes += clock is not None
         hours = cls.empty(1) if clock else None
-        return cls([Labels(np.empty(0, np.int64))] * modes, np.zeros((0,) * modes), clock, hours)
+        squares = cls.empty(modes) if options and options.value and options.value_is == "amount" else None
+        return cls([Labels(np.empty(0, np.int64))] * modes, np.zeros((0,) * modes), clock, hours, squares)
 
     def add_batches(self, batches: Iterable[Batch]) -> None:
         """The batches' first modes are the margin's."""
         for batch in filter(lambda batch: len(batch.values), batches):
             self.sightings = sightings.joined(self.sightings, batch.seen.sightings)
+            self.days = joined_hours(self.days + batch.seen.hours)
             columns = list(map(encode_column, batch.labels[: len(self.labels) - bool(self.clock)]))
             values = batch.values.astype(np.float64)
             if self.clock and self.hours:
@@ -84,6 +97,8 @@ class Margin(msgspec.Struct, eq=False):
                 slots, own = Labels(hours.values % HOURS_A_WEEK * self.clock.slots // HOURS_A_WEEK).encode()
                 columns.append((slots, own.take(codes)))
             self._add(columns, values)
+            if self.squares:
+                self.squares._add(columns, np.square(values))
 
     def _add(self, columns: Sequence[tuple[Labels, Array]], values: Array) -> None:
         distinct, codes = zip(*columns, strict=True)
@@ -101,6 +116,9 @@ class Margin(msgspec.Struct, eq=False):
         whole.sightings = reduce(sightings.joined, (part.sightings for part in parts))
         if hours := [part.hours for part in parts if part.hours]:
             whole.clock, whole.hours = parts[0].clock, cls.total(hours)
+        if squares := [part.squares for part in parts if part.squares]:
+            whole.squares = cls.total(squares)
+        whole.days = joined_hours(day for part in parts for day in part.days)
         return whole
 
     def _places(self, distinct: Sequence[Labels]) -> list[Array]:
@@ -130,8 +148,9 @@ def check_size(shape: Sequence[int]) -> None:
 
 
 def schema_for(by: Sequence[str], schema: Schema, options: InputOptions) -> Schema:
-    """With the margin's modes first. The others are read only if they can have a row left out."""
+    """With the margin's modes first. Others are read only for their dates, or to leave rows out."""
     modes = {mode.name: mode for mode in schema.modes}
     if missing := [name for name in by if name not in modes]:
         raise InputError(f"the input has no mode {missing[0]!r}; it has {', '.join(modes)}")
-    return schema.led_by([modes[name] for name in by], only=not options.may_drop_rows)
+    names = dict.fromkeys([*by, schema.dated_mode.name] if schema.dated_mode else by)
+    return schema.led_by([modes[name] for name in names], only=not options.may_drop_rows)

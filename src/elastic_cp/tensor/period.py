@@ -93,7 +93,8 @@ def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:
 
 def _ends_make_one_day(days: DayHours) -> bool:
     opening, closing, length = days[0][1].hours, days[-1][1].hours, days[-1][0] - days[0][0]
-    return not length % DAYS_A_WEEK and opening != closing and closing < 2 * (opening & -opening)
+    runs_on = len(days) > 1 and days[-2][0] == days[-1][0] - 1
+    return runs_on and not length % DAYS_A_WEEK and opening != closing and closing < 2 * (opening & -opening)
 
 
 def _on(dates: dict[int, Day], weekdays: Iterable[int]) -> list[Day]:

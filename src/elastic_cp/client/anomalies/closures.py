@@ -37,13 +37,13 @@ _MEDIAN_DEVIATION = 0.6745
 """Of a normal variable's size."""
 
 
-def lump_size(seen: Array, expected: Array) -> float:
+def dispersion(seen: Array, expected: Array) -> float:
     """The variance of two counts of an hour, over Poisson's. Only rises tell, so no closure adds to it."""
     has_counts = seen + expected > 0
     now, before = seen[has_counts], expected[has_counts]
     squares = np.sort(np.maximum(now - before, 0) ** 2 / (now + before))
     kept = squares[: int(TAIL * len(squares))]
-    return max(1.0, 2 * float(kept.mean())) if len(kept) else 1.0
+    return 2 * float(kept.mean()) if len(kept) else 1.0
 
 
 def closures(seen: Array, expected: Array, days: Array, lump: float) -> tuple[Array, Array]:

@@ -4,12 +4,12 @@ Rules:
 - A day is partial if it has a run of empty hours that should have had counts, at that day's own level.
 - Any such run counts where the input begins or ends. Elsewhere, and where the usual hours are only roughly
   known, it must be a fifth of the day.
+- So is a date at an end of the period that `tensor/period.py` calls partial.
 - A weekday is judged only if none of its dates is partial.
 """
 
 import datetime
 import itertools
-from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -19,10 +19,15 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor import calendar
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, WORKDAYS
 from elastic_cp.tensor.margins import Margin
+from elastic_cp.tensor.period import period_of
+from elastic_cp.tensor.source import InputOptions
 
 LEAST_GAP = 0.2
 NEGLIGIBLE = 1e-7
 MOST_DATES_NAMED = 14
+NAME_THE_PERIOD = "name the period with --since and --until"
+_SHIFT = calendar.EPOCH.weekday()
+"""The calendar counts its days from 1970, and a timeline from the Monday before."""
 
 
 class DaysLeftOut(UserWarning):
@@ -34,20 +39,29 @@ class Timeline:
     """Counts by day and hour. Days are counted from a Monday, and within one week if there are no dates."""
 
     days: dict[int, Array]
-    span: calendar.Span = (None, None)
+    partial: tuple[int, ...] = ()
+    slight: tuple[int, ...] = ()
+    closed: tuple[int, ...] = ()
 
     @staticmethod
-    def of(hours: Margin, span: calendar.Span) -> "Timeline":
+    def of(hours: Margin, options: InputOptions, unit: float) -> "Timeline":
         days: dict[int, Array] = {}
-        for hour, count in zip(hours.labels[0].to_list(), hours.sums.tolist(), strict=True):
+        for hour, count in sorted(zip(hours.labels[0].to_list(), (hours.sums / unit).tolist(), strict=True)):
             if count:
                 days.setdefault(hour // HOURS_A_DAY, np.zeros(HOURS_A_DAY))[hour % HOURS_A_DAY] += count
-        return Timeline(dict(sorted(days.items())), span)
+        dates = (
+            (day - _SHIFT, calendar.Day(_bits(own), round(own.sum()), own.sum())) for day, own in days.items()
+        )
+        period, closed = period_of(tuple(dates), options), map(calendar.day_of, options.closed or ())
+        near = [day for day in closed if period.days[0] - DAYS_A_WEEK < day < period.days[-1] + DAYS_A_WEEK]
+        kinds = period.partial_days, period.slight_days, near
+        return Timeline(days, *(tuple(day + _SHIFT for day in each) for each in kinds))
 
     @staticmethod
-    def of_week(week: Array) -> "Timeline":
+    def of_week(week: Array, bounds: calendar.WeekdayBounds) -> "Timeline":
         week = np.where(week > NEGLIGIBLE * week.max(), week, 0)
-        return Timeline({day: hours for day, hours in enumerate(week) if hours.any()})
+        partial = tuple(day for day, (whole, touched) in enumerate(bounds) if whole < touched)
+        return Timeline({day: hours for day, hours in enumerate(week) if hours.any()}, partial)
 
     @property
     def is_dated(self) -> bool:
@@ -59,22 +73,12 @@ class Timeline:
             week[day % DAYS_A_WEEK] += hours
         return week
 
-    def chosen(self, choose: Callable[[calendar.DayHours], Iterable[int]]) -> list[int]:
-        """The calendar counts its days from 1970."""
-        shift = calendar.EPOCH.weekday()
-        days = tuple(
-            (day - shift, calendar.Day(_bits(own), round(own.sum()), own.sum()))
-            for day, own in self.days.items()
-        )
-        return [day + shift for day in choose(calendar.asked_for(days, self.span))]
-
     def by_weekday(self) -> list[dict[int, Array]]:
         """A slight day is part of its weekday's first, as the night after a week that began at dawn is."""
-        slight = set(self.chosen(calendar.slight_days))
         weekdays: list[dict[int, Array]] = [{} for _ in DAY_NAMES]
-        for day in sorted(self.days, key=lambda day: day in slight):
+        for day in self.days:
             own = weekdays[day % DAYS_A_WEEK]
-            place = min(own) if own and day in slight else day
+            place = min(own) if own and day in self.slight else day
             own[place] = own.get(place, 0) + self.days[day]
         return weekdays
 
@@ -87,18 +91,18 @@ class Timeline:
         weekdays = self.by_weekday()
         days = sorted(day for own in weekdays for day in own)
         gaps = (day for a, b in itertools.pairwise(days) for day in range(a + 1, b))
-        absent = (day for day in gaps if weekdays[day % DAYS_A_WEEK])
+        absent = (day for day in gaps if weekdays[day % DAYS_A_WEEK] and day not in self.closed)
         return [_written(day) for day in itertools.islice(absent, MOST_DATES_NAMED)]
 
 
 def date_of(day: int) -> datetime.date:
-    return calendar.EPOCH + datetime.timedelta(day - calendar.EPOCH.weekday())
+    return calendar.date_of(day - _SHIFT)
 
 
 def partial_days(timeline: Timeline, usual: Array, *, at_edges: bool) -> dict[int, str]:
     """By weekday, with what it lacks. `usual` is (days, hours), and `at_edges` if its every hour is right."""
-    thin = timeline.chosen(calendar.thin_start)
-    found = {day % DAYS_A_WEEK: f"{_written(day)} but what may be late rows" for day in thin}
+    names = {day: _written(day) if timeline.is_dated else f"a {DAY_NAMES[day]}" for day in timeline.partial}
+    found = {day % DAYS_A_WEEK: f"{name} but what may be stray rows" for day, name in names.items()}
     for weekday, own in enumerate(timeline.by_weekday()):
         for day, hours in own.items():
             edges = [at_edges and neighbour not in timeline.days for neighbour in (day - 1, day + 1)]

@@ -1,5 +1,6 @@
 """Lays a margin of the input beside the earlier periods', and lists the cells that are far apart."""
 
+import dataclasses
 import warnings
 from collections.abc import Sequence
 from typing import Any
@@ -7,15 +8,18 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from elastic_cp.client.anomalies.days import DaysLeftOut, date_of, partial_days
+from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut, date_of, partial_days
 from elastic_cp.client.anomalies.judging import Judged, judge
+from elastic_cp.client.anomalies.lengths import length_ratio
 from elastic_cp.client.anomalies.periods import Axis, Period, calendar_scales, counted, modelled
 from elastic_cp.client.anomalies.question import WEEKDAY, Question
 from elastic_cp.client.anomalies.scores import CLOSED, LEAST_DAY_SCORE
+from elastic_cp.client.anomalies.units import common_unit, label_units
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.modes import has_the_dates
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import DAY_NAMES, HOURS_A_DAY, HOURS_A_WEEK, Span, named_weekdays
+from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import InputOptions
 
@@ -38,19 +42,27 @@ def findings(
     margin: Margin,
     results: Sequence[ResultFolder],
     inputs: Sequence[Margin | None],
-    span: Span,
+    options: InputOptions,
 ) -> list[Anomaly]:
     """Worst first. `inputs` has the margin of each result's own input, where that could be read."""
     if not margin.sums.any():
         raise InputError("the input has no entries")
     clock, labels = asked.clock, (each.to_arrow() for each in margin.labels)
     axes = [Axis.of(results[0], mode, seen) for mode, seen in zip(asked.modes, labels, strict=False)]
-    now = counted(margin, axes, clock, span)
-    models = [modelled(result, axes, clock, now) for result in results]
-    earlier = [
-        counted(own, axes, clock, _span(result)) if own else model
-        for own, model, result in zip(inputs, models, results, strict=True)
-    ]
+    unit = common_unit(margin)
+
+    def count(own: Margin, options: InputOptions) -> Period:
+        """`--since` and `--until` may be of another column than the days are."""
+        is_named = clock is not None and has_the_dates(results[0], clock.days)
+        return counted(own, axes, options if is_named else InputOptions(), unit)
+
+    now, models, earlier = count(margin, options), list[Period](), list[Period]()
+    for summed, result in zip(inputs, results, strict=True):
+        ratio = 1.0 if clock else length_ratio(margin, options, result)
+        fitted = modelled(result, axes, clock, now, unit)
+        true = count(summed, msgspec.convert(result.summary.options, InputOptions)) if summed else fitted
+        for periods, each in ((models, fitted), (earlier, true)):
+            periods.append(each if ratio == 1 else dataclasses.replace(each, cells=ratio * each.cells))
     is_judged, are_whole = _whole_days(now, earlier)
     if clock and clock.slots == 1:  # A counted period cannot be cut to the input's days.
         pairs = zip(earlier, models, strict=True)
@@ -59,11 +71,12 @@ def findings(
     expected = _median(earlier, are_whole, now) * is_judged[:, None]
     model = _median(models, are_whole, now) * is_judged[:, None]
     has_counts = [each.is_counted for each in earlier]
+    units = label_units([margin, *filter(None, inputs)], axes, seen, expected)
     judged = judge(
         asked,
-        seen,
-        expected,
-        model if any(has_counts) else None,
+        seen / units,
+        expected / units,
+        model / units if any(has_counts) else None,
         is_counted=all(has_counts),
         shape=[len(axis.labels) for axis in axes],
     )
@@ -81,23 +94,28 @@ def findings(
     names, columns = [*asked.modes, asked.time], [*(a.labels for a in axes), _times(asked, results[0], now)]
     if asked.hour:
         names, columns = [*names, asked.hour], [*columns, range(HOURS_A_DAY)]
+    units = units.reshape(judged.scores.shape[:-1])
     for cell in map(tuple, np.argwhere(judged.scores)):
         rows = (*cell[:-1], *divmod(cell[-1], HOURS_A_DAY)) if asked.hour else cell
         own = {name: column[row] for name, column, row in zip(names, columns, rows, strict=True)}
-        figures = (float(each[cell]) for each in (judged.seen, judged.expected, judged.scores))
-        anomalies.append(Anomaly({name: own[name] for name in asked.by}, *figures))
+        observed, usual = (_rounded(each[cell] * units[cell[:-1]]) for each in (judged.seen, judged.expected))
+        anomalies.append(
+            Anomaly({name: own[name] for name in asked.by}, observed, usual, float(judged.scores[cell]))
+        )
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 
 
-def _span(result: ResultFolder) -> Span:
-    return msgspec.convert(result.summary.options, InputOptions).span
+def _rounded(amount: float) -> float:
+    """So that whole cents are whole again after their way through the unit."""
+    return float(f"{amount:.14g}")
 
 
 def _name_the_doubts(judged: Judged) -> None:
     if judged.doubtful:
         warnings.warn(
             f"{judged.doubtful:,} of the cells differ from the model while their labels' totals "
-            "hardly do, as with its own errors; they can be judged only where the result's input can be read",
+            "hardly do, as with its own errors; they can be judged only where the result's input can be "
+            "read, so give it with --earlier",
             CellsLeftOut,
             4,
         )
@@ -134,7 +152,9 @@ def _whole_days(now: Period, earlier: Sequence[Period]) -> tuple[Array, Array]:
     usual = (weeks * are_whole[..., None]).sum(axis=0) / np.maximum(are_whole.sum(axis=0), 1)[:, None]
 
     partial = partial_days(now.timeline, usual, at_edges=all(each.has_true_hours for each in earlier))
-    absent = {day: DAY_NAMES[day] for day in np.flatnonzero(~own.any(axis=1) & (daily.max(axis=0) >= 1))}
+    is_absent = ~own.any(axis=1) & (daily.max(axis=0) >= 1)
+    is_absent[[day % DAYS_A_WEEK for day in now.timeline.closed]] = False
+    absent = {day: DAY_NAMES[day] for day in np.flatnonzero(is_absent)}
     lacking = {day: text for each in cut for day, text in each.items() if not are_whole[:, day].any()}
     notes = [
         f"{subject} has nothing on {', '.join(texts)}"
@@ -155,7 +175,8 @@ def _whole_days(now: Period, earlier: Sequence[Period]) -> tuple[Array, Array]:
             "or keep whole days with --since and --until"
         )
     if note:
-        warnings.warn(f"{note}; only whole days are judged", DaysLeftOut, 4)
+        advice = f", so {NAME_THE_PERIOD}" * any(each.partial for each in (now.timeline, *timelines))
+        warnings.warn(f"{note}; only whole days are judged{advice}", DaysLeftOut, 4)
     if is_folded:
         has_all = are_whole[:, is_judged].all(axis=1, keepdims=True)
         return np.ones(1, bool), has_all if has_all.any() else ~has_all

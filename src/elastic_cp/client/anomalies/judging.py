@@ -16,7 +16,7 @@ from elastic_cp.client.anomalies.closures import (
     after_a_holiday,
     are_borne_out,
     closures,
-    lump_size,
+    dispersion,
     on_a_holiday,
     ordinary_score,
 )
@@ -78,7 +78,7 @@ def judge(
             (plain, expected),
             (quiet, on_a_holiday(seen, expected) if len(quiet) else expected),
         ):
-            lump = lump_size(seen[:, days], scaled[:, days])
+            lump = max(1.0, dispersion(seen[:, days], scaled[:, days]))
             own, its_loss = closures(seen, guide, days, lump)
             ordinary = ordinary_score(seen, guide, days, lump) if is_counted else 0.0
             shut, lost, beyond_chance = shut + own, lost + its_loss, beyond_chance + own * (own > ordinary)

@@ -16,9 +16,19 @@ from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Span, Time, hours_of
+from elastic_cp.tensor.calendar import (
+    DAYS_A_WEEK,
+    HOURS_A_DAY,
+    HOURS_A_WEEK,
+    Time,
+    WeekdayBounds,
+    days_of,
+    hours_of,
+    weekday_bounds,
+)
 from elastic_cp.tensor.factor_files import require_a_match
 from elastic_cp.tensor.margins import Clock, Margin
+from elastic_cp.tensor.source import InputOptions
 
 
 @dataclass(frozen=True)
@@ -58,21 +68,28 @@ class Period:
     has_true_hours: bool = True
 
 
-def counted(margin: Margin, axes: Sequence[Axis], clock: Clock | None, span: Span) -> Period:
+def cells_of(margin: Margin, axes: Sequence[Axis], clock: Clock | None) -> Array:
     slots = clock.slots if clock else 1
     places = [axis.places(labels.to_arrow()) for axis, labels in zip(axes, margin.labels, strict=False)]
     places.append(margin.labels[-1].values if clock else np.zeros(1, np.int64))
     cells = np.zeros([*(len(axis.labels) + 1 for axis in axes), slots])
     np.add.at(cells, np.ix_(*places), margin.sums if clock else margin.sums[..., None])
-    timeline = Timeline.of(margin.hours, span) if margin.hours else None
+    return _by_day(cells[(slice(-1),) * len(axes)], slots)
+
+
+def counted(margin: Margin, axes: Sequence[Axis], options: InputOptions, unit: float) -> Period:
+    """Timelines are in the `unit`, and cells are not."""
+    timeline = Timeline.of(margin.hours, options, unit) if margin.hours else None
     weekdays = timeline.counts() if timeline else np.zeros(DAYS_A_WEEK)
-    return Period(_by_day(cells[(slice(-1),) * len(axes)], slots), timeline, weekdays)
+    return Period(cells_of(margin, axes, margin.clock), timeline, weekdays)
 
 
-def modelled(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, now: Period) -> Period:
+def modelled(
+    result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, now: Period, unit: float
+) -> Period:
     """A margin too wide for the days has those of `now`."""
-    known = result.summary.weekdays if clock and has_the_dates(result, clock.days) else []
-    weekdays = np.array(known or [0] * DAYS_A_WEEK)
+    bounds = _weekday_bounds(result, clock) if clock else ()
+    weekdays = np.array([touched for _, touched in bounds] or [0] * DAYS_A_WEEK)
     times, timeline = np.ones((1, result.rank)), None
     if clock and now.timeline:
         hours = _by_hour(result, clock.days, clock.time, HOURS_A_WEEK)
@@ -85,7 +102,7 @@ def modelled(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, no
             week = spread_over_hours(days @ result.weights, now.timeline.week())
         if clock.time != "hour-of-week":
             hours = (days[:, None] * _within_a_day(result, clock, now.timeline)).reshape(HOURS_A_WEEK, -1)
-        timeline = Timeline.of_week(week)
+        timeline = Timeline.of_week(week / unit, bounds)
         wanted = now.timeline.week().any(axis=1) * calendar_scales(now.weekdays, weekdays)
         times = {HOURS_A_WEEK: hours, DAYS_A_WEEK: days, 1: wanted[None] @ days}[clock.slots]
     factors = [*(axis.rows(result) for axis in axes), times]
@@ -93,6 +110,15 @@ def modelled(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, no
     cells = np.einsum(result.weights, [0], *operands, list(range(1, len(factors) + 1)), optimize=True)
     has_true_hours = clock is not None and clock.time == "hour-of-week"
     return Period(_by_day(cells, len(times)), timeline, weekdays, False, has_true_hours)
+
+
+def _weekday_bounds(result: ResultFolder, clock: Clock) -> WeekdayBounds:
+    """Dates that were stored as text or numbers were only labels to the fit."""
+    summary = result.summary
+    if summary.weekdays and has_the_dates(result, clock.days):
+        return summary.weekday_bounds or tuple((count, count) for count in summary.weekdays)
+    days = days_of(result.labels(clock.days))
+    return () if days is None else weekday_bounds(days.tolist(), (), ())
 
 
 def _within_a_day(result: ResultFolder, clock: Clock, now: Timeline) -> Array:

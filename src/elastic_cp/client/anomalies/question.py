@@ -40,6 +40,8 @@ class Question:
                 f"{result.location} was fitted with --ridge, which shrinks its counts; "
                 "anomalies need a fit without"
             )
+        if summary.omitted_components:
+            raise InputError(f"{result.location} lacks components that strip left out; use the whole result")
         for mode in [*self.modes, *filter(None, [self.hour]), *([self.clock.days] if self.clock else [])]:
             result.files(mode)
 

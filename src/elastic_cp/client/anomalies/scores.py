@@ -28,8 +28,6 @@ CELLS_OF_AN_EVENT = 200
 LEAST_TELLING_COUNT = 10
 LEAST_VOTERS = 3
 MOST_OVER_COUNTS = 1.4
-CELLS_OF_A_ROUGH_MODEL = 20
-"""With so many errors between two modes, a cell is listed only if its label's total bears it out."""
 CLOSED = 1 / 8
 """Less than this part of what was expected, day after day, is a closure and no habit."""
 
@@ -150,8 +148,8 @@ def only_moved(seen: Array, model: Array, is_far: Array) -> Array:
         days = [each.reshape(*seen.shape[:-1], DAYS, -1).sum(axis=-1) for each in (seen, model)]
         is_off = plain_scores(days[0], days[1]) >= LEAST_SCORE
         is_moved |= is_far & only_moved(days[0], days[1], is_off).any(axis=-1, keepdims=True)
-    if seen.ndim > 2 and np.count_nonzero(is_moved) >= CELLS_OF_A_ROUGH_MODEL:
-        is_moved |= is_far & ((now - before) * np.sign(gaps) < 3 * noise)
+    is_shut = (seen.ndim == 2) & (seen <= CLOSED * model)
+    is_moved |= is_far & ~is_shut & ((now - before) * np.sign(gaps) < 3 * noise)
     for now, before, _ in map(totals, range(seen.ndim - 1)):
         is_moved &= (plain_scores(now, before) < LEAST_SCORE) | ((now - before) * gaps <= 0)
     if seen.shape[-1] >= DAYS:  # A day without any count is never excused.

@@ -4,7 +4,7 @@ import contextlib
 import math
 from collections.abc import Sequence
 from datetime import date
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from elastic_cp import resources
 from elastic_cp.client.anomalies.findings import Anomaly, findings
 from elastic_cp.client.anomalies.question import Question, question
+from elastic_cp.client.anomalies.units import require_kind_of_value
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.warm_start import require_lists
 from elastic_cp.client.options import Location, checked, several
@@ -19,8 +20,10 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.verify.entries import files_of
-from elastic_cp.errors import ElasticError
+from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.losses import loss_named
+from elastic_cp.tensor.closed_dates import require_dates
+from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.input.reading import pieces_of, read_schemas, read_whole
@@ -37,13 +40,19 @@ def anomalies(
     cluster: Cluster | Location | None = None,
     since: date | str | None = None,
     until: date | str | None = None,
+    closed: Sequence[date | str] | None = None,
+    value_is: Literal["count", "amount"] | None = None,
+    multiline: bool = False,
+    earlier: Any = None,
 ) -> list[Anomaly]:
     """The cells of the modes in `by` whose counts in `data` are far from the result's, worst first.
 
-    `data` is in any form that `fit` takes, and covers as long a time as the result's input did. It is read
-    with the result's options, but for its dates: here, or by the nodes of `cluster`, which must see it.
+    `data` is in any form that `fit` takes. It is read with the result's options, but for its period: here, or
+    by the nodes of `cluster`, which must see it. Unless both have dates, it must be as long as the result's.
     With `baselines`, which are results of more weeks, the median of all is expected. Days that `data` does
-    not cover are named in a `DaysLeftOut` warning. Each result's own input is read too. Where that has gone,
+    not cover are named in a `DaysLeftOut` warning.
+
+    Each result's own input is read too, and `earlier` gives it where it was a table or has moved. Without it,
     cells that may be the model's own errors are counted in a `CellsLeftOut` warning.
     """
     given = [result, baselines] if isinstance(baselines, str) else [result, *baselines]
@@ -52,30 +61,60 @@ def anomalies(
     asked = question(result, several(by))
     for each in results:
         asked.check(each)
-    dates = checked(result.rank, {"since": since, "until": until})
-    options = replace(result.summary.reading(), since=dates["since"], until=dates["until"])
+    stated = checked(result.rank, {"since": since, "until": until, "closed": closed, "value_is": value_is})
+    own, options = InputOptions.for_new_job(stated), result.summary.reading()
+    options = replace(
+        options,
+        since=own.since,
+        until=own.until,
+        closed=own.closed,
+        value_is=own.value_is or options.value_is,
+        multiline=multiline or options.multiline,
+    )
     require_lists(result, options)
+    require_kind_of_value(options)
     with contextlib.ExitStack() as stack:
         paths = stack.enter_context(as_paths(data))
         if cluster is not None and not isinstance(cluster, Cluster):
             cluster = stack.enter_context(Cluster(cluster))
         if cluster is None:
-            margin = _sum_here(local_files(paths), options, result.modes, asked)
+            manifests.check_here(paths, files := local_files(paths), options)
+            margin = _sum_here(files, options, result.modes, asked)
         else:
             margin = cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
-        inputs = [_own_margin(each, asked, cluster) for each in results]
-        return findings(asked, margin, results, inputs, options.span)
+        require_dates(margin.days, own)
+        places = [paths] if earlier is None else [stack.enter_context(as_paths(earlier))]
+        if earlier is not None and not _own_files(result, places[0]):
+            raise InputError(f"--earlier is not the very input that {result.location} was fitted to")
+        inputs = [_own_margin(each, places, asked, options.value_is, cluster) for each in results]
+        return findings(asked, margin, results, inputs, options)
 
 
-def _own_margin(result: ResultFolder, asked: Question, cluster: Cluster | None) -> Margin | None:
-    """Of the very files that the result was fitted to. None if they have changed or cannot be read."""
-    summary = result.summary
-    options = replace(msgspec.convert(summary.options, InputOptions), value=summary.value)
-    paths = [file.path for file in summary.inputs]
+def _own_files(result: ResultFolder, paths: list[str]) -> list[InputFile]:
+    """Those at `paths`, if they are the very files that the result was fitted to."""
     try:
         files = files_of(result, paths)
-        if not files or _identities(files) != _identities(summary.inputs):
-            return None
+    except (ElasticError, OSError):
+        return []
+    return files if _identities(files) == _identities(result.summary.inputs) else []
+
+
+def _own_margin(
+    result: ResultFolder,
+    places: list[list[str]],
+    asked: Question,
+    value_is: Literal["count", "amount"] | None,
+    cluster: Cluster | None,
+) -> Margin | None:
+    """Of the result's own input, where it was or else at one of `places`. None if it cannot be read."""
+    summary = result.summary
+    options = replace(msgspec.convert(summary.options, InputOptions), value=summary.value, value_is=value_is)
+    for paths in ([file.path for file in summary.inputs], *places):
+        if summary.inputs and (files := _own_files(result, paths)):
+            break
+    else:
+        return None
+    try:
         if cluster is None:
             margin = _sum_here(files, options, result.modes, asked, is_refit=True)
         else:
@@ -103,7 +142,7 @@ def _sum_here(
         schema = schema_for(clock.modes if clock else asked.modes, whole, options)
 
         def read(_: int) -> Margin:
-            margin = Margin.empty(len(asked.modes), clock)
+            margin = Margin.empty(len(asked.modes), clock, options)
             for piece in pieces:
                 margin.add_batches(read_whole(piece, schema, options, loss_named("poisson").first_bad))
             return margin

@@ -4,6 +4,7 @@ import datetime
 import itertools
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 
 from elastic_cp.client.results.folder import ResultFolder
@@ -26,14 +27,27 @@ class Coverage:
 def coverage(result: ResultFolder, shown: list[str], all_dates: list[datetime.date]) -> Coverage:
     """`all_dates` has those that are kept back too. A few gaps among them are named by weekday alone."""
     mode = days if (days := mode_of_days(result)) in shown else None
-    dates = sorted(result.summary.dates or _labelled_dates(result, mode))
-    gaps = [] if stand_for_months(dates) else _gaps(dates)
-    empty = _empty_weekdays(result, mode, dates) - {date.weekday() for date in gaps}
-    missing = [*map(_written, gaps), *(DAY_NAMES[day] for day in sorted(empty))]
-    if not dates and mode and has_the_dates(result, mode) and len(unnamed := _gaps(all_dates)) <= MOST_NAMES:
-        missing += [f"a {DAY_NAMES[date.weekday()]}" for date in unnamed if date.weekday() not in empty]
+    summary = result.summary
+    dates = sorted(summary.dates or _labelled_dates(result, mode))
+    is_own = days is not None and has_the_dates(result, days)
+    known = dates or sorted(all_dates * is_own or _labelled_dates(result, days))
+    closed = msgspec.convert(summary.options.get("closed") or (), set[datetime.date])
+    gaps = [] if stand_for_months(known) else [date for date in _gaps(known) if date not in closed]
+    empty = _empty_weekdays(result, mode, dates) - {date.weekday() for date in _near(closed, known)}
+    if dates:
+        named, empty = list(map(_written, gaps)), empty - {date.weekday() for date in gaps}
+    else:
+        named = [f"a {DAY_NAMES[date.weekday()]}" for date in gaps if date.weekday() not in empty]
+        named *= len(gaps) <= MOST_NAMES
+    missing = [*named, *(DAY_NAMES[day] for day in sorted(empty))]
     more_missing = max(0, len(missing) - MOST_NAMES)
     return Coverage(period(dates), missing[:MOST_NAMES], more_missing)
+
+
+def _near(closed: set[datetime.date], dates: list[datetime.date]) -> list[datetime.date]:
+    """`--closed` may be a whole year's list."""
+    week = datetime.timedelta(DAYS_A_WEEK)
+    return [date for date in closed if dates and dates[0] - week < date < dates[-1] + week]
 
 
 def _gaps(dates: list[datetime.date]) -> list[datetime.date]:

@@ -29,7 +29,6 @@ class Stamp(msgspec.Struct):
     job: str
     modes: list[str]
     omitted_modes: list[str] = []
-    slice_mode: int | None = None
     warm_start: object = msgspec.UNSET
     series: str | None = None
     """In object storage, what ends the names of its parts."""
@@ -39,7 +38,7 @@ class Stamp(msgspec.Struct):
 
     def has_previous(self, mode: str) -> bool:
         is_warm = self.warm_start is not None
-        return is_warm and self.has_factor(mode) and self.modes.index(mode) != self.slice_mode
+        return is_warm and self.has_factor(mode)
 
 
 def stamp_in(folder: Path) -> Stamp | None:

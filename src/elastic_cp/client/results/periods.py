@@ -19,6 +19,7 @@ from elastic_cp.client.results.summary import (
 from elastic_cp.model.block import Array
 from elastic_cp.tensor import calendar
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
+from elastic_cp.tensor.period import cut_weekdays
 
 
 @dataclass(frozen=True)
@@ -52,8 +53,8 @@ def periods(result: ResultFolder, shown: Summary) -> Periods:
     if (
         summary.may_be_cut
         or origin.may_be_cut
-        or calendar.cut_weekdays(summary.weekday_hours, origin.weekday_hours)
-        or calendar.cut_weekdays(origin.weekday_hours, summary.weekday_hours)
+        or cut_weekdays(summary.weekday_hours, origin.weekday_hours)
+        or cut_weekdays(origin.weekday_hours, summary.weekday_hours)
         or (not origin.weekdays and may_end_within_a_day(origin.dates))
     ):
         return Periods(np.ones(DAYS_A_WEEK), np.ones(DAYS_A_WEEK), None, are_countable=False)
@@ -63,7 +64,18 @@ def periods(result: ResultFolder, shown: Summary) -> Periods:
         counts, is_own = (_dated(compared, compared.now), _dated(compared, compared.before)), True
     known = np.array([each or [0] * DAYS_A_WEEK for each in counts])
     now, before = np.where(known.all(axis=0), known, 1)
-    return Periods(now, before, _growth(result, mode, now / before) if mode and is_own else None)
+    if mode and is_own:
+        return Periods(now, before, _growth(result, mode, now / before))
+    ratios = np.unique((now / before)[known.any(axis=0)])
+    is_even = len(ratios) == 1 and dates_tell_length(result)
+    return Periods(now, before, np.full(result.rank, ratios[0]) if is_even else None)
+
+
+def dates_tell_length(result: ResultFolder) -> bool:
+    """Where no mode of days has the result's dates: whether they are still its period's, and not births."""
+    summary = result.summary
+    is_of_hours = summary.dated_by is not None and summary.made_from(summary.dated_by)[1] == "hour"
+    return is_of_hours or stand_for_months(summary.dates)
 
 
 def extremes(result: ResultFolder, shown: Summary) -> tuple[Periods | None, Periods | None]:
@@ -105,7 +117,7 @@ def _bounds(own: Summary | Origin, counts: list[int], other: Summary | Origin) -
             np.subtract.at(bounds[0], list(ends), 1)
     else:
         return None
-    bounds[0, calendar.cut_weekdays(own.weekday_hours, other.weekday_hours)] = 0
+    bounds[0, cut_weekdays(own.weekday_hours, other.weekday_hours)] = 0
     return np.asarray(bounds.clip(0))
 
 

@@ -1,0 +1,10 @@
+"""The options for input that is otherwise read as a result's own was."""
+
+from typing import Annotated
+
+from typer import Option
+
+Since = Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The first date to read.")]
+Until = Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The last date to read.")]
+Closed = Annotated[str | None, Option(metavar="DATES", help="Dates or weekdays that rightly have no rows.")]
+Multiline = Annotated[bool, Option("--multiline", help="Quoted CSV cells of INPUT may hold line breaks.")]

@@ -1,0 +1,32 @@
+"""Scales an earlier period to the input's length, where no mode tells the days but both have dates."""
+
+import warnings
+
+import numpy as np
+
+from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.periods import dates_tell_length
+from elastic_cp.client.results.summary import stand_for_months
+from elastic_cp.tensor.calendar import weekday_bounds
+from elastic_cp.tensor.margins import Margin
+from elastic_cp.tensor.period import period_of
+from elastic_cp.tensor.source import InputOptions
+
+
+def length_ratio(margin: Margin, options: InputOptions, result: ResultFolder) -> float:
+    """1 if a length is not known. With partial days, the possible ratio that is nearest the totals'."""
+    summary, period = result.summary, period_of(margin.days, options)
+    now = np.array(weekday_bounds(period.days, period.slight_days, period.partial_days))
+    before = np.array(summary.weekday_bounds or [(count, count) for count in summary.weekdays])
+    if not (now.size and before.size and dates_tell_length(result)):
+        return 1.0
+    least, most = now.sum(axis=0).clip(1) / before.sum(axis=0).clip(1)[::-1]
+    if least < most:
+        subject = "the input" if period.partial_days else "the earlier period"
+        note = f"an end of {subject} may not be a whole day, so its length is not certain; {NAME_THE_PERIOD}"
+        warnings.warn(note, DaysLeftOut, 4)
+    elif not (stand_for_months(summary.dates) or np.allclose(now, most * before)):
+        note = "the periods have other shares of the weekdays, which no mode tells apart; compare whole weeks"
+        warnings.warn(note, DaysLeftOut, 4)
+    return float(np.clip(margin.sums.sum() / result.weights.sum(), least, most))
