@@ -82,10 +82,6 @@ Files that begin with the same 256 entries are refused whatever their other colu
 
 ## Delimited text
 
-[Why](bugs/rows-swallowed-by-stray-quotes.md). A quoted cell over several lines is refused if it has text after its last quote, or if its lines are rows by themselves.
-Except between two ditto marks, one or two such lines are believed in a file whose other cells hold line breaks, or in a cell whose first line has doubled quotes, such as JSON.
-A line with doubled quotes is not taken for a row. A cell of two lines with a delimiter on the first is believed unless the second has letters and digits just where the row has.
-
 A second header is a row of words, of which two and at least half name columns. A column is nearly unique if under 5% of rows repeat a label, within files and between them.
 One that numbers each file's rows is asked about beside two other modes that vary within a file. The dashes of the time format `%H-00-00` are no offset.
 

@@ -1,6 +1,6 @@
 # A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor
 
-Status: no fix exists.
+Status: exposed by a [manifest](../manifests.md). Without one it is a limit of the formats.
 Cases: input-24
 
 A known issue, confirmed by independent testing of the readers (model-run): 5 of 8 flipped bits changed the tensor with status 0, and none did with page checksums.
@@ -10,4 +10,4 @@ Text that ends after a line is likewise the whole file of a shorter table. Compa
 
 **What holds.** Checksums are verified where they exist, and compressed text shows any cut. The manual says how to write them.
 
-**Tests.** Two expected failures in `tests/tensor/test_odd_columns.py`: `test_a_damaged_page_without_a_checksum_is_refused` and `test_text_that_is_cut_between_lines_is_refused`.
+**Tests.** The two expected failures in `tests/tensor/test_odd_columns.py` now pass with a manifest, beside their sound files.

@@ -1,6 +1,6 @@
 # Two stray quotes swallowed every row between them
 
-Status: open in part.
+Status: fixed, by `--multiline`. The rules before the last section are deleted.
 Cases: input-1
 
 Found by independent testing of the readers (model-run). Two ditto marks, two remarks that began with a quote, or Spark's `"gate 36\""`, in a column that was not even a mode: 1,500 of 4,000 taps were fitted, with no row dropped.
@@ -36,3 +36,13 @@ Such a file is valid CSV, and byte for byte what a writer makes of a remark of t
 
 **Two more forms,** from independent testing (model-run). Ditto marks that were padded with spaces still lost a row; they are compared without the spaces now (`tests/tensor/test_ordinary_tables.py`).
 A quoted title of three lines of prose, each with as many commas as a row, was refused. Lines with a space after a comma no longer count as rows, unless the first row has one too (`test_a_title_of_several_lines_of_prose_is_no_stray_quote`).
+
+## Asking instead
+
+Six rounds of rules each met a new layout, because two stray quotes and a remark of several lines are the same bytes. Now a line that ends within quotes is refused, at its number, until the user says `--multiline`.
+Nothing judges what a cell holds. One check remains under `--multiline`, since it is grammar and no guess: text after the closing quote of a cell that spans lines.
+
+- **The price.** A file that has both real line breaks and ditto marks loses the rows between the marks once `--multiline` is said. The deleted rules caught most of those. Keeping them behind the option would have kept their false alarms with no word to overrule them.
+- **Stored options.** We first meant to imply the option for editions before the sixth. But `assign` and `anomalies` read *new* files under a result's edition, and would have swallowed rows in silence.
+  So the field's default, which only stored options take, is true, and later input takes it only if it was recorded. A job that an earlier release queued and has not yet read is read as with `--multiline`.
+- **Tests.** `test_without_multiline_each_line_is_a_row_or_the_file_is_refused`, seeded. The expected failure and the tests of valid cells of several lines now refuse until told, and are right once told (`read_once_told`).

@@ -64,6 +64,7 @@ class DelimitedTable(Table):
         super().__init__(text.path)
         self._text, self._plain_quotes = text, options.first_edition
         self._wary, self._multiline = options.reader_edition >= 5, options.multiline
+        self._checks_quotes = self._wary or not self._multiline
         self.types, self.rows, self.pieces = {}, 0, 1
         lines = list(islice(text.first_lines(), 3 * _LINES_LOOKED_AT))
         self._delimiter, header = self._find_header([line for line, _ in lines])
@@ -92,7 +93,7 @@ class DelimitedTable(Table):
         if first_row == 0 and text.head.startswith(BOM):
             self._start = len(BOM)
         self._headers = HeaderFinder(self._names)
-        if self._wary and b'"' in self.heading:
+        if self._checks_quotes and b'"' in self.heading:
             self._refuse_swallowed_rows(0, self.heading.replace(BOM, b" " * len(BOM)))
 
     def _is_headed_by(self, names: Sequence[str], first: _Record) -> bool:
@@ -174,7 +175,7 @@ class DelimitedTable(Table):
         except pa.ArrowInvalid as error:
             self._refuse_swallowed_rows(offset, block)
             raise self._ragged(offset, block, str(error)) from None
-        if quoted and self._wary and len(columns[self._names[-1]]) - 1 != _count_lines(block):
+        if quoted and self._checks_quotes and len(columns[self._names[-1]]) - 1 != _count_lines(block):
             self._refuse_swallowed_rows(offset, block)
         if quoted and columns[self._names[-1]][-1:].to_pylist() != ["x"]:
             raise self._ragged(offset, block, _NOT_CLOSED)

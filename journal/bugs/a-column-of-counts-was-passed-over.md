@@ -1,0 +1,16 @@
+# With `--modes`, a column of counts was passed over
+
+Status: fixed, as far as a table shows it.
+
+Found by independent testing (model-run): a table of date, hour, station and ridership was fitted as ones, with status 0. The question about counts was asked only of columns that had become modes by default.
+
+**Options.** Asking about every unfitted column of numbers needs no judgment, but nearly every raw feed has one, so ordinary commands would need a new word. Asking by name alone misses `Einsteiger` and `pax`.
+
+**Fix.** `columns/counts.py` asks by name, and about numbers under any name where the table is grouped. The fitted columns, and then the others, are added until they tell all rows apart; a column that adds nothing, such as a station's zone, is skipped, or it would hide that chance should have repeated rows.
+Numbers that are left over are asked about, unless they number the rows or describe one label. In a sparse table chance repeats nothing either, so there a column that is mostly 1, then 2, then 3 is asked about. It only ever asks, and the answer is recorded.
+
+**What failed.** Looking for a grouping in every file raised the description of a file of raw taps from 89 to 134 ms. A fitted column of exact times shows single events, so only names count there: 90 ms.
+
+**The limit.** Counts under an unknown name are passed over beside exact times, in a table of a few dozen rows, in one that repeats cells, and in a sparse one unless most are 1. The progress line says that each row counts 1.
+
+**Test.** `tests/tensor/test_counts.py`, in both directions.
