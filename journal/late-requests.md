@@ -20,7 +20,7 @@ So each write must be harmless whenever it lands.
 
 The claim stays, though no result depends on it now. Without it two exports could stop each other halfway and leave no `result.json`.
 
-**What remains.** A server that ignores `If-Match` on a delete can still lose `result.json` to a late one. Only a layout without deletes would close that. SeaweedFS 4.18 and moto 5.2 obey it. Amazon's own service was not tried.
+**What remained.** A server that ignores `If-Match` on a delete could lose `result.json` to a late one. [`--overwrite` is now refused there](s3-as-modelled.md). SeaweedFS 4.18 and moto 5.2 obey it. Amazon's own service was not tried.
 
 **The cost.** By the code, a part takes three more requests, and each fixed name about eight where it took one. All are small, and those of one step run side by side.
 The releases up to b34adea cannot read or replace a result that this one wrote to object storage: they call it damaged, or refuse the prefix.

@@ -17,7 +17,7 @@ Completions are not atomic together, so a replacement must not overwrite the ear
 keeps those copies. `previous/` has cards only if they are not the long mode. A test fails the export at each request in turn, and finds the old result and then the new one.
 If the bucket cannot be written at all, `fit` exports to a local folder before it stops its cluster. We once thought that exporting again would do, but the cluster was gone by then.
 
-Each upload is noted in the hidden prefix before its rows are sent, so those of a killed node are aborted too. A writer that dies before its note leaves an empty upload.
+Each upload is noted in the hidden prefix before its rows are sent, so those of a killed node are aborted too. A writer that dies before its note leaves an empty upload, which [a listing now finds](s3-as-modelled.md).
 
 **The cost.** Arrow cannot leave an upload for another process to complete, so all requests go through botocore. One takes 2.3 ms of processor where Arrow's took 0.6, and a process's first takes 0.2 to 0.3 s more.
 Keeping Arrow for reads would have meant two ways of finding keys, and two of telling a busy server from a refusal. In return the status codes replace the matching of Arrow's messages.

@@ -11,13 +11,16 @@ keys that are written once. A key that is used again is written by an upload, wh
 (`protocol.access.drafts`), and removed by `delete_if`.
 """
 
+import base64
 import contextlib
 import errno
 import functools
+import hashlib
 import io
 import itertools
 import os
 import random
+import re
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -37,10 +40,20 @@ _SILENCE_S = 20.0
 _LONGEST_PAUSE_S = 4.0
 _LONGEST_ATTEMPT_S = 2 * _SILENCE_S + _LONGEST_PAUSE_S
 """Any more went to a transfer that was moving, or this process was suspended."""
-_BUSY = (408, 429, 500, 502, 503, 504, "RequestTimeout", "ConditionalRequestConflict")
+_BUSY = {
+    *(408, 429, 500, 502, 503, 504, 509),
+    *("RequestTimeout", "RequestTimeoutException", "PriorRequestNotComplete", "BadDigest"),
+    *("ConditionalRequestConflict", "OperationAborted", "TransactionInProgressException"),
+    *("SlowDown", "Throttling", "ThrottlingException", "ThrottledException", "EC2ThrottledException"),
+    *("RequestThrottled", "RequestThrottledException", "TooManyRequestsException", "RequestLimitExceeded"),
+    *("BandwidthLimitExceeded", "LimitExceededException", "ProvisionedThroughputExceededException"),
+}
+"""The statuses and codes after which botocore would try again, and S3's for two writes that meet."""
 _BAD_KEYS = (400, 401, 403)
 """Amazon answers an expired token with 400, and a HEAD has no body that would say more."""
-_ERRORS = {404: errno.ENOENT, 412: errno.ESTALE, 501: errno.ENOSYS}
+_ERRORS = {404: errno.ENOENT, 412: errno.ESTALE}
+_MOST_UNWANTED_BYTES = 64 << 20
+"""HTTP lets a server answer a request for a range with the whole object, which then comes for every read."""
 
 usual_patience_s = STALL_TIMEOUT_S
 """A node's is endless: its job shows a read that takes long as a stall."""
@@ -49,8 +62,14 @@ has_answered = False
 _patience_s: ContextVar[float] = ContextVar("patience")
 _checks: ContextVar[tuple[Callable[[], object], ...]] = ContextVar("checks", default=())
 _heads: dict[str, Any] = {}
+_refusing_digests: set[str] = set()
+"""Buckets."""
 _connecting: dict[int, threading.Lock] = {}
 """By process, since a fork may copy a lock that is held."""
+
+
+class Rejected(OSError):
+    """The server does not take the request as it stands, as when it has a header that is not implemented."""
 
 
 @contextlib.contextmanager
@@ -109,14 +128,29 @@ def sizes_under(prefix: str) -> dict[str, int]:
 
 
 def is_object(url: str) -> bool:
-    """By a listing, since some servers answer a HEAD for a prefix that once had objects."""
-    key = _split(url)[1]
-    return any(each["Key"] == key for each in _listed(url, Prefix=key, Delimiter="/"))
+    """Some servers answer a HEAD for a prefix as for an empty object, so a listing must bear that out."""
+    try:
+        if ask("head_object", url).get("ContentLength"):
+            return True
+    except FileNotFoundError:
+        return False
+    return any(each["Key"] == _split(url)[1] for each in _below(url.rpartition("/")[0], Delimiter="/"))
 
 
 def is_prefix(url: str) -> bool:
     """Whether some object lies below it."""
     return any(_below(url))
+
+
+def uploads_under(prefix: str) -> list[tuple[str, str]]:
+    """The unfinished multipart uploads below the prefix: each one's name within it, and its id."""
+    start, found, markers = f"{_split(prefix)[1]}/", [], dict[str, str]()
+    while True:
+        page = ask("list_multipart_uploads", prefix, Prefix=start, **markers)
+        found += [(each["Key"].removeprefix(start), each["UploadId"]) for each in page.get("Uploads", ())]
+        markers = {name: at for name in ("KeyMarker", "UploadIdMarker") if (at := page.get(f"Next{name}"))}
+        if not (page.get("IsTruncated") and markers):
+            return found
 
 
 def written_at(url: str) -> float | None:
@@ -136,12 +170,28 @@ class Object(io.RawIOBase):
         self.tag: bytes = head["ETag"].encode()
 
     def read_at(self, count: int, offset: int) -> bytes:
-        if (end := min(offset + count, self.size)) <= offset:
-            return b""
-        answer = ask("get_object", self._url, Range=f"bytes={offset}-{end - 1}")
+        pieces, end = [], min(offset + count, self.size)
+        while offset < end:
+            pieces.append(self._start_of(offset, end))
+            offset += len(pieces[-1])
+        return b"".join(pieces)
+
+    def _start_of(self, start: int, end: int) -> bytes:
+        """Some or all of the range. The answer says which bytes it holds, which need not be those."""
+        answer = ask("get_object", self._url, Range=f"bytes={start}-{end - 1}")
         if answer["ETag"].encode() != self.tag:
             raise OSError(f"{self._url} was replaced while it was being read")
-        return bytes(answer["Body"])
+        if said := re.search(r"(\d+)-(\d+)", answer.get("ContentRange", "")):
+            held = range(int(said[1]), int(said[2]) + 1)
+        elif answer["ResponseMetadata"]["HTTPStatusCode"] == 206:
+            held = range(start, end)
+        else:
+            held = range(self.size)
+        if start not in held or len(answer["Body"]) != len(held):
+            raise OSError(
+                errno.EIO, "the server sent other bytes than the Range that was asked for", self._url
+            )
+        return bytes(answer["Body"][start - held.start : end - held.start])
 
     def read(self, size: int | None = -1) -> bytes:
         data = self.read_at(self.size if size is None or size < 0 else size, self._position)
@@ -179,7 +229,18 @@ def get(url: str) -> bytes:
 
 def put(url: str, data: bytes) -> None:
     """An object appears whole or not at all."""
-    ask("put_object", url, Body=data)
+    send("put_object", url, data)
+
+
+def send(operation: str, url: str, data: bytes, **parameters: Any) -> Any:
+    """With Content-MD5, for Object Lock, unless the bucket refuses it, as directory buckets do."""
+    if (bucket := _split(url)[0]) not in _refusing_digests:
+        digest = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
+        with contextlib.suppress(Rejected):
+            return ask(operation, url, Body=data, ContentMD5=digest, **parameters)
+    answer = ask(operation, url, Body=data, **parameters)
+    _refusing_digests.add(bucket)
+    return answer
 
 
 def delete(url: str) -> None:
@@ -190,20 +251,34 @@ def delete(url: str) -> None:
 
 def delete_if(url: str, content: bytes) -> None:
     """If it holds this content, which no later object of that name may have."""
-    try:
+    with contextlib.suppress(FileNotFoundError):
         if (found := ask("get_object", url))["Body"] == content:
-            ask("delete_object", url, IfMatch=found["ETag"])
+            _delete_tagged(url, found["ETag"])
+
+
+def obeys_conditions(probe: str) -> bool:
+    """Whether a delete removes an object if, and only if, its If-Match holds. It may leave `probe` behind."""
+    tag = send("put_object", probe, b"probe")["ETag"]
+    with contextlib.suppress(Rejected):
+        _delete_tagged(probe, f'"{0:032d}"')
+        if is_object(probe):
+            _delete_tagged(probe, tag)
+            return not is_object(probe)
+    return False
+
+
+def _delete_tagged(url: str, tag: str) -> None:
+    try:
+        ask("delete_object", url, IfMatch=tag)
     except OSError as error:
-        if error.errno == errno.ENOSYS:  # The server knows no conditions.
-            delete(url)
-        elif error.errno not in (errno.ENOENT, errno.ESTALE):
+        if error.errno not in (errno.ENOENT, errno.ESTALE):
             raise
 
 
 def ask(operation: str, url: str, **parameters: Any) -> Any:
     """One of S3's operations, by botocore's name. The answer's body has been read."""
     global has_answered
-    from botocore import exceptions
+    from botocore import exceptions, httpsession
 
     (bucket, key), left_s, counted_at = _split(url), _patience_s.get(usual_patience_s), time.monotonic()
     parameters |= {"Bucket": bucket} if "Prefix" in parameters else {"Bucket": bucket, "Key": key}
@@ -211,13 +286,18 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
     for attempt in itertools.count():
         try:
             answer, has_answered = getattr(_client(), operation)(**parameters), True
-            return answer | {"Body": answer["Body"].read()} if "Body" in answer else answer
+            return (
+                answer | {"Body": _body(answer, url, "Range" in parameters)} if "Body" in answer else answer
+            )
         except exceptions.ClientError as error:
             status, trouble = error.response["ResponseMetadata"]["HTTPStatusCode"], str(error)
-            has_answered = True
-            if status not in _BUSY and error.response["Error"].get("Code") not in _BUSY:
+            code, has_answered = error.response["Error"].get("Code"), True
+            if code == "NoSuchUpload":  # botocore gives 500 to any error within a completion's answer of 200.
+                status = 404
+            if _BUSY.isdisjoint((status, code)):
                 if status not in _BAD_KEYS or has_new_keys:
-                    raise OSError(_ERRORS.get(status, errno.EIO), trouble, url) from None
+                    kind = Rejected if status in (400, 501) else OSError
+                    raise kind(_ERRORS.get(status, errno.EIO), trouble, url) from None
                 _connect.cache_clear()  # There may be keys by now, or newer ones.
                 has_new_keys = True
                 continue
@@ -225,6 +305,7 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
             exceptions.ConnectionError,
             exceptions.HTTPClientError,
             exceptions.IncompleteReadError,
+            httpsession.URLLib3SSLError,  # Within a body, botocore does not translate it.
         ) as error:
             trouble = str(error)
             if attempt and not has_answered:
@@ -239,6 +320,17 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
         _check()
 
 
+def _body(answer: Any, url: str, is_ranged: bool) -> bytes:
+    is_whole = answer["ResponseMetadata"]["HTTPStatusCode"] != 206 and "ContentRange" not in answer
+    if is_ranged and is_whole and answer.get("ContentLength", 0) > _MOST_UNWANTED_BYTES:
+        answer["Body"].close()
+        remedy = "use a server or proxy that passes it on, or copy the object to a disk"
+        raise OSError(
+            errno.EIO, f"the server ignores Range, and sends all of it for each read; {remedy}", url
+        )
+    return bytes(answer["Body"].read())
+
+
 def _check() -> None:
     """A check may make requests of its own. If the server is too busy for those, it has no objection."""
     checks, token = _checks.get(), _checks.set(())
@@ -250,15 +342,14 @@ def _check() -> None:
         _checks.reset(token)
 
 
-def _below(prefix: str) -> Iterator[Any]:
+def _below(prefix: str, **parameters: Any) -> Iterator[Any]:
+    """Any page may be empty. Pages are of the full size, since some servers end a listing at a short one.
+
+    A directory bucket lists only prefixes that end in a slash, and in no order.
+    """
     key = _split(prefix)[1]
-    return _listed(prefix, Prefix=key and f"{key}/")
-
-
-def _listed(url: str, **parameters: Any) -> Iterator[Any]:
-    """Any page may be empty. Pages are of the full size, since some servers end a listing at a short one."""
     while True:
-        page = ask("list_objects_v2", url, **parameters)
+        page = ask("list_objects_v2", prefix, Prefix=key and f"{key}/", **parameters)
         yield from page.get("Contents", ())
         if not page.get("IsTruncated"):
             return

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+import urllib.parse
 
 import boto3
 import pyarrow as pa
@@ -50,10 +51,9 @@ class Bucket:
             yield each["Key"], found["Body"].read()
 
     def unfinished(self, prefix):
-        """The pieces of uploads that were neither completed nor aborted."""
+        """The keys of uploads that were neither completed nor aborted."""
         found = self._client.list_multipart_uploads(Bucket="lake", Prefix=prefix).get("Uploads", [])
-        parts = [self._client.list_parts(Bucket="lake", Key=u["Key"], UploadId=u["UploadId"]) for u in found]
-        return [piece for each in parts for piece in each.get("Parts", [])]
+        return [each["Key"] for each in found]
 
 
 @contextlib.contextmanager
@@ -86,52 +86,76 @@ def loopback_bucket(folder):
             server.wait()
 
 
-@contextlib.contextmanager
-def proxy(trouble, start, *, for_s, only_those=False, tls=None):
-    """Before the bucket. From the first request whose first line matches `start`, it throttles or hangs up.
+class Request:
+    def __init__(self, behind, method, path, headers, body):
+        self._behind, self.method, self.path, self.headers, self.body = behind, method, path, headers, body
+        self.query = dict(urllib.parse.parse_qsl(path.partition("?")[2], keep_blank_values=True))
 
-    Yields a list that gets the time of that request.
-    """
-    behind, began = os.environ["AWS_ENDPOINT_URL"].removeprefix("http://"), []
+    def passed_on(self):
+        """The bucket's status, headers and body."""
+        with contextlib.closing(http.client.HTTPConnection(self._behind)) as server:
+            server.request(self.method, self.path, self.body, dict(self.headers))
+            answer = server.getresponse()
+            return answer.status, dict(answer.getheaders()), answer.read()
+
+
+def refusal(status, code):
+    body = f"<Error><Code>{code}</Code></Error>".encode()
+    return status, {"Content-Length": len(body)}, body
+
+
+@contextlib.contextmanager
+def front(answer, tls=None):
+    """A server before the bucket. `answer` gives a Request's status, headers and body, or None to hang up."""
+    behind = os.environ["AWS_ENDPOINT_URL"].removeprefix("http://")
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
-        def pass_on(self):
+        def serve(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             while self.headers.get("Transfer-Encoding") and (size := int(self.rfile.readline(), 16)):
                 body += self.rfile.read(size + 2)[:-2]
             del self.headers["Transfer-Encoding"], self.headers["Expect"]
-            if (matches := re.search(start, self.requestline)) and not began:
-                began.append(time.monotonic())
             self.close_connection = True
-            if not began or (only_those and not matches) or time.monotonic() > began[0] + for_s:
-                with contextlib.closing(http.client.HTTPConnection(behind)) as server:
-                    server.request(self.command, self.path, body, dict(self.headers))
-                    answer = server.getresponse()
-                    self.answer(answer.status, answer.getheaders(), answer.read())
-            elif trouble == "throttle":
-                body = b"<Error><Code>SlowDown</Code></Error>"
-                self.answer(503, [("Content-Length", len(body)), ("Connection", "close")], body)
+            if given := answer(Request(behind, self.command, self.path, self.headers, body)):
+                status, headers, body = given
+                self.send_response_only(status)
+                for header in (headers | {"Connection": "close"}).items():
+                    self.send_header(*header)
+                self.end_headers()
+                self.wfile.write(b"" if self.command == "HEAD" else body)
 
-        def answer(self, status, headers, body):
-            self.send_response_only(status)
-            for header in headers:
-                self.send_header(*header)
-            self.end_headers()
-            self.wfile.write(b"" if self.command == "HEAD" else body)
-
-        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = pass_on
+        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = serve
 
     with (
-        http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as front,
+        http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server,
         pytest.MonkeyPatch.context() as patch,
     ):
         if tls:
-            front.socket = tls.wrap_socket(front.socket, server_side=True)
-        patch.setenv("AWS_ENDPOINT_URL", f"http{'s' * bool(tls)}://127.0.0.1:{front.server_port}")
-        threading.Thread(target=front.serve_forever).start()
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
+        patch.setenv("AWS_ENDPOINT_URL", f"http{'s' * bool(tls)}://127.0.0.1:{server.server_port}")
+        threading.Thread(target=server.serve_forever, args=[0.02]).start()
         try:
-            yield began
+            yield
         finally:
-            front.shutdown()
+            server.shutdown()
+
+
+@contextlib.contextmanager
+def proxy(trouble, start, *, for_s, only_those=False, tls=None):
+    """From the first request whose first line matches `start`, it throttles or hangs up.
+
+    Yields a list that gets the time of that request.
+    """
+    began = []
+
+    def answer(request):
+        if (matches := re.search(start, f"{request.method} {request.path} HTTP/1.1")) and not began:
+            began.append(time.monotonic())
+        if not began or (only_those and not matches) or time.monotonic() > began[0] + for_s:
+            return request.passed_on()
+        return refusal(503, "SlowDown") if trouble == "throttle" else None
+
+    with front(answer, tls):
+        yield began

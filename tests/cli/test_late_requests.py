@@ -125,25 +125,6 @@ def test_a_result_is_not_published_without_a_part_that_a_node_wrote(bucket):
     assert published(bucket, "wanted") == "old"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing else can fence a delete of a fixed name"
-)
-def test_a_late_delete_is_harmless_on_a_server_that_ignores_conditions(bucket, monkeypatch):
-    ask, deletes = objects.ask, []
-
-    def without_conditions(operation, url, IfMatch=None, **parameters):
-        if operation == "delete_object":
-            deletes.append(url)
-        return ask(operation, url, **parameters)
-
-    monkeypatch.setattr(objects, "ask", without_conditions)
-    for job in ("old", "new"):
-        publish("s3://lake/unconditional", job, 1)
-    for url in deletes:
-        ask("delete_object", url)
-    assert published(bucket, "unconditional") == "new"
-
-
 def test_no_late_request_opens_an_export_again(bucket):
     """A node that woke then would send its rows to an upload that nobody aborts."""
     sent = []

@@ -27,7 +27,9 @@ def test_a_link_keeps_its_name_unless_the_path_leaves_it(tmp_path):
 
 @pytest.mark.parametrize("exists", [True, False])
 def test_an_empty_page_does_not_end_a_listing(monkeypatch, exists):
-    def ask(operation, url, Prefix, ContinuationToken=0, **_):
+    def ask(operation, url, ContinuationToken=0, **_):
+        if operation == "head_object":
+            return {"ContentLength": 0}
         if ContinuationToken < 2:
             return {"IsTruncated": True, "NextContinuationToken": ContinuationToken + 1}
         return {"Contents": [{"Key": "log/25.json", "Size": 2}] * exists}

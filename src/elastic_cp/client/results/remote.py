@@ -40,6 +40,8 @@ from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.access import drafts
 from elastic_cp.resources import work_folder
 
+_SERIES = "series-"
+"""With an export's series, the name of an empty object that outlasts its opening."""
 _CLAIM = "publishing"
 _CLAIM_LASTS_S = 1800.0
 """A claim only spares an export from being stopped halfway. No result depends on it."""
@@ -68,8 +70,19 @@ def check_destination(url: str, overwrite: bool) -> Contents:
 
 def check_writable(url: str) -> None:
     _check_deletable(url)
-    with explained(url, "cannot write the result", InputError), _opened(url, ""):
-        pass
+    with explained(url, "cannot write the result", InputError), _opened(url, "") as (_, hidden):
+        _check_replaceable(hidden, look(url)[1])
+
+
+def _check_replaceable(hidden: str, earlier: Contents) -> None:
+    """Only its condition keeps a delete that lands late from removing a later result's file of that name."""
+    if (earlier.held or any(map(_has_fixed_name, earlier.own))) and not objects.obeys_conditions(
+        f"{hidden}/probe-{secrets.token_hex(8)}"
+    ):
+        raise InputError(
+            f"{hidden.rpartition('/')[0]}: this server does not obey If-Match on a delete, so --overwrite "
+            "could lose the new result; choose a new prefix"
+        )
 
 
 def _check_deletable(url: str) -> None:
@@ -87,6 +100,8 @@ def _opened(url: str, series: str) -> Iterator[tuple[Path, str]]:
     ):
         try:
             drafts.open_once(hidden, drafts.Opening(series, scratch.whereabouts(folder)))
+            if series:
+                objects.put(f"{hidden}/{_SERIES}{series}", b"")
             yield folder, hidden
         finally:
             if janitor.is_ours:
@@ -102,7 +117,20 @@ def hidden_prefix(url: str, folder: Path) -> str:
 
 def discard(hidden: str) -> None:
     """Stops an export, and deletes its hidden prefix."""
-    each(lambda name: objects.delete(f"{hidden}/{name}"), _stop(hidden))
+    (url, _, own), names = hidden.rpartition("/"), _stop(hidden)
+    endings = tuple(f"-{name.removeprefix(_SERIES)}.parquet" for name in names if name.startswith(_SERIES))
+    unnoted = [
+        one for one in _unfinished(url) if one.name.endswith(endings) or one.name.startswith(f"{own}/")
+    ]
+    each(lambda draft: draft.abort(url), unnoted)
+    each(lambda name: objects.delete(f"{hidden}/{name}"), names)
+
+
+def _unfinished(url: str) -> list[drafts.Draft]:
+    """None for keys that may not list them. Those that hold anything have notes."""
+    with contextlib.suppress(OSError):
+        return [drafts.Draft(name, upload) for name, upload in objects.uploads_under(url)]
+    return []
 
 
 def _stop(hidden: str) -> list[str]:
@@ -135,6 +163,7 @@ def staged(url: str, overwrite: bool) -> Iterator[Path]:
     at_first, series = check_destination(url, overwrite), secrets.token_hex(8)
     _check_deletable(url)
     with explained(url, "cannot write the result", ElasticError), _opened(url, series) as (folder, hidden):
+        _check_replaceable(hidden, at_first)
         (root := folder / scratch.DRAFT).mkdir()
         yield folder
         paths = {str(path.relative_to(root)): path for path in root.rglob("*") if path.is_file()}
@@ -149,11 +178,25 @@ def staged(url: str, overwrite: bool) -> Iterator[Path]:
             earlier = check_destination(url, overwrite)
             if earlier.held.get(layout.SUMMARY) != at_first.held.get(layout.SUMMARY):
                 raise ElasticError(f"{url}: another export has just written there")
+            if earlier != at_first:
+                _check_replaceable(hidden, earlier)
             mark = _Publication(hidden, series).run(earlier, parts, fixed)
         with contextlib.suppress(OSError, Stalled), objects.patience(_CLEANUP_S):
-            objects.delete_if(f"{url}/{MARK}", mark)
+            try:
+                objects.delete_if(f"{url}/{MARK}", mark)
+            except objects.Rejected:
+                drafts.prepare(hidden, MARK, b"").complete(url, b"")  # An empty mark is none.
             for other in stopped:
                 discard(other)
+            _abort_strays(hidden, lambda name: _has_fixed_name(name) or name in (MARK, _SUCCESS))
+
+
+def _abort_strays(hidden: str, is_stray: Callable[[str], bool]) -> None:
+    """Uploads whose names have no series, and whose writers may have died before they noted them."""
+    url = hidden.rpartition("/")[0]
+    strays = [draft for draft in _unfinished(url) if is_stray(draft.name)]
+    drafts.opening(hidden)  # So none is of an export that has overtaken this one.
+    each(lambda draft: draft.abort(url), strays)
 
 
 def _has_fixed_name(name: str) -> bool:
@@ -175,6 +218,7 @@ def _claim(url: str, hidden: str) -> list[str]:
     """Each claims before it looks, so of two racing exports at most one goes on. Returns those it stops."""
     objects.put(f"{hidden}/{_CLAIM}", b"")
     others = _others(url, hidden, _CLAIM)
+    _abort_strays(hidden, lambda name: scratch.is_scratch(name.partition("/")[0]))
     drafts.opening(hidden)
     for other in others:
         _stop(other)

@@ -6,7 +6,7 @@ after it was aborted.
 
 The export's hidden prefix, directly under the result's, holds a note of each upload. A writer makes its note
 and then looks for the opening. Whoever stops the export deletes the opening and then looks for the notes. So
-one of the two aborts the upload.
+one of the two aborts the upload. One whose writer died before its note is empty, and is found by a listing.
 """
 
 import contextlib
@@ -60,13 +60,13 @@ class Draft(msgspec.Struct, frozen=True):
             except FileNotFoundError:
                 raise
             except OSError:  # Keys that may not abort can still spoil it.
-                objects.ask("upload_part", target, UploadId=self.upload, PartNumber=1, Body=b"aborted")
+                objects.send("upload_part", target, b"aborted", UploadId=self.upload, PartNumber=1)
 
     def filled(self, url: str, data: bytes) -> "Draft":
         target, tags = f"{url}/{self.name}", []
         for number, start in enumerate(range(0, len(data) or 1, _PIECE_BYTES), 1):
             piece = data[start : start + _PIECE_BYTES]
-            answer = objects.ask("upload_part", target, UploadId=self.upload, PartNumber=number, Body=piece)
+            answer = objects.send("upload_part", target, piece, UploadId=self.upload, PartNumber=number)
             tags.append(answer["ETag"])
         return Draft(self.name, self.upload, tuple(tags))
 
