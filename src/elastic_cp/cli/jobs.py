@@ -56,8 +56,17 @@ def _show_cluster(nodes: list[Node], active: list[Status], notes: list[str], as_
     if as_json:
         answer_json({"nodes": nodes, "jobs": active, "copies_on_one_host": one_host, "notes": notes})
         return
-    rows = [(node.id, node.machine, node.pid, node.condition, ",".join(node.roles) or None) for node in nodes]
-    answer_table(("NODE", "MACHINE", "PID", "STATE", "ROLES"), rows)
+    columns: dict[str, list[object]] = {
+        "NODE": [node.id for node in nodes],
+        "MACHINE": [node.machine for node in nodes],
+        "ZONE": [node.zone for node in nodes],
+        "PID": [node.pid for node in nodes],
+        "STATE": [node.condition for node in nodes],
+        "ROLES": [",".join(node.roles) or None for node in nodes],
+    }
+    if not any(columns["ZONE"]):
+        del columns["ZONE"]
+    answer_table(list(columns), list(zip(*columns.values(), strict=True)))
     for machine, reasons in {node.machine: node.in_the_way for node in nodes if node.in_the_way}.items():
         answer("\n  ".join([f"{machine} is not yet safe to stop:", *reasons]))
     for each in active:
