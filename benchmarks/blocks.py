@@ -18,10 +18,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.tensor.builder import BlockBuilder
+from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.dictionary import merge_offers
 from elastic_cp.tensor.grid import Grid, plan_shards
-from elastic_cp.tensor.shuffle import split
+from elastic_cp.tensor.scatter.chunks import split
+from elastic_cp.tensor.scatter.placed import Placed
+from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import Batch, Mode, Schema
 
 ROWS_PER_CALL = 2_000_000
@@ -64,7 +66,7 @@ def make_batch(rng, rows, riders, options):
             if options.labels == "dictionary":
                 labels[mode] = labels[mode].dictionary_encode()
     values = rng.random(rows) if options.floats else rng.integers(1, 2 if options.repeats else 9, rows)
-    return Batch(labels, values)
+    return Placed(Batch(labels, values))
 
 
 def main():
@@ -88,14 +90,15 @@ def main():
     batch_count = ROWS_PER_CALL // ROWS_PER_BATCH
     batches = [make_batch(rng, ROWS_PER_BATCH, riders * grid.blocks, options) for _ in range(batch_count)]
 
+    sent, kept = (RowFormat.for_rows(schema, each, 1, rows * each.blocks) for each in (grid, whole))
     stages = Stages()
     for _ in range(calls):
         with stages.measure("split"):
-            wire_bytes = sum(chunk.nbytes for chunk in split(batches, schema, grid).values())
-    builder = BlockBuilder(schema, grid, 0, binary=False)
+            wire_bytes = sum(chunk.nbytes for chunk in split(batches, sent).values())
+    builder = BlockBuilder(kept, 0)
     for _ in range(calls):
         own = (make_batch(rng, ROWS_PER_CALL // grid.blocks, riders, options) for _ in range(grid.blocks))
-        chunks = [split([batch], schema, whole)[0] for batch in own]
+        chunks = [split([batch], kept)[0] for batch in own]
         with stages.measure("add"):
             for chunk in chunks:
                 builder.add(chunk)

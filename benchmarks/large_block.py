@@ -13,10 +13,12 @@ import pyarrow as pa
 
 from elastic_cp.model.kernel import Inner, Kernel
 from elastic_cp.model.solvers.cells import Cells
-from elastic_cp.tensor import shuffle
-from elastic_cp.tensor.builder import BlockBuilder
+from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.dictionary import merge_offers
 from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.scatter.chunks import split
+from elastic_cp.tensor.scatter.placed import Placed
+from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import Batch, Mode, Schema
 
 SLICES, COLUMNS, SLICES_A_BATCH = 33_600, 65_536, 32
@@ -27,17 +29,15 @@ def build():
     """The block, and each slice's value."""
     modes = tuple(Mode(name=name, kind="integer", label_type="int64") for name in "ij")
     schema, grid, sharding = Schema(modes=modes, value="x"), Grid((1, 1), 0), Sharding((1, 1), (1, 1))
-    builder = BlockBuilder(schema, grid, 0, binary=False)
+    builder = BlockBuilder(form := RowFormat.for_rows(schema, grid, 1, SLICES * COLUMNS), 0)
     columns = pa.array(np.tile(np.arange(COLUMNS), SLICES_A_BATCH))
     for first in range(0, SLICES, SLICES_A_BATCH):
         slices = np.arange(first, first + SLICES_A_BATCH)
         values = (1 + slices % 3).astype(np.uint8).repeat(COLUMNS)
-        builder.add(
-            shuffle.split([Batch([pa.array(slices.repeat(COLUMNS)), columns], values)], schema, grid)[0]
-        )
+        builder.add(split([Placed(Batch([pa.array(slices.repeat(COLUMNS)), columns], values))], form)[0])
     dictionary = merge_offers(schema, grid, sharding, 0, [builder.offers(sharding)[0]])
     built, slice_values = builder.finish({0: dictionary}, sharding), 1 + dictionary.labels[0].values % 3
-    assert (built.totals.nnz, built.repeats) == (SLICES * COLUMNS, 0)
+    assert (built.totals.nnz, built.tally.repeats) == (SLICES * COLUMNS, 0)
     assert built.totals.total == slice_values.sum() * COLUMNS
     assert np.array_equal(dictionary.margins[0], slice_values * COLUMNS)
     return built.block, slice_values

@@ -34,5 +34,5 @@ def test_the_refusal_of_uploads_names_the_users_files(cluster, tmp_path, files):
     for number in range(files):
         save(tmp_path / f"{number:02}.csv", rows[400 * number : 400 * number + 400])
     save(tmp_path / "part.csv", rows[100:300])
-    with pytest.raises(InputError, match=rf"{tmp_path}/\w+.csv, line .* as {tmp_path}/\w+.csv begins"):
+    with pytest.raises(InputError, match=rf"{tmp_path}/00.csv and {tmp_path}/part.csv share rows"):
         fit(tmp_path, 2, modes=TIMED, cluster=cluster, upload=True)

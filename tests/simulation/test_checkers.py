@@ -20,7 +20,7 @@ from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.protocol.train.serving import Serving
 from elastic_cp.protocol.train.steps import Steps
 from elastic_cp.protocol.train.worker import Working
-from elastic_cp.tensor.draft import Draft
+from elastic_cp.tensor.blocks.draft import Draft
 from tests.simulation import users
 from tests.simulation.checkers import Violation
 from tests.simulation.disk import Platter

@@ -13,8 +13,8 @@ from elastic_cp.protocol.nodes import membership
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.tensor import needs
-from elastic_cp.tensor.draft import Draft
-from elastic_cp.tensor.receipts import Receipts
+from elastic_cp.tensor.blocks.draft import Draft
+from elastic_cp.tensor.scatter.receipts import Receipts
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import finished, followers, play, reply, request, training, written
 from tests.simulation.test_checkers import assert_caught
@@ -52,7 +52,7 @@ def nth(condition, number):
 
 def stretches_in(flight):
     parcels = flight.request.parcels if flight.kind == "Deliver" else ()
-    return [stretch for parcel in parcels if parcel.chunk for stretch in parcel.stretches]
+    return [stretch for parcel in parcels if parcel.chunk is not None for stretch in parcel.stretches]
 
 
 async def restart_in_the_shuffle(world):
@@ -63,7 +63,7 @@ async def restart_in_the_shuffle(world):
 
     def begins_a_piece(seen):
         at_a_survivor = reply("Deliver")(seen) and seen.place is not victim
-        return at_a_survivor and any(each.dropped is None for each in stretches_in(seen.detail))
+        return at_a_survivor and any(each.unsent is None for each in stretches_in(seen.detail))
 
     victim = followers(world)[0]
     world.wires.delays.append(lambda flight: is_the_rest(flight) and 10.0)

@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from elastic_cp.protocol.load.shuffler import Shuffler
+from elastic_cp.protocol.load import notes
 from elastic_cp.tensor.input import reading, stamps
 from elastic_cp.tensor.source import Batch
 from tests.simulation import inputs, users
@@ -99,10 +99,10 @@ def test_a_lost_readers_rows_are_kept_unless_their_files_changed(moment, seed, l
     losses = []
     monkeypatch.setattr(stamps, "stamp", lambda path: later if losses else (1, 1, 1))
 
-    async def without_notes(self, request):
+    async def without_notes(*_):
         return None
 
-    monkeypatch.setattr(Shuffler, "find_rewritten", without_notes)
+    monkeypatch.setattr(notes, "find_rewritten", without_notes)
 
     async def story(world):
         await users.assembled(world)
@@ -115,15 +115,14 @@ def test_a_lost_readers_rows_are_kept_unless_their_files_changed(moment, seed, l
     assert World(seed, 4, 1).run(story) == rereads
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other machine may have a copy of its own")
 def test_a_rewrite_is_noticed_although_one_of_two_holders_was_lost_for_good(monkeypatch):
     losses = []
     monkeypatch.setattr(stamps, "stamp", lambda path: (1, 1, len(losses)))
 
-    async def without_notes(self, request):
+    async def without_notes(*_):
         return None
 
-    monkeypatch.setattr(Shuffler, "find_rewritten", without_notes)
+    monkeypatch.setattr(notes, "find_rewritten", without_notes)
 
     async def story(world):
         await users.assembled(world)

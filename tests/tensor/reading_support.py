@@ -9,7 +9,8 @@ import pyarrow.parquet as pq
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.input.files import list_files
 from elastic_cp.tensor.input.formats import delimited, lines
-from elastic_cp.tensor.input.reading import read_piece, read_schemas
+from elastic_cp.tensor.input.reading import read_schemas
+from elastic_cp.tensor.local_input import LocalInput
 from elastic_cp.tensor.source import InputOptions, Schema
 
 
@@ -26,13 +27,15 @@ def read(path, loss="poisson", **options):
     files = list_files([str(each) for each in (path if isinstance(path, list) else [path])], None)
     with ThreadPoolExecutor(1) as pool:
         schema = read_schemas(files, options, pool)
-    result = Read(schema, [], 0, sum(file.pieces for file in files))
-    for file in files:
-        for piece in range(file.pieces):
-            for batch in read_piece(file, piece, schema, options, loss_named(loss).first_bad):
-                labels = (column.to_pylist() for column in batch.labels)
-                result.rows += zip(*labels, batch.values.tolist(), strict=True)
-                result.dropped += batch.dropped
+        source = LocalInput(files, schema, options, loss_named(loss).first_bad, pool)
+        result = Read(schema, [], 0, sum(file.pieces for file in files))
+        for piece in source.pieces:
+            for placed in source.read(piece, schema):
+                source.note(placed, schema)
+                labels = (column.to_pylist() for column in placed.batch.labels)
+                result.rows += zip(*labels, placed.batch.values.tolist(), strict=True)
+                result.dropped += placed.batch.dropped
+        source.refuse_repeats()
     return result
 
 

@@ -11,19 +11,34 @@ import pyarrow as pa
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.builder import BlockBuilder
+from elastic_cp.tensor.blocks import builder as building
 from elastic_cp.tensor.dictionary import merge_offers
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.shuffle import split
+from elastic_cp.tensor.scatter import chunks as scattering
+from elastic_cp.tensor.scatter.placed import Placed
+from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import Batch
 from elastic_cp.tensor.survey import merge_surveys, survey
 from tests.model.inprocess import narrowest
 from tests.tensor.samples import batch_of, colliding_texts, schema_of
 
 
+def form_of(schema, grid):
+    """With several buckets a block."""
+    return RowFormat.for_rows(schema, grid, pieces=1, rows=grid.blocks << 19)
+
+
+def builder_of(schema, grid, block, binary):
+    return building.BlockBuilder(form_of(schema, grid), block, binary)
+
+
+def split(batches, schema, grid, wanted=None, squeeze=False):
+    return scattering.split(map(Placed, batches), form_of(schema, grid), wanted, squeeze=squeeze)
+
+
 def builders_for(calls, schema, grid, binary=False):
-    builders = [BlockBuilder(schema, grid, block, binary) for block in range(grid.blocks)]
+    builders = [builder_of(schema, grid, block, binary) for block in range(grid.blocks)]
     for turn, batches in enumerate(calls):
         for block, chunk in split(batches, schema, grid, squeeze=turn % 2 == 0).items():
             builders[block].add(chunk)
@@ -32,7 +47,10 @@ def builders_for(calls, schema, grid, binary=False):
 
 def load(calls, schema, grid, sharding=None, binary=False):
     sharding = sharding or plan_shards(grid, [1] * len(grid.counts), rank=8, owners=3)
-    builders = builders_for(calls, schema, grid, binary)
+    return finished(builders_for(calls, schema, grid, binary), schema, grid, sharding)
+
+
+def finished(builders, schema, grid, sharding):
     offers = [builder.offers(sharding) for builder in builders]
     dictionaries = {
         shard: merge_offers(
@@ -94,7 +112,7 @@ def check(calls, schema, grid, sharding=None, binary=False):
         pairs = [p for d in holders for p in zip(d.labels[mode].to_list(), d.margins[mode], strict=True)]
         assert len(pairs) == len(of_mode)
         assert_close(dict(pairs), of_mode)
-    assert sum(each.repeats for each in built) == sum(len(values) - 1 for values in addends.values())
+    assert sum(each.tally.repeats for each in built) == sum(len(values) - 1 for values in addends.values())
     values = np.array(list(expected.values()))
     totals = np.array([msgspec.structs.astuple(each.totals) for each in built])
     np.testing.assert_allclose(
@@ -161,15 +179,20 @@ def random_case(seed):
 
 
 def assert_identical(one, other):
-    assert (one.totals, one.repeats, one.block.sizes) == (other.totals, other.repeats, other.block.sizes)
+    assert (one.totals, one.tally.repeats, one.block.sizes) == (
+        other.totals,
+        other.tally.repeats,
+        other.block.sizes,
+    )
     for name in ("starts", "indices", "values"):
         np.testing.assert_array_equal(getattr(one.block, name), getattr(other.block, name), strict=True)
 
 
 @pytest.mark.parametrize("seed", range(120))
-def test_random_tensors_match_the_reference_and_are_rebuilt_the_same_in_any_order(seed):
+def test_random_tensors_match_the_reference_and_are_rebuilt_the_same_in_any_order(seed, monkeypatch):
     calls, schema, grid, sharding, binary = random_case(seed)
     built, dictionaries, _ = check(calls, schema, grid, sharding, binary)
+    monkeypatch.setattr(building, "LANE_BYTES", 1)  # Each batch makes tiles of its own.
     backwards = [[batch] for batch in itertools.chain(*calls)][::-1]
     for first, builder in zip(built, builders_for(backwards, schema, grid, binary), strict=True):
         assert_identical(first, builder.finish(dictionaries, sharding))
@@ -216,7 +239,7 @@ def test_only_the_wanted_blocks_get_chunks():
     for block, chunk in some.items():
         extents = []
         for each in (chunk, every[block]):
-            (builder := BlockBuilder(schema, grid, block, False)).add(each)
+            (builder := builder_of(schema, grid, block, False)).add(each)
             extents.append(builder.sort())
         assert extents[0] == extents[1] and extents[0].entries > 100
 
@@ -290,13 +313,9 @@ def test_chunks_may_come_from_many_threads_unaligned_and_read_only():
     (expected,), dictionaries, sharding = load(calls, schema, grid)
 
     def received(batches):
-        chunk = split(batches, schema, grid)[0]
-        records, texts = (
-            np.frombuffer(b"x" + a.tobytes(), np.uint8, offset=1) for a in (chunk.records, chunk.texts)
-        )
-        return msgspec.structs.replace(chunk, records=records, texts=texts)
+        return np.frombuffer(b"x" + split(batches, schema, grid)[0].tobytes(), np.uint8, offset=1)
 
-    builder = BlockBuilder(schema, grid, 0, False)
+    builder = builder_of(schema, grid, 0, False)
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda i: builder.add(*map(received, calls[i : i + 2])), range(0, 40, 2)))
     assert builder.sort().layers == expected.block.sizes
@@ -308,13 +327,9 @@ def test_chunks_may_come_from_many_threads_unaligned_and_read_only():
 def test_a_cut_off_chunk_is_refused():
     schema, grid = schema_of("integer", "text"), Grid((1, 1), 0)
     chunk = split([batch_of([1, 2], ["a", "b" * 300], values=[1, 1])], schema, grid)[0]
-    for name in ("fields", "records", "texts"):
-        whole = getattr(chunk, name)
-        for length in range(len(whole)):
-            with pytest.raises(ValueError, match="chunk"):
-                BlockBuilder(schema, grid, 0, False).add(
-                    msgspec.structs.replace(chunk, **{name: whole[:length]})
-                )
+    for length in range(len(chunk)):
+        with pytest.raises(ValueError, match="chunk"):
+            builder_of(schema, grid, 0, False).add(chunk[:length])
 
 
 @pytest.mark.parametrize(("together", "most_bytes"), [(1, 8.01), (50, 4.1)])
@@ -326,7 +341,7 @@ def test_the_weekly_tensor_travels_in_few_bytes_a_row_to_even_blocks(together, m
     batch = batch_of(riders, *columns, values=rng.integers(1, 9, rows))
     chunks = split([batch], schema_of(*["integer"] * 4), Grid((32, 1, 1, 1), 0)).values()
     assert sum(chunk.nbytes for chunk in chunks) < most_bytes * rows
-    assert max(chunk.rows for chunk in chunks) < 1.05 * rows / 32
+    assert max(map(len, chunks)) < 1.05 * sum(map(len, chunks)) / 32
 
 
 def test_a_diagonal_spreads_over_the_whole_grid():

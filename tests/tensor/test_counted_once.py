@@ -13,7 +13,7 @@ from .reading_support import read, write
 
 NAMES = ("card", "station", "time", "fare")
 TIMED, UNTIMED = ["card", "station", "time:hour-of-week"], ["card", "station"]
-TWICE = "count twice|same entries"
+TWICE = "count twice"
 
 
 def taps(rows, seed=1):
@@ -52,7 +52,9 @@ def test_exports_that_overlap_in_time_are_refused_unless_allowed(tmp_path, modes
     rows = taps(3000)
     save(tmp_path / "a.parquet", rows[:2000])
     save(tmp_path / "b.parquet", rows[1700:])
-    with pytest.raises(InputError, match=r"a.parquet, row 1,701: .*b.parquet.*--allow-overlap"):
+    with pytest.raises(
+        InputError, match=r"a.parquet and .*b.parquet share rows \(23% .*--key.*--allow-overlap"
+    ):
         read(tmp_path, modes=modes)
     assert len(read(tmp_path, modes=modes, allow_overlap=True).rows) == 3300
 

@@ -83,7 +83,7 @@ def test_a_partition_that_the_file_also_has_is_one_column(tmp_path):
 def test_a_table_beside_its_conversion_is_refused(tmp_path, name):
     write(tmp_path / "taps.csv", "a,b\n" + "".join(f"{n},x\n" for n in range(9)))
     write(tmp_path / name, {"b": ["x"] * 9, "a": range(9)})
-    with pytest.raises(InputError, match=r"look like one table in two formats"):
+    with pytest.raises(InputError, match=r"(in two formats|share rows).*would count twice"):
         read(tmp_path)
 
 
@@ -117,9 +117,10 @@ def joined(files):
 def test_small_files_joined_give_the_rows_of_each(tmp_path, seed):
     files = write_small_files(tmp_path, seed)
     assert list(small_files.runs(files, lambda file: file)) == [files]
-    batch, rows, dropped = joined(files)
+    batch, lines = joined(files)
     alone = [read(file.path, drop_incomplete=True) if file.rows else Read(None, [], 0, 1) for file in files]
-    assert (rows, dropped) == ([len(each.rows) for each in alone], [each.dropped for each in alone])
+    assert lines == [len(each.rows) + each.dropped for each in alone]
+    assert batch.dropped == sum(each.dropped for each in alone)
     columns = [*(column.to_pylist() for column in batch.labels), batch.values.tolist()]
     assert list(zip(*columns, strict=True)) == [row for each in alone for row in each.rows]
 

@@ -32,7 +32,7 @@ def test_a_sampled_input_still_counts_its_long_mode(tmp_path):
         riders = np.repeat(np.arange(300_000), 2)
         table = {"rider": riders, "stop": rng.integers(0, 50, len(riders))}
         write(tmp_path / f"{day}.parquet", table, row_group_size=200_000)
-    found = inspect([str(tmp_path)], InputOptions(), rows_read=400_000)
+    found = inspect([str(tmp_path)], InputOptions(allow_overlap=True), rows_read=400_000)
     assert (found.complete, found.rows, found.rows_read) == (False, 2_400_000, 400_000)
     assert found.modes[0].size == pytest.approx(300_000, rel=0.02)
     assert [mode.size_exact for mode in found.modes] == [False, False]

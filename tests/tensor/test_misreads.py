@@ -46,7 +46,7 @@ def test_ids_that_lost_their_zeros_in_one_file_are_never_split_silently(tmp_path
         InputError, match=r"new\.csv and .*old.*'0\d+' and '\d+'.*--exact-labels.*--strip-zeros"
     ):
         read(tmp_path)
-    assert stops(tmp_path, strip_zeros=True) == Counter(map(str, 2 * (new + old)))
+    assert stops(tmp_path, strip_zeros=True, allow_overlap=True) == Counter(map(str, 2 * (new + old)))
     assert len(stops(tmp_path, exact_labels=True)) == len(new) + len(old)
 
 

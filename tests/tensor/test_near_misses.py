@@ -38,10 +38,10 @@ def test_hourly_counts_that_were_exported_twice_are_refused(tmp_path, skipped):
 
 
 @pytest.mark.parametrize("skipped", [0, 300])
-def test_a_copy_whose_long_numbers_lost_digits_is_refused(tmp_path, skipped):
-    save_both(tmp_path, taps(), skipped, {}, {"ticket": [n // 1000 * 1000 for n in taps()["ticket"]]})
-    with pytest.raises(InputError, match=COPY):
-        look(tmp_path, modes=["card", "stop"])
+def test_a_copy_whose_long_numbers_lost_digits_counts_once_by_its_key(tmp_path, skipped):
+    table = taps() | {"tap": range(900)}
+    save_both(tmp_path, table, skipped, {}, {"ticket": [n // 1000 * 1000 for n in table["ticket"]]})
+    assert look(tmp_path, modes=["card", "stop"], key=["tap"]) == 900
 
 
 def test_a_copy_without_dates_is_refused_whatever_its_other_columns_hold(tmp_path):
@@ -50,7 +50,6 @@ def test_a_copy_without_dates_is_refused_whatever_its_other_columns_hold(tmp_pat
         look(tmp_path, modes=["card", "stop"])
 
 
-@pytest.mark.xfail(strict=True, reason="the time of an export cannot be told from a timetable's date")
 def test_a_later_part_without_dates_is_refused_though_it_was_exported_later(tmp_path):
     save_both(tmp_path, taps(), 300, exported(10), exported(11))
     with pytest.raises(InputError, match=COPY):

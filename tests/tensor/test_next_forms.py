@@ -2,7 +2,6 @@
 
 import uuid
 from collections import Counter
-from datetime import datetime, timedelta
 
 import pytest
 
@@ -35,17 +34,6 @@ def test_counts_by_day_that_are_sorted_by_card_are_refused_if_they_share_a_day(t
     save(tmp_path / f"b.{suffix}", grouped(row for row in rows if row[2].day >= 6))
     with pytest.raises(InputError, match=TWICE):
         look(tmp_path, **SLOTS)
-
-
-def test_another_column_sets_apart_the_equal_counts_of_one_day(tmp_path):
-    rows = taps(8000)
-    tables = [
-        grouped([r for r in rows if r[2].day <= 6], way="in"),
-        grouped([r for r in rows if r[2].day >= 6], way="out"),
-    ]
-    for name, table in zip("ab", tables, strict=True):
-        save(tmp_path / f"{name}.csv", table)
-    assert look(tmp_path, **SLOTS) == sum(len(table["card"]) for table in tables)
 
 
 @pytest.mark.parametrize("size", [500, 5000, 30_000])
@@ -113,13 +101,6 @@ def test_an_earlier_editions_time_format_that_ends_like_a_zone_is_still_read(tmp
     path = write(tmp_path / "a.csv", "card,time\na,2025-03-10 08-05\nb,2025-03-10 09-05\n")
     options = InputOptions(modes=("card", "time:hour"), time_format="%Y-%m-%d %H-05", reader_edition=4)
     assert inspect([str(path)], options).rows == 2
-
-
-def test_one_file_for_each_vehicle_is_read(tmp_path):
-    for bus in range(2):
-        times = [datetime(2025, 3, 3, 6) + timedelta(minutes=67 * bus + n) for n in range(600)]
-        save(tmp_path / f"{bus}.csv", {"vehicle": [bus] * 600, "route": ["R1"] * 600, "time": times})
-    assert look(tmp_path, modes=["route", "time:hour-of-week"]) == 1200
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from elastic_cp.tensor.receipts import Receipts, Stretch, owed
+from elastic_cp.tensor.scatter.receipts import Receipts, Stretch, Unsent, owed
 
 
 def stretches_from(draw, piece, start, length):
@@ -14,7 +14,7 @@ def stretches_from(draw, piece, start, length):
         if stop > start:
             yield Stretch(piece, start, stop)
         start = stop
-    yield Stretch(piece, start, length, dropped=piece)
+    yield Stretch(piece, start, length, Unsent(dropped=piece))
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -37,12 +37,17 @@ def test_every_block_gets_every_row_once_however_often_the_load_is_cut_short(see
     assert not list(owed(len(lengths), receipts))
     for block, each in receipts.items():
         assert got[block] == rows and each.are_complete()
-        assert (each.rows, each.dropped) == (len(rows), sum(range(len(lengths))))
+        assert (each.rows, each.unsent.dropped) == (len(rows), sum(range(len(lengths))))
 
 
 @pytest.mark.parametrize(
     "chunk",
-    [[Stretch(0, 6, 9)], [Stretch(0, 3, 9)], [Stretch(0, 5, 4, 0)], [Stretch(1, 0, 2), Stretch(0, 0, 5)]],
+    [
+        [Stretch(0, 6, 9)],
+        [Stretch(0, 3, 9)],
+        [Stretch(0, 5, 4, Unsent())],
+        [Stretch(1, 0, 2), Stretch(0, 0, 5)],
+    ],
     ids=["gap", "overlap", "shorter", "half-known"],
 )
 def test_a_chunk_that_does_not_follow_the_last_is_refused_whole(chunk):

@@ -59,7 +59,6 @@ def test_a_shuffled_copy_is_refused_where_entries_repeat(tmp_path):
         look(tmp_path, modes=TIMED[1:])
 
 
-@pytest.mark.xfail(strict=True, reason="entries that repeat may meet by chance, unless each does so as often")
 def test_a_shuffled_part_is_refused_where_entries_repeat(tmp_path):
     rows = [row for row in taps(1000) for _ in range(4)]
     for seed, size in enumerate([4000, 2000]):

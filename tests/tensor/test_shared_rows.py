@@ -2,9 +2,10 @@
 
 import itertools
 import random
-from datetime import date, timedelta
+from datetime import date, datetime, timedelta
 from decimal import Decimal
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -20,6 +21,13 @@ TIMETABLE = {"modes": ["station", "hour"], "value": "trains"}
 
 def columns(rows):
     return dict(zip(NAMES, map(list, zip(*rows, strict=True)), strict=True))
+
+
+def once_told(folder, **options):
+    """For files that are byte for byte what overlapping exports could be."""
+    with pytest.raises(InputError, match=r"share rows.*--allow-overlap"):
+        look(folder, **options)
+    return look(folder, **options, allow_overlap=True)
 
 
 def timetable(day, planned):
@@ -53,7 +61,7 @@ def test_days_that_begin_like_copies_are_added_up_only_on_request(tmp_path, suff
 @pytest.mark.parametrize("spelling", ["%Y-%m-%d 00:00:00", "%d.%m.%Y", "%d-%m-%Y", "%Y-%m-%dT00:00:00.000Z"])
 def test_a_date_in_another_spelling_or_a_running_number_sets_no_rows_apart(tmp_path, spelling):
     table = timetable(0, 800)
-    save(tmp_path / "a.parquet", table | {"n": range(5000, 5800)})
+    save(tmp_path / "a.csv", table | {"n": range(1, 801)})
     part = {name: cells[300:] for name, cells in table.items()}
     save(tmp_path / "b.csv", part | {"date": [f"{day:{spelling}}" for day in part["date"]], "n": range(500)})
     with pytest.raises(InputError, match=TWICE):
@@ -91,7 +99,6 @@ def test_exports_that_are_sorted_by_card_are_refused_if_they_share_a_day(tmp_pat
         look(tmp_path, modes=TIMED)
 
 
-@pytest.mark.xfail(strict=True, reason="without times, only entries that follow each other are looked for")
 def test_exports_that_are_sorted_by_card_are_refused_where_no_time_is_fitted(tmp_path):
     exports_by_card(tmp_path, 6, 6)
     with pytest.raises(InputError, match=TWICE):
@@ -184,15 +191,15 @@ def test_months_are_set_apart_by_any_whole_number_in_any_column(tmp_path, kind, 
     for month in (1, 2, 3):
         part = {name: cells[10 * month :] for name, cells in table.items()}
         save(tmp_path / f"{month}.parquet", part | {"month": [kind(202500 + month)] * len(part["hour"])})
-    assert look(tmp_path, **TIMETABLE) == 2400 - 60
+    assert once_told(tmp_path, **TIMETABLE) == 2400 - 60
 
 
 @pytest.mark.parametrize("kind", [Decimal, float])
-def test_a_running_number_of_any_type_or_a_rounded_fraction_sets_no_rows_apart(tmp_path, kind):
+def test_a_stored_index_of_any_type_or_a_rounded_fraction_sets_no_rows_apart(tmp_path, kind):
     table = timetable(0, 800)
     for name, start, digits in (("a", 0, 7), ("b", 300, 4)):
         part = {name: cells[start:] for name, cells in table.items()}
-        part["n"] = [kind(10 * start + n) for n in range(start, 800)]
+        part["index"] = [kind(10 * start + n) for n in range(start, 800)]
         part["latitude"] = [kind(str(round(51 + (n + 0.37) / 7919, digits))) for n in range(start, 800)]
         save(tmp_path / f"{name}.parquet", part)
     with pytest.raises(InputError, match=TWICE):
@@ -216,16 +223,15 @@ def test_files_of_the_stations_that_each_line_served_share_no_rows(tmp_path):
         served = {"date": [date(2025, 3, 1 + day) for day, _ in rows], "station": [f"S{n}" for _, n in rows]}
         save(tmp_path / f"line-{line}.csv", served)
         total += len(rows)
-    assert look(tmp_path, modes=["date", "station"]) == total
+    assert once_told(tmp_path, modes=["date", "station"]) == total
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a trip's number cannot be told from an export's")
 def test_a_timetable_that_is_fitted_by_date_alone_may_be_cut_by_size(tmp_path):
     for trip in range(2):
         stops = [f"S{n}" for n in range(50 * trip, 400)]
         table = {"date": [date(2025, 3, 1)] * len(stops), "station": stops, "trip": [trip] * len(stops)}
         save(tmp_path / f"{trip}.csv", table)
-    assert look(tmp_path, modes=["date", "station"]) == 750
+    assert once_told(tmp_path, modes=["date", "station"]) == 750
 
 
 def test_an_excerpt_in_text_with_rounded_fractions_is_found_in_its_table(tmp_path):
@@ -243,7 +249,32 @@ def test_a_band_of_hours_is_no_date_of_an_export(tmp_path):
     for name, band, last in (("am", "07:00-09:00", 50), ("pm", "16:00-18:00", 60)):
         table = {"date": [date(2025, 3, 1)] * last, "station": [f"S{n}" for n in range(last)]}
         save(tmp_path / f"{name}.csv", table | {"trains": trains[:last], "band": [band] * last})
-    assert look(tmp_path, modes=["date", "station"], value="trains") == 110
+    assert once_told(tmp_path, modes=["date", "station"], value="trains") == 110
+
+
+@pytest.mark.parametrize("period_s", [30, 60, 3600])
+def test_logs_by_the_clock_are_read_once_told_or_if_folders_name_their_vehicles(tmp_path, period_s):
+    for bus in range(3):
+        times = [datetime(2025, 3, 3) + timedelta(seconds=period_s * (7 * bus + n)) for n in range(600)]
+        save(tmp_path / f"flat/{bus}.csv", {"vehicle": [bus] * 600, "route": ["R1"] * 600, "time": times})
+        save(tmp_path / f"deep/vehicle={bus}/log.csv", {"route": ["R1"] * 600, "time": times})
+    modes = ["route", "time:hour-of-week"]
+    assert once_told(tmp_path / "flat", modes=modes) == look(tmp_path / "deep", modes=modes) == 1800
+    assert look(tmp_path / "flat", modes=modes, key=["vehicle", "time"]) == 1800
+
+
+@pytest.mark.parametrize(("cells", "mean"), [(200, 0.3), (200, 40), (30_000, 0.05), (30_000, 2)])
+@pytest.mark.parametrize("weeks", [2, 30])
+def test_weekly_counts_whose_cells_recur_are_read_but_not_a_part_of_one_again(tmp_path, cells, mean, weeks):
+    rng = np.random.default_rng(weeks)
+    for week in range(weeks):
+        seen = np.flatnonzero(rng.random(cells) < 0.9)
+        table = {"card": seen // 20, "hour": seen % 20, "count": 1 + rng.poisson(mean, len(seen))}
+        save(tmp_path / f"week-{week:02}.parquet", table)
+    assert look(tmp_path) > 0.8 * cells * weeks
+    save(tmp_path / "again.parquet", {name: own[::2] for name, own in table.items()})
+    with pytest.raises(InputError, match=f"again.parquet and .*week-{weeks - 1:02}"):
+        look(tmp_path)
 
 
 def test_an_unfitted_column_in_another_encoding_hinders_nothing(tmp_path):

@@ -5,8 +5,8 @@ from elastic_cp.model.block import Block
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.epochs.session import HeldBlock
 from elastic_cp.protocol.load.keeping import StoredBlock
-from elastic_cp.tensor import squeezing
-from elastic_cp.tensor.builder import content_hash
+from elastic_cp.tensor.blocks import squeezing
+from elastic_cp.tensor.blocks.builder import content_hash
 
 
 def column(rng, rows, dtype):

@@ -8,6 +8,7 @@ import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
 
+from elastic_cp.protocol.access import keys
 from elastic_cp.protocol.access.rendering import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
 from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
@@ -27,10 +28,12 @@ from elastic_cp.protocol.listing import messages as listing
 from elastic_cp.protocol.listing.lister import Lister
 from elastic_cp.protocol.listing.manifests import CheckClaims
 from elastic_cp.protocol.load import messages as load
+from elastic_cp.protocol.load import notes
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.keeping import Keeping
 from elastic_cp.protocol.load.labeller import Labeller
 from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.protocol.load.repeats import SampleRows
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.following import Following
 from elastic_cp.protocol.nodes.greeting import keep_greeting
@@ -72,6 +75,11 @@ class Roles:
     def __init__(self, session: Session, reader: Reader, drafts: Drafts, searches: Searches) -> None:
         self.session, self.drafts, self.searches = session, drafts, searches
         shuffler = Shuffler(session, reader, drafts)
+        of_keys = Shuffler(session, reader, drafts.of_keys)
+
+        def shuffler_for(request: load.Prepare | load.Shuffle | load.Deliver) -> Shuffler:
+            return of_keys if request.of_keys else shuffler
+
         labeller = Labeller(session, shuffler, drafts)
         serving, working, keeping = Serving(session), Working(session), Keeping(session)
         searching = Searching(session, searches)
@@ -82,9 +90,10 @@ class Roles:
             search.EndSearch: searching.end,
             Confirm: _acknowledge,
             load.SurveyPiece: shuffler.survey_piece,
-            load.Deliver: shuffler.deliver,
-            load.ReadStamps: shuffler.read_stamps,
-            load.FindRewritten: shuffler.find_rewritten,
+            load.Deliver: lambda request: shuffler_for(request).deliver(request),
+            load.GetSuperseded: of_keys.get_superseded,
+            load.ReadStamps: lambda request: notes.read_stamps(reader, request.paths),
+            load.FindRewritten: lambda _: notes.find_rewritten(reader, drafts.notes, drafts.of_keys.notes),
             load.Offers: labeller.take_offers,
             load.GetDictionaries: labeller.get_dictionaries,
         }
@@ -105,8 +114,8 @@ class Roles:
         }
         # Each runs once for each value of the named fields.
         self._once: dict[type, tuple[Handler, tuple[str, ...]]] = {
-            load.Prepare: (shuffler.prepare, ()),
-            load.Shuffle: (shuffler.shuffle, ("bundle",)),
+            load.Prepare: (lambda request: shuffler_for(request).prepare(request), ("of_keys",)),
+            load.Shuffle: (lambda request: shuffler_for(request).shuffle(request), ("of_keys", "bundle")),
             load.CountLabels: (shuffler.count_labels, ()),
             load.SaveDictionaries: (labeller.save_dictionaries, ()),
             load.Build: (labeller.build, ()),
@@ -164,6 +173,7 @@ class Node:
         """By job. One job's writes must not make a node list the folders of all the others."""
         self._unswept: set[str] = set()
         self._has_freed_blocks = False
+        of_sums = keys.KeysOfSums(host, self._peers, self._reader)
         self._handlers: dict[type, Handler] = {
             Probe: self._probe,
             Heartbeat: self._following.hear,
@@ -188,7 +198,12 @@ class Node:
             listing.ListInputs: self._lister.list_inputs,
             listing.ListShare: self._lister.list_share,
             listing.Describe: self._reader.describe,
-            SumBy: Summer(host, self._peers, self._reader).sum_by,
+            SampleRows: self._reader.sample_rows,
+            SumBy: Summer(host, self._peers, self._reader, of_sums).sum_by,
+            keys.ScatterKeys: of_sums.scatter,
+            keys.GetKeys: of_sums.get_keys,
+            keys.GetSettled: of_sums.get_settled,
+            keys.DropKeys: of_sums.drop,
             listing.HashInput: self._reader.hash_input,
             CheckClaims: self._reader.check_claims,
             Render: self._render,
@@ -300,6 +315,7 @@ class Node:
             self._host.cores,
             roles.searches.trials(),
             self._host.disk_bytes,
+            roles.drafts.of_keys.report(),
         )
 
     async def _keep_sweeping(self) -> None:

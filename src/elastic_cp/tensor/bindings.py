@@ -1,6 +1,7 @@
 """Calls into `native/blocks`. Every function there takes pointers and int64s, and returns a status."""
 
 import contextlib
+import ctypes
 import mmap
 import sys
 
@@ -10,7 +11,13 @@ from elastic_cp import libraries
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 
-_NO_MEMORY, _TOO_MANY_LABELS, _MALFORMED = 1, 2, 3
+PADDING_BYTES = 8
+MOST_FIELDS = 40
+RANGES_WORDS = 2 + 2 * MOST_FIELDS
+
+_NO_MEMORY, _TOO_MANY_LABELS, _MALFORMED, _TOO_MANY_ROWS = 1, 2, 3, 4
+_ANY_BYTES = ctypes.c_uint8 * (1 << 46)
+"""One type for all lengths, since making one costs more than a small copy."""
 _HUGE_BYTES = 64 << 20
 """Less is found among small pages that were freed lately, which a virtual machine has not given back."""
 
@@ -21,14 +28,23 @@ def call(name: str, *arguments: object) -> None:
         raise MemoryError("out of memory while loading the tensor")
     if status == _TOO_MANY_LABELS:
         raise InputError("a mode has more than 4 billion labels in one block; use more nodes")
+    if status == _TOO_MANY_ROWS:
+        raise InputError("a few labels have over 2 billion rows in one block; split another mode with --grid")
     if status == _MALFORMED:
         raise ValueError("a chunk is malformed")
 
 
-def fresh_bytes(count: int) -> Array:
+def native_array(address: int | None, count: int, kind: type[np.generic]) -> Array:
+    """A view of memory that native code owns."""
+    if not (address and count):
+        return np.empty(0, kind)
+    return np.frombuffer(memoryview(_ANY_BYTES.from_address(address)), kind, count)
+
+
+def fresh_bytes(count: int, *, huge: bool = False) -> Array:
     """Zeroed uint8s that cost nothing until written, and go back to the system when dropped."""
     pages = mmap.mmap(-1, count + 1, flags=mmap.MAP_PRIVATE)
-    if count >= _HUGE_BYTES and sys.platform == "linux":
+    if (huge or count >= _HUGE_BYTES) and sys.platform == "linux":
         with contextlib.suppress(OSError):  # A kernel may have no huge pages.
             pages.madvise(mmap.MADV_HUGEPAGE)
     return np.frombuffer(pages, np.uint8, count)

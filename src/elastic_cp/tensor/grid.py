@@ -53,15 +53,19 @@ class Grid(msgspec.Struct, frozen=True):
 
     def parts(self, mode: int, labels: Labels) -> Array:
         """The part of the mode that each label lies in (uint32)."""
-        parts = np.empty(len(labels), np.uint32)
         if self.bounds is None:
-            call("labels_parts_by_hash", labels.pointer(), mode, self.counts[mode], parts)
-            return parts
+            return self.parts_by_hash(mode, labels.hashes())
+        parts = np.empty(len(labels), np.uint32)
         if labels.text is None:
             bounds = Labels(np.array(self.bounds[mode], np.int64))
         else:
             bounds = Labels.from_strings([str(bound) for bound in self.bounds[mode]])
         call("labels_parts_by_range", labels.pointer(), bounds.pointer(), parts)
+        return parts
+
+    def parts_by_hash(self, mode: int, hashes: Array) -> Array:
+        parts = np.empty(len(hashes), np.uint32)
+        call("labels_parts_by_hash", hashes, len(hashes), mode, self.counts[mode], parts)
         return parts
 
 

@@ -11,11 +11,18 @@ import pyarrow as pa
 from elastic_cp.libraries import plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
-from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.bindings import call, native_array
 
 
-class _NativeLabels(ctypes.Structure):
+class NativeLabels(ctypes.Structure):
     _fields_ = (("count", ctypes.c_int64), ("values", ctypes.c_void_p), ("text", ctypes.c_void_p))
+
+    def borrowed(self) -> "Labels":
+        """Valid while native code keeps them."""
+        if self.text is None:
+            return Labels(native_array(self.values, self.count, np.int64))
+        offsets = native_array(self.values, self.count + 1, np.int64)
+        return Labels(offsets, native_array(self.text, int(offsets[-1]), np.uint8))
 
 
 class Labels(msgspec.Struct, frozen=True, eq=False):
@@ -158,7 +165,7 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         values, text = plain(self.values), self.text
         if text is not None:
             text = plain(text) if len(text) else np.zeros(1, np.uint8)  # NULL would mean integers
-        native = _NativeLabels(len(self), values.ctypes.data, None if text is None else text.ctypes.data)
+        native = NativeLabels(len(self), values.ctypes.data, None if text is None else text.ctypes.data)
         pointer = ctypes.c_void_p(ctypes.addressof(native))
         pointer.keeps = (native, values, text)  # type: ignore[attr-defined]
         return pointer
@@ -168,6 +175,18 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         distinct = np.zeros(1, np.int64)
         call("labels_encode", self.pointer(), codes, firsts, distinct)
         return codes, firsts[: distinct[0]]
+
+
+def row_hashes(columns: Sequence[pa.Array]) -> Array:
+    """uint64, of the labels of one or more columns together."""
+    hashes = np.zeros(len(columns[0]), np.uint64)
+    for column in columns:
+        if pa.types.is_dictionary(column.type):
+            own = Labels.from_arrow(column.dictionary).hashes().take(as_numpy(column.indices))
+        else:
+            own = Labels.from_arrow(column).hashes()
+        call("labels_extend_hashes", hashes, own, len(hashes))
+    return hashes
 
 
 def offsets_of(lengths: Array) -> Array:

@@ -2,14 +2,12 @@
 
 import math
 from collections.abc import Iterable, Sequence
-from functools import reduce
 
 import msgspec
 import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor import sightings
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.calendar import (
     EPOCH,
@@ -20,7 +18,9 @@ from elastic_cp.tensor.calendar import (
     hours_of,
     joined_hours,
 )
+from elastic_cp.tensor.hours import hours_of_batch
 from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.source import Batch, InputOptions, Schema
 from elastic_cp.tensor.survey import encode_column
 
@@ -75,7 +75,6 @@ class Margin(msgspec.Struct, eq=False):
     squares: "Margin | None" = None
     """Where the values are amounts: the sums of their squares, in the same cells."""
     days: DayHours = ()
-    sightings: bytes = b""
 
     @classmethod
     def empty(cls, modes: int, clock: Clock | None = None, options: InputOptions | None = None) -> "Margin":
@@ -87,8 +86,7 @@ class Margin(msgspec.Struct, eq=False):
     def add_batches(self, batches: Iterable[Batch]) -> None:
         """The batches' first modes are the margin's."""
         for batch in filter(lambda batch: len(batch.values), batches):
-            self.sightings = sightings.joined(self.sightings, batch.seen.sightings)
-            self.days = joined_hours(self.days + batch.seen.hours)
+            self.days = joined_hours(self.days + hours_of_batch(batch))
             columns = list(map(encode_column, batch.labels[: len(self.labels) - bool(self.clock)]))
             values = batch.values.astype(np.float64)
             if self.clock and self.hours:
@@ -113,7 +111,6 @@ class Margin(msgspec.Struct, eq=False):
         for part in filter(lambda part: part.sums.size, parts):
             cells = np.ravel_multi_index(np.ix_(*whole._places(part.labels)), whole.sums.shape)
             call("margin_add", whole.sums, cells, part.sums, cells.size)
-        whole.sightings = reduce(sightings.joined, (part.sightings for part in parts))
         if hours := [part.hours for part in parts if part.hours]:
             whole.clock, whole.hours = parts[0].clock, cls.total(hours)
         if squares := [part.squares for part in parts if part.squares]:
@@ -148,9 +145,10 @@ def check_size(shape: Sequence[int]) -> None:
 
 
 def schema_for(by: Sequence[str], schema: Schema, options: InputOptions) -> Schema:
-    """With the margin's modes first. Others are read only for their dates, or to leave rows out."""
+    """With the margin's modes first. Others are read only for dates, filters or repeats."""
     modes = {mode.name: mode for mode in schema.modes}
     if missing := [name for name in by if name not in modes]:
         raise InputError(f"the input has no mode {missing[0]!r}; it has {', '.join(modes)}")
     names = dict.fromkeys([*by, schema.dated_mode.name] if schema.dated_mode else by)
-    return schema.led_by([modes[name] for name in names], only=not options.may_drop_rows)
+    needs_all = options.may_drop_rows or verdict.is_needed(schema, options)
+    return schema.led_by([modes[name] for name in names], only=not needs_all)

@@ -18,6 +18,8 @@ NODE_BYTES = 25e6
 """A process with the libraries' own buffers."""
 CLIENT_BYTES = 150e6
 ROWS_IN_FLIGHT = 4_000_000
+LANE_BYTES = 128 << 20
+"""A block makes tiles of its lanes when they hold this much."""
 SHARE_FOR_READING = 0.15
 """Of a host's memory. It matters where a host runs many more nodes than it has cores."""
 LABEL_BYTES = 96

@@ -1,6 +1,5 @@
 """Input files and their entries, as the readers describe them."""
 
-import dataclasses
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
@@ -11,15 +10,12 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor import left_out, sightings
-from elastic_cp.tensor.calendar import DayHours, joined_hours
+from elastic_cp.tensor import left_out
 from elastic_cp.tensor.input.columns import listed_dates
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 
 Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
-OtherCells = tuple[tuple[str, tuple[int, int], tuple[int, int]], ...]
-"""Unfitted columns, with hashes of two cells and of their forms. input/other_columns.py explains them."""
 
 MOST_MODES = 8
 MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "null", "None", "\\N")
@@ -106,10 +102,6 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def may_drop_rows(self) -> bool:
         return bool(self.drop_incomplete or self.leave_out or self.since or self.until)
-
-    @property
-    def span(self) -> tuple[date | None, date | None]:
-        return self.since, self.until
 
     def unused_lists(self, seen: "Seen") -> list[str]:
         return [name for name, _ in self.leave_out if name not in seen.lists]
@@ -201,6 +193,8 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     """The column of times of day, where `column` has only the dates."""
     undated: bool = False
     """The column has only times of day."""
+    by_minute: bool = False
+    """Some file's times have no seconds, so rows are equal if they are of the same minute."""
     whole_days: bool = False
     """Nobody asked for dates: the cells seemed to be those. So none may have a time of day."""
     as_hex: bool = False
@@ -219,31 +213,6 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
         return (self.source, self.clock_column) if self.clock_column else (self.source,)
 
 
-class Landmark(msgspec.Struct, frozen=True, array_like=True):
-    """Hashes of a file's first entries, to look for in the other files. input/overlaps.py explains them."""
-
-    path: str
-    fingerprint: str
-    partitions: Partitions
-    as_text: bool
-    """Integer labels were hashed as their digits."""
-    is_timed: bool
-    """The entries are single events, with times that are not those of slots."""
-    windows: tuple[int, ...]
-    groups: bytes
-    other_cells: OtherCells = ()
-    lower_halves: bytes = b""
-    """Of the keys of a timed file's first group, which is looked for in whole files."""
-    slot_cells: OtherCells | None = None
-    """For dated slots: the other cells, which may rule a group out."""
-    is_steady: bool = False
-    """The entries come by the clock, as in a vehicle's log."""
-    source_cells: OtherCells = ()
-    """For dated entries of few kinds: the other cells, which count if any file is steady."""
-    end_keys: tuple[int, ...] = ()
-    """For entries without a date: the keys of the two rows that the other cells are from."""
-
-
 class Schema(msgspec.Struct, frozen=True, kw_only=True):
     modes: tuple[Mode, ...]
     value: str | None
@@ -254,19 +223,20 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """Why one file's defaults are probably not what the user means. `merge_schemas` refuses with it."""
     may_be_price: bool = False
     """The doubt about the value, which a result does not settle: one that had this column would name it."""
-    opening: str | None = None
-    """A hash of one file's first entries, which is the same in any format."""
-    opening_is_long: bool = False
-    """So many that no other file begins with them by chance."""
     only_line: tuple[str, ...] = ()
     """The cells of a file of one line, which has no modes. Only other files can tell if it is a header."""
-    landmarks: tuple[Landmark, ...] = ()
+    others: tuple[str, ...] = ()
+    """The columns that all files have and that are not fitted, in lower case. Stored indices are left out."""
+    numbering: tuple[str, ...] = ()
+    """Those that number one text file's rows. If they do so in every file, they are stored indices."""
+    is_one_table: bool = False
+    """The files were cut from one table in memory."""
     dated_by: str | None = None
     """The mode that was the first to tell a row's date, where the modes have been put in another order."""
 
     def led_by(self, modes: Sequence[Mode], *, only: bool) -> "Schema":
         """For reading the same rows with these modes first. `only` is right where none is left out."""
-        others = () if only and not self.landmarks else [mode for mode in self.modes if mode not in modes]
+        others = () if only else [mode for mode in self.modes if mode not in modes]
         dated_by = self.dated_mode.name if self.dated_mode else None
         return msgspec.structs.replace(self, modes=(*modes, *others), dated_by=dated_by)
 
@@ -296,17 +266,12 @@ class Numerals(msgspec.Struct, frozen=True, array_like=True):
 class Seen(msgspec.Struct, frozen=True, array_like=True):
     """What some rows showed, besides their entries."""
 
-    hours: DayHours = ()
-    """Of the first mode that is made from timestamps."""
     lists: frozenset[str] = frozenset()
     """Those of `leave_out` that have a row's label."""
     numerals: frozenset[Numerals] = frozenset()
-    sightings: bytes = b""
 
     def __or__(self, other: "Seen") -> "Seen":
-        hours = joined_hours(self.hours + other.hours)
-        met = sightings.joined(self.sightings, other.sightings)
-        return Seen(hours, self.lists | other.lists, self.numerals | other.numerals, met)
+        return Seen(self.lists | other.lists, self.numerals | other.numerals)
 
 
 NOTHING_SEEN = Seen()
@@ -331,8 +296,11 @@ class Batch:
     """The key's columns, in the forms of labels, for each row that has a key, whether it was kept or not."""
     keyed_at: np.ndarray | None = None
     """Their positions among the rows read, unless all have a key. Every row that was kept has one."""
+    dated_by: str | None = None
+    """The mode whose `seconds` tell the rows' dates."""
     others: Mapping[str, pa.Array] = field(default_factory=dict)
     """Columns that were asked for besides, as the file has them."""
 
-    def with_sightings(self, met: bytes) -> "Batch":
-        return dataclasses.replace(self, seen=self.seen | Seen(sightings=met)) if met else self
+    @property
+    def rows_read(self) -> int:
+        return len(self.values) + self.dropped

@@ -14,6 +14,7 @@ from elastic_cp.tensor.values import value_bytes
 
 SAMPLE_LABELS = 1024
 HEAVY_LABELS = 16
+VOCABULARY_LABELS, VOCABULARY_BYTES = 1 << 15, 1 << 20
 
 
 class Tally(msgspec.Struct, frozen=True, eq=False):
@@ -41,6 +42,8 @@ class ModeSurvey(msgspec.Struct, frozen=True, eq=False):
     span: tuple[int, int] | None
     """The least and greatest label, for integers."""
     declared: tuple[int, int] | None
+    texts: Labels | None = None
+    """All that were seen, if they are text and few enough to tell every node."""
 
     def distinct_seen(self) -> float:
         if len(self.sample.labels) < SAMPLE_LABELS:
@@ -65,7 +68,9 @@ def survey(batch: Batch, schema: Schema) -> Survey:
         span = None
         if labels.text is None and len(labels):
             span = int(labels.values.min()), int(labels.values.max())
-        modes.append(ModeSurvey(tally.lowest_hashes(), tally.heaviest(), span, mode.declared))
+        modes.append(
+            ModeSurvey(tally.lowest_hashes(), tally.heaviest(), span, mode.declared, _if_few(labels))
+        )
     return Survey(len(batch.values), tuple(modes), value_bytes([batch.values]))
 
 
@@ -76,7 +81,10 @@ def merge_surveys(surveys: Sequence[Survey]) -> Survey:
         ends = [end for part in parts for end in part.span or ()]
         sample = _add([part.sample for part in parts]).lowest_hashes()
         heavy = _add([part.heavy for part in parts]).heaviest()
-        modes.append(ModeSurvey(sample, heavy, (min(ends), max(ends)) if ends else None, parts[0].declared))
+        lists = [part.texts for part in parts if part.texts is not None]
+        texts = _if_few(Labels.concatenate(lists).encode()[0]) if len(lists) == len(parts) else None
+        span = (min(ends), max(ends)) if ends else None
+        modes.append(ModeSurvey(sample, heavy, span, parts[0].declared, texts))
     rows, batches = sum(each.rows for each in surveys), sum(each.batches for each in surveys)
     return Survey(rows, tuple(modes), max(each.value_bytes for each in surveys), batches)
 
@@ -114,6 +122,12 @@ def encode_column(column: pa.Array) -> tuple[Labels, Array]:
     used, places = Labels.from_arrow(column.indices).encode()
     labels, codes = Labels.from_arrow(column.dictionary).take(used.values).encode()
     return labels, codes[places]
+
+
+def _if_few(labels: Labels) -> Labels | None:
+    if labels.text is None or len(labels) > VOCABULARY_LABELS or len(labels.text) > VOCABULARY_BYTES:
+        return None
+    return labels
 
 
 def _add(tallies: Sequence[Tally]) -> Tally:

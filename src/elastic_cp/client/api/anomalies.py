@@ -25,8 +25,8 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.closed_dates import require_dates
 from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.input.overlaps import refuse_scattered
-from elastic_cp.tensor.input.reading import pieces_of, read_schemas, read_whole
+from elastic_cp.tensor.input.reading import read_schemas
+from elastic_cp.tensor.local_input import LocalInput
 from elastic_cp.tensor.margins import Margin, schema_for
 from elastic_cp.tensor.source import InputFile, InputOptions
 
@@ -136,20 +136,25 @@ def _sum_here(
     asked: Question,
     is_refit: bool = False,
 ) -> Margin:
-    pieces, clock = iter(pieces_of(files)), asked.clock
+    clock = asked.clock
     with resources.thread_pool() as pool:
         whole = read_schemas(files, options, pool, fitted=modes, is_refit=is_refit)
         schema = schema_for(clock.modes if clock else asked.modes, whole, options)
+        source = LocalInput(files, whole, options, loss_named("poisson").first_bad, pool)
+        pieces = iter(source.pieces)
 
         def read(_: int) -> Margin:
             margin = Margin.empty(len(asked.modes), clock, options)
             for piece in pieces:
-                margin.add_batches(read_whole(piece, schema, options, loss_named("poisson").first_bad))
+                for placed in source.read(piece, schema):
+                    margin.add_batches([placed.batch])
+                    source.note(placed, schema)
             return margin
 
         try:
             total = Margin.total(list(pool.map(read, range(resources.cores()))))
         finally:
             list(pieces)  # After an error or an interrupt, the other threads find nothing left to read.
-    refuse_scattered(schema, total.sightings)
+        if not is_refit:
+            source.refuse_repeats()
     return total

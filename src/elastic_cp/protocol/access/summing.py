@@ -5,10 +5,11 @@ may be as large as 16 MB on each of hundreds of nodes.
 """
 
 import asyncio
+import contextlib
 import itertools
 import secrets
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.keys import DropKeys, KeysOfSums, ScatterKeys, call_once
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Source
@@ -27,13 +29,17 @@ from elastic_cp.protocol.listing import manifests
 from elastic_cp.protocol.listing.inputs import refuse_twins
 from elastic_cp.protocol.listing.messages import Describe, HashInput
 from elastic_cp.protocol.listing.reads import machine_at_fault
+from elastic_cp.protocol.load.messages import ReadOrder
 from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
 from elastic_cp.tensor import margins
-from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.input.reading import merge_schemas
 from elastic_cp.tensor.input.search import Manifest
 from elastic_cp.tensor.margins import Clock, Margin
+from elastic_cp.tensor.repeats import superseded, verdict
+from elastic_cp.tensor.repeats.counts import CellSample, share_of
+from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import InputOptions, Schema
 
 BRANCHES = 8
@@ -46,10 +52,10 @@ class Share(msgspec.Struct, frozen=True, array_like=True):
     """The pieces that one node is to read."""
 
     address: str
-    pieces: tuple[tuple[Source, int], ...]
+    pieces: tuple[ReadOrder, ...]
 
 
-class SumBy(Request[Margin], frozen=True):
+class SumBy(Request[tuple[Margin, CellSample]], frozen=True):
     """The first share is the callee's. It passes the others on, and adds up all that comes back."""
 
     shares: tuple[Share, ...]
@@ -58,6 +64,9 @@ class SumBy(Request[Margin], frozen=True):
     modes: int
     """How many of the schema's first modes the margin has."""
     clock: Clock | None = None
+    sampled_share: float = 0.0
+    keys: str | None = None
+    """The name under which the input's keys were scattered."""
 
 
 async def sum_on_nodes(
@@ -82,6 +91,7 @@ async def sum_on_nodes(
     async def attempt() -> Margin:
         listed = finding.whole_input(control, patterns, nodes, faulty)
         sources, claimed = await first(listed, until_one_is_lost([node.address for node in alive]))
+        sources = sorted(sources, key=lambda source: source.file.path)
         borrow = Borrow(name, asked_at, sources)
         try:
             while (loan := await control.ask_leader(borrow)) and loan.workers is None:
@@ -96,7 +106,7 @@ async def sum_on_nodes(
             await control.ask_leader(replace(borrow, seconds=0))
 
     async def add_up(sources: list[Source], claimed: set[Manifest], shares: tuple[Share, ...]) -> Margin:
-        readers = {source.name: share.address for share in shares for source, _ in share.pieces}
+        readers = {order.source.name: share.address for share in shares for order in share.pieces}
         await manifests.check(
             patterns,
             sources,
@@ -105,10 +115,11 @@ async def sum_on_nodes(
             lambda source: _able(source, alive, faulty),
             lambda node, request: control.network.call(node.address, request),
         )
-        await refuse_twins(sources, lambda s: control.network.call(readers[s.name], HashInput(s)))
+        if not options.key:
+            await refuse_twins(sources, lambda s: control.network.call(readers[s.name], HashInput(s)))
 
         async def describe(share: Share) -> list[tuple[Source, Schema | None]]:
-            sources = tuple(source for source, piece in share.pieces if piece == 0)
+            sources = tuple(order.source for order in share.pieces if order.piece == 0)
             schemas = await control.network.call(share.address, Describe(sources, options))
             return list(zip(sources, schemas, strict=True))
 
@@ -119,9 +130,10 @@ async def sum_on_nodes(
         schema = margins.schema_for(
             clock.modes if clock else by, merge_schemas(found, options, modes), options
         )
-        total = await control.network.call(shares[0].address, SumBy(shares, schema, options, len(by), clock))
-        refuse_scattered(schema, total.sightings)
-        return total
+        request = SumBy(shares, schema, options, len(by), clock)
+        if schema.key:
+            return await _sum_by_key(control, request, sources)
+        return await _sum_unless_repeated(control, request, sources, readers)
 
     for _ in range(TRIES):
         nodes = await control.nodes()
@@ -138,6 +150,39 @@ async def sum_on_nodes(
     raise ElasticError(f"the nodes could not read the input: {failure}")
 
 
+async def _sum_by_key(control: Control, request: SumBy, sources: Sequence[Source]) -> Margin:
+    name, call, shares = secrets.token_hex(8), control.network.call, request.shares
+    holders = tuple(share.address for share in shares)
+    pieces, rows = sum(each.file.pieces for each in sources), sum(each.file.rows for each in sources)
+    form = RowFormat.for_keys(request.schema, len(holders), pieces, rows)
+
+    async def drop(address: str) -> None:
+        with contextlib.suppress(Refused, Unreachable, TimeoutError):
+            await asyncio.wait_for(call(address, DropKeys(name)), PAUSE_S)
+
+    try:
+        await every(
+            call(own.address, ScatterKeys(name, form, request.options, own.pieces, holders)) for own in shares
+        )
+        return (await call(holders[0], replace(request, keys=name)))[0]
+    finally:
+        await every(map(drop, holders))
+
+
+async def _sum_unless_repeated(
+    control: Control, request: SumBy, sources: Sequence[Source], readers: Mapping[str, str]
+) -> Margin:
+    files, schema, options = [source.file for source in sources], request.schema, request.options
+    share = share_of(sum(file.rows for file in files))
+    request = replace(request, sampled_share=share * verdict.is_needed(schema, options))
+    margin, cells = await control.network.call(request.shares[0].address, request)
+    orders = verdict.orders(files, cells.equals(share), schema, options)
+    sampling = SampleRows(tuple((sources[order.file], order) for order in orders), schema, options)
+    found = await sample_rows(sampling, lambda source: [readers[source.name]], control.network.call)
+    verdict.refuse_repeats(files, found, schema)
+    return margin
+
+
 def _able(source: Source, alive: Sequence[Member], faulty: Collection[str]) -> list[Member]:
     able = [node for node in alive if not source.machines or node.machine in source.machines]
     return [node for node in able if node.machine not in faulty] or able
@@ -147,14 +192,14 @@ def _shares(
     sources: Sequence[Source], lent: Sequence[Member], alive: Sequence[Member], faulty: Collection[str]
 ) -> tuple[Share, ...]:
     """A file that no lent node has is read where it is."""
-    pieces: dict[str, list[tuple[Source, int]]] = defaultdict(list)
-    borrowed = set(lent)
+    pieces: dict[str, list[ReadOrder]] = defaultdict(list)
+    borrowed, numbers = set(lent), itertools.count()
     for source in sources:
         able = _able(source, alive, faulty)
         able = [node for node in able if node in borrowed] or able
         for piece in range(source.file.pieces):
             pieces[min(able, key=lambda node: len(pieces.get(node.address, ()))).address].append(
-                (source, piece)
+                ReadOrder(source, piece, next(numbers), 0)
             )
     if not pieces:
         raise InputError("the input has no entries")
@@ -164,27 +209,28 @@ def _shares(
 class Summer:
     """A node's side."""
 
-    def __init__(self, host: Host, peers: Peers, reader: Reader) -> None:
-        self._host, self._peers, self._reader = host, peers, reader
+    def __init__(self, host: Host, peers: Peers, reader: Reader, keys: KeysOfSums) -> None:
+        self._host, self._peers, self._reader, self._keys = host, peers, reader, keys
 
-    async def sum_by(self, request: SumBy) -> Margin:
-        own, *others = request.shares
-        groups = filter(None, (tuple(others[branch::BRANCHES]) for branch in range(BRANCHES)))
+    async def sum_by(self, request: SumBy) -> tuple[Margin, CellSample]:
+        others = request.shares[1:]
+        groups = filter(None, (others[branch::BRANCHES] for branch in range(BRANCHES)))
+        delegated = (
+            call_once(self._peers, group[0].address, replace(request, shares=group)) for group in groups
+        )
+        sums, samples = zip(*await every([self._sum_own(request), *delegated]), strict=True)
+        return await self._host.threads.compute(lambda: (Margin.total(sums), CellSample.union(samples)))
 
-        def read(on_step: OnStep) -> Margin:
-            margin = Margin.empty(request.modes, request.clock)
-            for source, piece in own.pieces:
-                on_step(source.name)
-                for batch in self._reader.batches(source, piece, request.schema, request.options, "poisson"):
-                    margin.add_batches([batch])
-                    on_step(source.name)
-            return margin
+    async def _sum_own(self, request: SumBy) -> tuple[Margin, CellSample]:
+        orders = request.shares[0].pieces
+        replaced = await self._keys.superseded(request.keys, orders) if request.keys else superseded.NONE
 
-        async def delegate(group: tuple[Share, ...]) -> Margin:
-            try:
-                return await self._peers.call(group[0].address, replace(request, shares=group))
-            except Unreachable as error:
-                raise Refused("missing", str(error)) from None
+        def read(on_step: OnStep) -> tuple[Margin, CellSample]:
+            margin, samples = Margin.empty(request.modes, request.clock, request.options), []
+            for placed in self._reader.placed(orders, request.schema, request.options, on_step):
+                margin.add_batches([replaced.removed_from(placed).batch])
+                if request.sampled_share:
+                    samples.append(CellSample.of(placed, request.schema, request.sampled_share))
+            return margin, CellSample.union(samples)
 
-        parts = await every([self._reader.watched("the input", read), *map(delegate, groups)])
-        return await self._host.threads.compute(lambda: Margin.total(parts))
+        return await self._reader.watched("the input", read)

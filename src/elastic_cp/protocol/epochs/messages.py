@@ -6,7 +6,7 @@ from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.storage.messages import Keeper, ListFolders
 from elastic_cp.tensor.grid import Grid
-from elastic_cp.tensor.receipts import Receipts
+from elastic_cp.tensor.scatter.receipts import Receipts
 
 
 class Drafted(msgspec.Struct, frozen=True):
@@ -43,6 +43,7 @@ class Opened(msgspec.Struct, frozen=True):
     """By rank: the latest that the node has begun. It has kept its samples, and the trial runs on."""
     disk_bytes: int
     """The size of the disk, of which `free_bytes` are left."""
+    key_drafts: Drafted | None = None
 
 
 class Open(Request[Opened], frozen=True):

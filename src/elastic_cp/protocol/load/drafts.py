@@ -4,12 +4,14 @@ A block's entries depend on the job's list of files and the grid alone, and its 
 So any node may collect a block's twin, named `~block`, which a later epoch can take for the block itself.
 """
 
+import functools
+
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.epochs.messages import Drafted
 from elastic_cp.protocol.load import messages as m
-from elastic_cp.protocol.load.digests import Digests
-from elastic_cp.tensor.builder import BlockBuilder
-from elastic_cp.tensor.draft import Draft
+from elastic_cp.protocol.load.notes import Notes
+from elastic_cp.tensor.blocks.builder import BlockBuilder
+from elastic_cp.tensor.blocks.draft import Draft
 
 
 class Drafts:
@@ -17,32 +19,36 @@ class Drafts:
         self.by_block: dict[int, Draft] = {}
         self._twins: dict[int, Draft] = {}
         self._plan: m.Prepare | None = None
-        self.stamps: dict[str, tuple[int, int, int] | None] = {}
-        """Of the files that this node has read for these or other nodes' drafts, from before it began."""
-        self.digests = Digests()
+        self.notes = Notes()
+        """Of the files that this node has read for these or other nodes' drafts."""
+
+    @functools.cached_property
+    def of_keys(self) -> "Drafts":
+        """Those of a shuffle of the keys, which the rows' readers depend on until loading ends."""
+        return Drafts()
 
     def get(self, name: int) -> Draft | None:
         return self._twins.get(~name) if name < 0 else self.by_block.get(name)
 
     def clear(self) -> None:
-        self.by_block, self._twins, self.stamps, self.digests = {}, {}, {}, Digests()
+        self.by_block, self._twins, self.notes = {}, {}, Notes()
 
     def report(self) -> Drafted | None:
         if self._plan is None or not (sound := self._sound()):
             return None
         receipts = {block: draft.receipts.copy() for block, draft in sound.items()}
-        return Drafted(self._plan.run, self._plan.grid, receipts)
+        return Drafted(self._plan.run, self._plan.form.grid, receipts)
 
     def prepare(self, plan: m.Prepare, address: str) -> None:
         """Keeps those that the plan gives to this node again, and begins its others."""
-        same = self._plan is not None and (self._plan.run, self._plan.grid) == (plan.run, plan.grid)
+        same = self._plan is not None and (self._plan.run, self._plan.form.grid) == (plan.run, plan.form.grid)
         kept, binary = self._sound() if same else {}, loss_named(plan.loss).binary
         if not same:
             self.clear()
         self._plan, self.by_block, self._twins = plan, {}, {}
         for name in (name for name, destination in plan.destinations.items() if destination == address):
             block = max(name, ~name)
-            draft = kept.get(block) or Draft(BlockBuilder(plan.schema, plan.grid, block, binary), plan.pieces)
+            draft = kept.get(block) or Draft(BlockBuilder(plan.form, block, binary), plan.form.pieces)
             (self._twins if name < 0 else self.by_block)[block] = draft
 
     def _sound(self) -> dict[int, Draft]:

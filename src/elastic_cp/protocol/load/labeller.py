@@ -22,9 +22,9 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.post import Post, grouped
 from elastic_cp.protocol.load.shuffler import Shuffler
-from elastic_cp.tensor.builder import Built, content_hash
+from elastic_cp.tensor.blocks.builder import Built, content_hash
+from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.dictionary import Dictionary, Offer, merge_offers
-from elastic_cp.tensor.draft import Draft
 from elastic_cp.tensor.grid import Sharding
 
 
@@ -63,7 +63,7 @@ class Labeller:
             offers = [received[block] for block in blocks]
 
             def merge() -> tuple[Dictionary, dict[int, bool]]:
-                merged = merge_offers(plan.schema, plan.grid, request.sharding, shard, offers)
+                merged = merge_offers(plan.form.schema, plan.form.grid, request.sharding, shard, offers)
                 return merged, {mode: labels.all_plain_integers() for mode, labels in merged.labels.items()}
 
             dictionary, integers = await session.threads.compute(merge)
@@ -126,7 +126,7 @@ class Labeller:
 
     async def end_loading(self, _: m.EndLoading) -> None:
         self._ended = True
-        for held in (self._drafts, self._dictionaries, self._offers):
+        for held in (self._drafts, self._drafts.of_keys, self._dictionaries, self._offers):
             held.clear()
         self._changed.notify()
         self._session.host.release_memory()
@@ -161,8 +161,7 @@ class Labeller:
                     "`restart` fits the input as it is now"
                 )
             session.blocks[index] = HeldBlock(built.block, *_layers(sharding, index, own))
-            dropped, seen = draft.receipts.dropped, draft.receipts.seen
-            return m.BuiltBlock(index, hashed, built.totals, built.repeats, dropped, built.extent, seen)
+            return m.BuiltBlock(index, hashed, built.totals, built.tally, built.extent, draft.receipts.unsent)
 
         with span("finish"):
             return [await finish_one(*each) for each in list(self._drafts.by_block.items())]

@@ -21,11 +21,15 @@ from elastic_cp.protocol.listing.readers import check_readers, readers
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import rewrites, room, shuffling
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
+from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
 from elastic_cp.tensor import needs
+from elastic_cp.tensor.calendar import joined_hours
 from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards, threads_for
-from elastic_cp.tensor.input.overlaps import refuse_scattered
+from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.period import checked_period
-from elastic_cp.tensor.receipts import Receipts
+from elastic_cp.tensor.repeats import verdict
+from elastic_cp.tensor.repeats.counts import Equals
+from elastic_cp.tensor.scatter.receipts import Receipts
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.survey import Survey, estimate_sizes, merge_surveys
 
@@ -42,11 +46,18 @@ async def load(view: View, inputs: Inputs) -> None:
     writer, spec = view.writer, view.spec
     writer.enter("survey")
     await check_readers(view, inputs.sources)
-    grid = _resume(view, inputs) or await _choose_grid(view, inputs)
+    vocabularies: dict[int, Labels] = {}
+    if (grid := _resume(view, inputs)) is None:
+        survey = await _survey(view, inputs)
+        grid = _choose_grid(view, inputs, survey)
+        if not shuffling.drafted(view)[grid]:  # Those blocks would have another one.
+            texts = enumerate(mode.texts for mode in survey.modes)
+            vocabularies = {mode: own for mode, own in texts if own is not None and mode != grid.slice_mode}
 
     writer.enter("shuffle")
-    earlier = [each for nodes in shuffling.drafted(view)[grid].values() for each in nodes.values()]
-    await shuffling.shuffle(view, inputs, grid, range(grid.blocks), _twins(view, inputs, grid))
+    drafts = [shuffling.drafted(view)[grid], *shuffling.drafted(view, of_keys=True).values()]
+    earlier = [each for own in drafts for nodes in own.values() for each in nodes.values()]
+    await shuffling.shuffle(view, inputs, grid, range(grid.blocks), _twins(view, inputs, grid), vocabularies)
 
     writer.enter("labels")
     sharding, _ = await both(_plan_shards(view, grid), _require_one_state(view, inputs, earlier))
@@ -75,11 +86,13 @@ async def load(view: View, inputs: Inputs) -> None:
     )
     if problem.totals.nnz == 0:
         raise _no_entries(inputs)
+    unsent, tallies = built[0].unsent, [block.tally for block in built]
     if not writer.record.warm_start:
-        spec.options.require_lists_used(built[0].seen)
-    period = checked_period(built[0].seen.hours, spec.options)
-    refuse_scattered(inputs.schema, built[0].seen.sightings)
-    await refuse_two_spellings(view, inputs.schema, built[0].seen, dictionaries)
+        spec.options.require_lists_used(unsent.seen)
+    period = checked_period(joined_hours(day for tally in tallies for day in tally.hours), spec.options)
+    equals = Equals.total([tally.equals for tally in tallies])
+    await _refuse_repeats(view, inputs, equals)
+    await refuse_two_spellings(view, inputs.schema, unsent.seen, dictionaries)
     problem = await admitted(view, problem, inputs.schema, dictionaries)
     memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape, problem.totals.nnz)
@@ -94,8 +107,10 @@ async def load(view: View, inputs: Inputs) -> None:
         sharding=sharding,
         problem=problem,
         baseline=Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms)),
-        repeats=sum(block.repeats for block in built),
-        dropped=built[0].dropped,
+        repeats=sum(tally.repeats for tally in tallies),
+        dropped=unsent.dropped + sum(tally.void for tally in tallies),
+        superseded=unsent.superseded + sum(tally.superseded for tally in tallies),
+        equal_rows=equals.rows,
         **period._asdict(),
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
@@ -138,7 +153,7 @@ def _resume(view: View, inputs: Inputs) -> Grid | None:
     least = (
         0
         if view.spec.grid
-        else KEPT_GRID_SHARE * block_count(view.writer.record, len(view.workers), _rows(inputs))
+        else KEPT_GRID_SHARE * block_count(view.writer.record, len(view.workers), shuffling.rows_of(inputs))
     )
     grid = max(
         (each for each in drafted if each.blocks * each.threads >= least),
@@ -148,23 +163,25 @@ def _resume(view: View, inputs: Inputs) -> Grid | None:
     if grid is not None:
         held = {block: list(nodes) for block, nodes in drafted[grid].items()}
         view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {})
-        room.check_room(view, [needs.least_memory(_rows(inputs), grid, view.spec.settings)] * grid.blocks, ())
+        room.check_room(
+            view, [needs.least_memory(shuffling.rows_of(inputs), grid, view.spec.settings)] * grid.blocks, ()
+        )
     return grid
 
 
 def _twins(view: View, inputs: Inputs, grid: Grid) -> list[Member]:
     """A lost block costs a whole reading, so failures that come faster would hold the load for ever."""
-    if sum(event.kind == "failure" for event in view.writer.record.events) < TWINS_AFTER_FAILURES:
+    if view.writer.losses() < TWINS_AFTER_FAILURES:
         return []
     twins, least = (
         shuffling.place_twins(view, grid),
-        needs.least_memory(_rows(inputs), grid, view.spec.settings),
+        needs.least_memory(shuffling.rows_of(inputs), grid, view.spec.settings),
     )
     return [] if room.memory_shortage(view, [least] * grid.blocks, twins) else twins
 
 
-async def _choose_grid(view: View, inputs: Inputs) -> Grid:
-    spec, pieces, rows = view.spec, shuffling.pieces_of(inputs), _rows(inputs)
+async def _survey(view: View, inputs: Inputs) -> Survey:
+    spec, pieces = view.spec, shuffling.pieces_of(inputs)
 
     async def survey_all(chosen: Sequence[tuple[Source, int]]) -> list[Survey]:
         calls = []
@@ -183,7 +200,11 @@ async def _choose_grid(view: View, inputs: Inputs) -> Grid:
     )
     if not surveys:
         raise _no_entries(inputs)
-    merged = merge_surveys(surveys)
+    return merge_surveys(surveys)
+
+
+def _choose_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
+    spec, rows = view.spec, shuffling.rows_of(inputs)
     by_host, threads = list(Counter(node.host for node in view.workers).values()), 1
     if spec.grid is None and spec.assigns is None:
         threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
@@ -228,6 +249,20 @@ async def _require_one_state(view: View, inputs: Inputs, earlier: Sequence[Recei
         raise Recover
 
 
+async def _refuse_repeats(view: View, inputs: Inputs, equals: Equals) -> None:
+    sources, schema, options = shuffling.in_order(inputs), inputs.schema, view.spec.options
+    files, nodes = [source.file for source in sources], {node.address: node for node in view.members}
+    # A job is asked only what the release that accepted it would have asked.
+    if options.reader_edition < 5 or not (orders := verdict.orders(files, equals, schema, options)):
+        return
+    found = await sample_rows(
+        SampleRows(tuple((sources[order.file], order) for order in orders), schema, options),
+        lambda source: [node.address for node in readers(view, source)],
+        lambda address, request: view.call(nodes[address], request),
+    )
+    await view.cluster.host.threads.compute(lambda: verdict.refuse_repeats(files, found, schema))
+
+
 async def _plan_shards(view: View, grid: Grid) -> Sharding:
     counts = await view.each(view.blocks, lambda _: m.CountLabels(view.epoch))
     layer_rows = tuple(map(max, zip(*counts.values(), strict=True)))
@@ -239,10 +274,6 @@ async def _plan_shards(view: View, grid: Grid) -> Sharding:
     sharding = plan_shards(grid, layer_rows, rank, owners, bounds.most_blocks(len(view.writer.record.ranks)))
     view.place_shards(sharding)
     return sharding
-
-
-def _rows(inputs: Inputs) -> int:
-    return sum(source.file.rows for source in inputs.sources)
 
 
 def _no_entries(inputs: Inputs) -> InputError:
@@ -277,4 +308,4 @@ def _resolve_label_types(schema: Schema, saved: dict[int, m.SavedDictionary]) ->
         else mode
         for index, mode in enumerate(schema.modes)
     )
-    return replace(schema, modes=tuple(modes), landmarks=())
+    return replace(schema, modes=tuple(modes))

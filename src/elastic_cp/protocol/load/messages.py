@@ -12,12 +12,15 @@ from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.records import Source, Stored
 from elastic_cp.protocol.storage.messages import Located
+from elastic_cp.tensor.blocks.opening import Tally
 from elastic_cp.tensor.dictionary import Dictionary, Offer
-from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.grid import Sharding
 from elastic_cp.tensor.needs import Extent
-from elastic_cp.tensor.receipts import Stretch
-from elastic_cp.tensor.shuffle import Chunk
-from elastic_cp.tensor.source import InputOptions, Schema, Seen
+from elastic_cp.tensor.repeats.superseded import Superseded
+from elastic_cp.tensor.scatter.chunks import Chunk
+from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
+from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.source import InputOptions, Schema
 from elastic_cp.tensor.survey import Survey
 
 
@@ -36,23 +39,23 @@ class Prepare(Request[None], frozen=True, dict=True):
     epoch: Epoch
     run: int
     """The record's `reading`."""
-    schema: Schema
+    form: RowFormat
     options: InputOptions
     loss: str
-    grid: Grid
-    pieces: int
     places: np.ndarray
-    """The destinations and the mesh. They are packed, since every node gets them and they name every node."""
+    """The next three properties. They are packed, since every node gets them and they name every node."""
     read_patience_s: float
     """The longest of any node's, so that a slow server does not cost a load for each node that uses it."""
     squeeze: bool
     """Within one host, that would cost more than the bytes do."""
     compares: bool = False
     """Whether a file whose inode changes is judged by its rows."""
+    is_direct: bool = False
+    """Whether rows go straight to their blocks, and not by way of the mesh."""
 
     @functools.cached_property
-    def _unpacked(self) -> tuple[dict[int, str], Mesh]:
-        return packing.unpack(self.places, tuple[dict[int, str], Mesh])
+    def _unpacked(self) -> tuple[dict[int, str], Mesh, list[str]]:
+        return packing.unpack(self.places, tuple[dict[int, str], Mesh, list[str]])
 
     @property
     def destinations(self) -> dict[int, str]:
@@ -62,6 +65,15 @@ class Prepare(Request[None], frozen=True, dict=True):
     @property
     def mesh(self) -> Mesh:
         return self._unpacked[1]
+
+    @property
+    def key_holders(self) -> list[str]:
+        """The addresses that know which rows are superseded, after a shuffle of the keys."""
+        return self._unpacked[2]
+
+    @property
+    def of_keys(self) -> bool:
+        return self.form.is_of_keys
 
 
 class ReadOrder(msgspec.Struct, frozen=True, array_like=True):
@@ -82,6 +94,14 @@ class Shuffle(Request[int], frozen=True):
     orders: tuple[ReadOrder, ...]
     blocks: tuple[int, ...] | None
     """Those that lack these rows. None: all that are to be built."""
+    of_keys: bool = False
+
+
+class GetSuperseded(Request[Superseded], frozen=True):
+    """Those of some pieces that the node's blocks of keys have found."""
+
+    epoch: Epoch
+    pieces: tuple[int, ...]
 
 
 class ReadStamps(Request[list[tuple[int, int, int] | None]], frozen=True):
@@ -126,12 +146,10 @@ class BuiltBlock(msgspec.Struct, frozen=True):
     block: int
     content_hash: int
     totals: Totals
-    repeats: int
-    dropped: int
-    """From the whole input."""
+    tally: Tally
     extent: Extent
-    seen: Seen
-    """Likewise."""
+    unsent: Unsent
+    """Of the whole input."""
 
 
 class Build(Request[list[BuiltBlock]], frozen=True):
@@ -189,6 +207,7 @@ class Deliver(Request[None], frozen=True):
 
     epoch: Epoch
     parcels: tuple[Parcel, ...]
+    of_keys: bool = False
 
 
 class Offered(msgspec.Struct, frozen=True, array_like=True):

@@ -1,4 +1,4 @@
-"""Sends items to any node by way of the mesh, so that a node talks only to its row and its column."""
+"""Sends items to any node: directly, or by way of a mesh, so that a node talks only to its row and column."""
 
 import asyncio
 import functools
@@ -30,12 +30,14 @@ class Post(Generic[T]):
     def __init__(
         self,
         session: Session,
-        mesh: Mesh,
+        mesh: Mesh | None,
         destination_of: Callable[[T], str],
         wrap: Callable[[tuple[T, ...]], Request[None]],
     ) -> None:
         self._session = session
-        self._next_hop = functools.cache(functools.partial(mesh.next_hop, session.host.me.address))
+        self._next_hop = functools.cache(
+            lambda to: mesh.next_hop(session.host.me.address, to) if mesh else to
+        )
         self._destination_of = destination_of
         self._wrap = wrap
         self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)

@@ -17,9 +17,13 @@ from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.listing import messages as m
 from elastic_cp.protocol.listing.manifests import CheckClaims
 from elastic_cp.protocol.listing.reads import WatchedReads, fault_text
+from elastic_cp.protocol.load.messages import ReadOrder
+from elastic_cp.protocol.load.repeats import SampleRows
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.tensor.input import access, files, manifests, reading, small_files
+from elastic_cp.tensor.repeats.whole_rows import RowSample, sample_of
+from elastic_cp.tensor.scatter.placed import Placed, of_piece
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
 
 
@@ -32,7 +36,7 @@ class Reader(WatchedReads):
         def schema_of(source: Source, on_step: OnStep) -> Schema | None:
             on_step(source.name)
             with self._opened(source) as file:
-                return _as_named(reading.read_schema(file, request.options), [file], [source])
+                return _as_named(reading.read_schema(file, request.options), file, source)
 
         def schemas(on_step: OnStep) -> Iterator[Schema | None]:
             for run in small_files.runs(request.sources, lambda source: source.file):
@@ -40,7 +44,7 @@ class Reader(WatchedReads):
                 if (own := self._joined(run)) and (
                     schema := reading.read_joined_schema(own, request.options)
                 ):
-                    yield from [_as_named(schema, own, run), *[None] * (len(run) - 1)]
+                    yield from [schema, *[None] * (len(run) - 1)]
                 else:
                     yield from (schema_of(source, on_step) for source in run)
 
@@ -69,6 +73,26 @@ class Reader(WatchedReads):
         self.refuse_if_hung([source for source, _ in request.files])
         await self.watched("the input", check)
 
+    async def sample_rows(self, request: SampleRows) -> list[RowSample]:
+        schema = request.schema
+
+        def samples(on_step: OnStep) -> Iterator[RowSample]:
+            for source, order in request.orders:
+                on_step(source.name)
+                with self._opened(source) as file:
+                    read = reading.read_piece(
+                        file, order.piece, schema, request.options, _any_value, schema.others
+                    )
+                    yield sample_of(
+                        _in_steps(read, source, on_step), schema, order.share, seeks_ids=order.seeks_ids
+                    )
+
+        sources = list({source.name: source for source, _ in request.orders}.values())
+        self.refuse_if_hung(sources)
+        for source in sources:
+            await self.check_upload(source)
+        return await self.watched("the input", lambda on_step: list(samples(on_step)))
+
     async def check_upload(self, source: Source) -> None:
         """The readers go to the disk directly, so a damaged upload has to be caught first."""
         if source.upload:
@@ -80,6 +104,14 @@ class Reader(WatchedReads):
         """Blocks on the disk: call it within `watched`."""
         with self._opened(source) as file:
             yield from reading.read_piece(file, piece, schema, options, loss_named(loss).first_bad)
+
+    def placed(
+        self, orders: Sequence[ReadOrder], schema: Schema, options: InputOptions, on_step: OnStep
+    ) -> Iterator[Placed]:
+        """All the rows of some pieces of counts. Blocks on the disk."""
+        for order in orders:
+            batches = self.batches(order.source, order.piece, schema, options, "poisson")
+            yield from of_piece(_in_steps(batches, order.source, on_step), order.number, order.piece)
 
     def joined_batch(
         self, run: Sequence[Source], schema: Schema, options: InputOptions, loss: str
@@ -139,14 +171,20 @@ class Reader(WatchedReads):
             return False
 
 
-def _as_named(schema: Schema | None, own: Sequence[InputFile], sources: Sequence[Source]) -> Schema | None:
-    """With the user's names for uploaded files."""
-    if schema is None:
-        return None
-    names = {file.path: source.file.path for file, source in zip(own, sources, strict=True)}
-    landmarks = tuple(replace(mark, path=names[mark.path]) for mark in schema.landmarks)
-    doubt = schema.doubt and schema.doubt.replace(own[0].path, names[own[0].path])  # A run has none.
-    return replace(schema, landmarks=landmarks, doubt=doubt)
+def _in_steps(batches: Iterator[Batch], source: Source, on_step: OnStep) -> Iterator[Batch]:
+    on_step(source.name)
+    for batch in batches:
+        yield batch
+        on_step(source.name)
+
+
+def _any_value(_: object) -> None:
+    """For rows whose values were checked when they were first read."""
+
+
+def _as_named(schema: Schema | None, own: InputFile, source: Source) -> Schema | None:
+    """With the user's name for an uploaded file."""
+    return schema and replace(schema, doubt=schema.doubt and schema.doubt.replace(own.path, source.file.path))
 
 
 def _is_sound(path: str, stored: Stored) -> bool:

@@ -2,7 +2,8 @@
 
 The node that read them may be gone, with what it had noted. But each block's receipts have a sum of the
 stamps under which its pieces were read, which the files' present stamps must give again. Copies of a file
-have stamps of their own, so nothing is concluded unless two of a file's machines agree, or it has only one.
+have stamps of their own, so they can be judged only if two of a file's machines agree, or it has only one.
+Rows that cannot be judged are read again.
 """
 
 from collections.abc import Sequence
@@ -15,7 +16,7 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.shuffling import pieces_of
 from elastic_cp.tensor.input.stamps import Stamp
-from elastic_cp.tensor.receipts import Receipts, stamp_hashes
+from elastic_cp.tensor.scatter.receipts import Receipts, stamp_hashes
 
 
 async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts]) -> bool:
@@ -33,6 +34,8 @@ async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts]) -> bool
 
     found = await every(stamps(*each) for each in inputs.by_holders().items())
     now = {path: stamp for each in found for path, stamp in each.items()}
-    paths = (source.name for source, _ in pieces_of(inputs))
+    paths = [source.name for source, _ in pieces_of(inputs)]
     by_piece = np.array([stamp_hashes(piece, now.get(path)) for piece, path in enumerate(paths)], np.uint64)
-    return any(each.differ_in_change_times(by_piece) for each in earlier)
+    unjudged = {path for own in inputs.by_holders().values() for path in own} - now.keys()
+    in_doubt = np.array([path in unjudged for path in paths])
+    return any(each.touched()[in_doubt].any() or each.differ_in_change_times(by_piece) for each in earlier)

@@ -5,6 +5,8 @@ import itertools
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
@@ -14,30 +16,44 @@ from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.room import host_memory
 from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.needs import SHARE_FOR_READING
-from elastic_cp.tensor.receipts import Owed, Receipts, owed
+from elastic_cp.tensor.scatter.receipts import Owed, Receipts, owed
+from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
 
 BUNDLE_ROWS = 4_000_000
 BUNDLES_IN_FLIGHT = 2
 """A node reads one bundle while it sends another."""
 BUNDLE_MEMORY_BYTES = 300e6
+ROWS_FOR_A_CONNECTION = 2000
+"""Between two nodes. Fewer go by way of the mesh, whose connections are open already."""
+MOST_DIRECT_NODES = 256
 MOST_REREADS = 2
 """For the inodes' change times alone. After them, the nodes compare the rows."""
 
 
+def in_order(inputs: Inputs) -> list[Source]:
+    return sorted(inputs.sources, key=lambda source: source.file.path)
+
+
 def pieces_of(inputs: Inputs) -> list[tuple[Source, int]]:
     """A piece's place in this list is its number."""
-    return [(source, piece) for source in inputs.sources for piece in range(source.file.pieces)]
+    return [(source, piece) for source in in_order(inputs) for piece in range(source.file.pieces)]
 
 
-def drafted(view: View) -> dict[Grid, dict[int, dict[Member, Receipts]]]:
+def rows_of(inputs: Inputs) -> int:
+    return sum(source.file.rows for source in inputs.sources)
+
+
+def drafted(view: View, of_keys: bool = False) -> dict[Grid, dict[int, dict[Member, Receipts]]]:
     """What earlier epochs of this run left on the view's workers, by grid and block, the fullest first."""
     found: dict[Grid, dict[int, dict[Member, Receipts]]] = defaultdict(lambda: defaultdict(dict))
     reports = [
-        (opened.drafts.grid, block, node, receipts)
+        (drafts.grid, block, node, receipts)
         for node, opened in view.opened.items()
-        if opened.drafts and opened.drafts.run == view.writer.record.reading
-        for block, receipts in opened.drafts.receipts.items()
+        for drafts in [opened.key_drafts if of_keys else opened.drafts]
+        if drafts and drafts.run == view.writer.record.reading
+        for block, receipts in drafts.receipts.items()
     ]
     for grid, block, node, receipts in sorted(
         reports, key=lambda each: (not each[-1].are_complete(), -each[-1].rows)
@@ -57,33 +73,60 @@ def place_twins(view: View, grid: Grid) -> list[Member]:
 
 
 async def shuffle(
-    view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int], twins: Sequence[Member] = ()
+    view: View,
+    inputs: Inputs,
+    grid: Grid,
+    blocks: Sequence[int],
+    twins: Sequence[Member] = (),
+    vocabularies: dict[int, Labels] | None = None,
 ) -> None:
-    """Completes the placed blocks. Pieces go to whichever node is free and can read them."""
-    spec, pieces, drafts = view.spec, pieces_of(inputs), drafted(view)[grid]
+    """Completes the placed blocks."""
+    pieces, rows = len(pieces_of(inputs)), rows_of(inputs)
+    form = replace(RowFormat.for_rows(inputs.schema, grid, pieces, rows), vocabularies=vocabularies or {})
     placed = {block: view.blocks[block] for block in blocks}
     placed |= {~block: node for block, node in enumerate(twins) if node != placed[block]}
+    holders: dict[int, Member] = {}
+    if form.settling == Settling.ADD_EQUALS and _lacking(view, form, placed):
+        begun = drafted(view, of_keys=True)
+        count = max(begun, key=lambda each: len(begun[each]), default=grid).blocks
+        keys = RowFormat.for_keys(inputs.schema, count, pieces, rows)
+        spare = itertools.cycle(view.blocks)
+        holders = {block: next(iter(begun[keys.grid][block]), next(spare)) for block in range(count)}
+        await _complete(view, inputs, keys, holders, [])
+    await _complete(view, inputs, form, placed, sorted({node.address for node in holders.values()}))
+
+
+def _lacking(view: View, form: RowFormat, placed: Mapping[int, Member]) -> list[Owed]:
+    drafts = drafted(view, form.is_of_keys)[form.grid]
     receipts = {
-        name: drafts[max(name, ~name)].get(node) or Receipts.none(len(pieces))
+        name: drafts[max(name, ~name)].get(node) or Receipts.none(form.pieces)
         for name, node in placed.items()
     }
     # Nothing is read for twins alone.
-    work = [] if all(receipts[b].are_complete() for b in blocks) else list(owed(len(pieces), receipts))
+    is_done = all(own.are_complete() for name, own in receipts.items() if name >= 0)
+    return [] if is_done else list(owed(form.pieces, receipts))
+
+
+async def _complete(
+    view: View, inputs: Inputs, form: RowFormat, placed: Mapping[int, Member], key_holders: list[str]
+) -> None:
+    """Pieces go to whichever node is free and can read them."""
+    spec, pieces, work = view.spec, pieces_of(inputs), _lacking(view, form, placed)
     queues_of = _queues(view, pieces, work)
 
     view.go_on("loading")
     prepare = m.Prepare(
         view.epoch,
         view.writer.record.reading,
-        inputs.schema,
+        form,
         spec.options,
         spec.settings.loss,
-        grid,
-        len(pieces),
-        packing.pack(({name: node.address for name, node in placed.items()}, view.mesh)),
+        packing.pack(({name: node.address for name, node in placed.items()}, view.mesh, key_holders)),
         max(opened.read_patience_s for opened in view.opened.values()),
         squeeze=not placement.share_a_host(view.members),
         compares=view.writer.record.rereads >= MOST_REREADS,
+        is_direct=form.rows >= ROWS_FOR_A_CONNECTION * len(view.members) ** 2
+        and len(view.members) <= MOST_DIRECT_NODES,
     )
 
     sizes = [source.file.rows / source.file.pieces for source, _ in pieces]
@@ -98,8 +141,8 @@ async def shuffle(
     def next_request(queue: deque[Owed]) -> m.Shuffle:
         taken = _take(queue, sizes, bundle_rows)
         orders = tuple(m.ReadOrder(*pieces[each.piece], each.piece, each.start) for each in taken)
-        wanting = taken[0].blocks
-        return m.Shuffle(view.epoch, next(bundles), orders, wanting if len(wanting) < len(placed) else None)
+        wanting = taken[0].blocks if len(taken[0].blocks) < len(placed) else None
+        return m.Shuffle(view.epoch, next(bundles), orders, wanting, form.is_of_keys)
 
     async def feed(node: Member) -> None:
         nonlocal read

@@ -15,21 +15,18 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.tensor import needs
+from elastic_cp.tensor.calendar import DayHours, joined_hours
 from elastic_cp.tensor.closed_dates import missing_days, require_dates
 from elastic_cp.tensor.grid import choose_grid, threads_for
+from elastic_cp.tensor.hours import hours_of_batch
 from elastic_cp.tensor.input import files as input_files
 from elastic_cp.tensor.input import manifests
-from elastic_cp.tensor.input.overlaps import refuse_scattered
 from elastic_cp.tensor.input.reading import (
-    FirstBad,
     Piece,
-    pieces_of,
-    read_joined,
-    read_piece,
     read_schemas,
-    read_whole,
 )
 from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.local_input import LocalInput
 from elastic_cp.tensor.numerals import refuse_pairs
 from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.survey import (
@@ -86,6 +83,8 @@ class Inspection(msgspec.Struct, frozen=True, kw_only=True):
     rows_read: int
     dropped: int
     """Incomplete rows among those read."""
+    superseded: int = 0
+    """Rows that a later one with their key replaces. They are among no other figure's rows."""
     complete: bool
     """Whether every row was read and checked. If so, `rows`, `dropped` and `rows_by_day` are exact."""
     files: tuple[FileFacts, ...]
@@ -116,18 +115,18 @@ def inspect(
     manifests.check_here(patterns, files, options)
     with resources.thread_pool(min(resources.cores(), _MOST_THREADS)) as pool:
         schema = read_schemas(files, options, pool)
-        pieces = pieces_of(files)
+        pieces = (source := LocalInput(files, schema, options, first_bad, pool)).pieces
         share = min(1, rows_read / max(1, sum(file.rows for file in files)))
         chosen = np.linspace(0, len(pieces), math.ceil(len(pieces) * share), endpoint=False).astype(int)
-        census = _Census(schema, options, first_bad, rows_read)
+        census = _Census(source, schema, options, rows_read)
         list(pool.map(lambda index: census.read(pieces[index]), chosen))
         if not census.complete(files):
             list(pool.map(census.sketch, pieces))
             list(pool.map(census.seek_lists, pieces))
+        census.refuse_two_spellings()
+        source.refuse_repeats()
     options.require_lists_used(census.seen)
-    require_dates(census.seen.hours, options)
-    census.refuse_two_spellings()
-    refuse_scattered(schema, census.seen.sightings)
+    require_dates(census.hours, options)
     return census.report(files, Settings(rank=rank, loss=loss), nodes)
 
 
@@ -178,8 +177,8 @@ class _LabelCounts:
 class _Census:
     """What the reading threads have seen so far, in memory that does not grow with the rows."""
 
-    def __init__(self, schema: Schema, options: InputOptions, first_bad: FirstBad, rows_a_piece: int) -> None:
-        self._schema, self._options, self._first_bad = schema, options, first_bad
+    def __init__(self, source: LocalInput, schema: Schema, options: InputOptions, rows_a_piece: int) -> None:
+        self._source, self._schema, self._options = source, schema, options
         self._rows_a_piece = rows_a_piece
         timed = [schema.dated_mode] if schema.dated_mode else []
         days = [replace(mode, kind="text", time_part="date", declared=None) for mode in timed]
@@ -190,30 +189,27 @@ class _Census:
         self._pieces: Counter[str] = Counter()
         self._dropped = 0
         self.seen = NOTHING_SEEN
+        self.hours: DayHours = ()
         self._value_range = math.inf, -math.inf
         self._lock = threading.Lock()
 
     def read(self, piece: Piece) -> None:
-        joined = piece.run and read_joined(piece.run, self._with_days, self._options, self._first_bad)
-        if not joined:
-            for file in piece.run or [piece.file]:
-                self._read_alone(file, piece.number)
-            return
-        self._add(joined.batch)
-        with self._lock:
-            self._rows.update({file.path: rows for file, rows in zip(piece.run, joined.rows, strict=True)})
-            self._pieces.update(file.path for file in piece.run)
-
-    def _read_alone(self, file: InputFile, piece: int) -> None:
-        rows = 0
-        for batch in read_piece(file, piece, self._with_days, self._options, self._first_bad):
-            if rows > self._rows_a_piece:
+        files, first = piece.run or [piece.file], self._source.first_pieces[piece.file.path]
+        rows = np.zeros(len(files), np.int64)
+        for placed in self._source.read(piece, self._with_days):
+            if not piece.run and rows[0] > self._rows_a_piece:
                 return  # A compressed file is one piece, however long.
-            rows += len(batch.values)
-            self._add(batch)
+            self._add(batch := placed.batch)
+            self._source.note(placed, self._with_days)
+            if isinstance(placed.file, int):
+                rows[placed.file - first] += len(batch.values)
+            else:
+                np.add.at(
+                    rows, (placed.file if batch.kept_at is None else placed.file[batch.kept_at]) - first, 1
+                )
         with self._lock:
-            self._rows[file.path] += rows
-            self._pieces[file.path] += 1
+            self._rows.update({file.path: own for file, own in zip(files, rows.tolist(), strict=True)})
+            self._pieces.update(file.path for file in files)
 
     def sketch(self, piece: Piece) -> None:
         """A sample cannot count a long mode: in files sorted by rider, it never meets a rider twice."""
@@ -224,19 +220,17 @@ class _Census:
         ]
         if not long:
             return
-        schema = replace(self._schema, landmarks=())
-        schema = schema.led_by([mode for mode, _ in long], only=not self._options.may_drop_rows)
+        schema = self._schema.led_by([mode for mode, _ in long], only=not self._options.may_drop_rows)
         schema = replace(schema, value=schema.value if self._options.drop_incomplete else None)
-        for batch in read_whole(piece, schema, self._options, self._first_bad):
-            for (_, counts), column in zip(long, batch.labels, strict=False):
+        for placed in self._source.read(piece, schema):
+            for (_, counts), column in zip(long, placed.batch.labels, strict=False):
                 counts.sketch(Labels.from_arrow(column))
 
     def seek_lists(self, piece: Piece) -> None:
         """A fit refuses a list that matches no row, and a sample may miss the few rows that it matches."""
-        if self._options.unused_lists(self.seen) or missing_days(self.seen.hours, self._options):
-            for batch in read_whole(piece, self._schema, self._options, self._first_bad):
-                with self._lock:
-                    self.seen |= batch.seen
+        if self._options.unused_lists(self.seen) or missing_days(self.hours, self._options):
+            for placed in self._source.read(piece, self._schema):
+                self._note(placed.batch)
 
     def refuse_two_spellings(self) -> None:
         refuse_pairs(self._schema.modes, (counts.labels for counts in self._counts), self.seen)
@@ -244,10 +238,16 @@ class _Census:
     def complete(self, files: list[InputFile]) -> bool:
         return all(map(self._was_read, files))
 
+    def _note(self, batch: Batch) -> None:
+        hours = hours_of_batch(batch)
+        with self._lock:
+            self.seen |= batch.seen
+            self.hours = joined_hours(self.hours + hours)
+
     def _add(self, batch: Batch) -> None:
+        self._note(batch)
         with self._lock:
             self._dropped += batch.dropped
-            self.seen |= batch.seen
         if not len(batch.values):
             return
         for counts, column in zip(self._counts, batch.labels, strict=True):
@@ -285,6 +285,7 @@ class _Census:
             rows=rows,
             rows_read=seen.rows,
             dropped=self._dropped,
+            superseded=len(self._source.superseded.positions),
             complete=complete,
             files=file_facts,
             rows_by_day=dict(days),

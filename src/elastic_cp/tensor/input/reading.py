@@ -5,8 +5,12 @@ from concurrent.futures import Executor
 from contextlib import suppress
 from typing import NamedTuple
 
+import pyarrow as pa
+from msgspec.structs import replace
+
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input import openings, other_columns, overlaps, small_files
+from elastic_cp.tensor.input import small_files
+from elastic_cp.tensor.input.columns import doubts, samples
 from elastic_cp.tensor.input.columns.agreement import merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.columns.rows import FirstBad, batches
@@ -33,9 +37,8 @@ __all__ = [
 
 class Joined(NamedTuple):
     batch: Batch
-    rows: list[int]
-    dropped: list[int]
-    """Both by file."""
+    lines: list[int]
+    """The rows that were read of each file."""
 
 
 class Piece(NamedTuple):
@@ -65,7 +68,7 @@ def read_schema(file: InputFile, options: InputOptions) -> Schema | None:
     with unchanged(file):
         table = _with_partitions(open_table(file.path, options), file, options)
         schema = choose_schema(table, options)
-        return openings.of_file(table, file, schema, options) if schema and schema.modes else schema
+        return _with_others(schema, table) if schema and schema.modes else schema
 
 
 def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Schema | None:
@@ -74,8 +77,10 @@ def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Sch
         joined, lines = small_files.joined(files, options)
         table = _with_partitions(joined, files[0], options)
         schema = choose_schema(table, options)
-        if schema and not schema.doubt and not any(map(_needs_each_file, schema.modes)):
-            return openings.of_run(table, files, lines, schema, options)
+        cells = _first_cells(table)
+        is_whole = all(len(own) == sum(lines) for own in cells.values())
+        if schema and is_whole and not schema.doubt and not any(map(_needs_each_file, schema.modes)):
+            return _with_others(schema, table, cells)
     return None
 
 
@@ -94,14 +99,19 @@ def read_schemas(
             return [(run[0], schema)]
         return [(file, schema) for file in run if (schema := read_schema(file, options))]
 
-    if not is_refit:
+    if not (is_refit or options.key):
         refuse_twins({file: full_hash(file, None) for file in suspected_twins(files)})
     described = pool.map(describe, small_files.runs(files, lambda file: file))
     return merge_schemas([pair for pairs in described for pair in pairs], options, fitted, is_refit=is_refit)
 
 
 def read_piece(
-    file: InputFile, piece: int, schema: Schema, options: InputOptions, first_bad: FirstBad
+    file: InputFile,
+    piece: int,
+    schema: Schema,
+    options: InputOptions,
+    first_bad: FirstBad,
+    also: Sequence[str] = (),
 ) -> Iterator[Batch]:
     """The piece's rows in order. They can be trusted only once the iterator ends without an error."""
     if not 0 <= piece < file.pieces:
@@ -109,7 +119,7 @@ def read_piece(
     with unchanged(file):
         table = _with_partitions(open_table(file.path, options), file, options)
         if table.rows:
-            yield from batches(table, piece, schema, options, first_bad, alone=file)
+            yield from batches(table, piece, schema, options, first_bad, also)
 
 
 def read_joined(
@@ -119,14 +129,34 @@ def read_joined(
     try:
         joined, lines = small_files.joined(files, options)
         table = _with_partitions(joined, files[0], options)
-        also = other_columns.names_for_a_run(table, schema)
-        found = list(batches(table, 0, schema, options, first_bad, also=also))
+        found = list(batches(table, 0, schema, options, first_bad))
     except InputError:
         return None
-    kept = small_files.rows_by_file(found, lines)
-    if kept is None or isinstance(batch := overlaps.search(found[0], schema, files, kept), overlaps.Overlap):
-        return None
-    return Joined(batch, kept, [total - rows for total, rows in zip(lines, kept, strict=True)])
+    # No file has more rows than lines. So if the totals agree, the lines tell whose each row is.
+    return Joined(found[0], lines) if len(found) == 1 and found[0].rows_read == sum(lines) else None
+
+
+def _first_cells(table: Table) -> dict[str, pa.Array]:
+    """Of delimited text."""
+    names = list(table.stored.untyped)
+    return (samples.first_rows(table, names) if names else None) or {}
+
+
+def _with_others(schema: Schema, table: Table, cells: dict[str, pa.Array] | None = None) -> Schema:
+    used = {name.lower() for mode in schema.modes for name in (*mode.sources, schema.value) if name}
+    names = [name.lower() for name in table.types]
+    others = tuple(
+        name
+        for name, kind in zip(names, table.types.values(), strict=True)
+        if name not in used
+        and names.count(name) == 1
+        and not (pa.types.is_nested(kind) or doubts.INDEX_NAME.fullmatch(name))
+    )
+    cells = cells or (_first_cells(table) if others else {})
+    numbering = (name.lower() for name, own in cells.items() if samples.counts_rows(own, table.stored.files))
+    return replace(
+        schema, others=others, numbering=tuple(numbering), is_one_table=table.stored.is_cut_from_memory
+    )
 
 
 def _needs_each_file(mode: Mode) -> bool:

@@ -8,14 +8,12 @@ one, so that the message names the right file and line.
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
-import numpy as np
-
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input.files import SMALL_BYTES, small_contents
 from elastic_cp.tensor.input.formats import DELIMITED, open_table, suffix_of
 from elastic_cp.tensor.input.formats.delimited import DelimitedTable
 from elastic_cp.tensor.input.formats.lines import TextFile, decompressed
-from elastic_cp.tensor.source import Batch, InputFile, InputOptions
+from elastic_cp.tensor.source import InputFile, InputOptions
 
 T = TypeVar("T")
 
@@ -62,15 +60,6 @@ def joined(files: Sequence[InputFile], options: InputOptions) -> tuple[Delimited
         raise InputError(f"the files after {first.path} change its header")
     whole.files = len(files)
     return whole, lines
-
-
-def rows_by_file(batches: Sequence[Batch], lines: Sequence[int]) -> list[int] | None:
-    """How many of the joined table's kept rows each file has, if its lines tell."""
-    # No file has more rows than lines. So if the totals agree, the lines tell whose each row is.
-    if len(batches) != 1 or len(batches[0].values) + batches[0].dropped != sum(lines):
-        return None
-    kept_at, bounds = batches[0].kept_at, np.cumsum([0, *lines])
-    return list(lines if kept_at is None else np.diff(np.searchsorted(kept_at, bounds)).tolist())
 
 
 def _is_small(file: InputFile) -> bool:

@@ -8,7 +8,6 @@ from itertools import islice
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input import overlaps
 from elastic_cp.tensor.input.columns.doubts import advice, of_price
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
@@ -49,8 +48,8 @@ def merge_schemas(
                 f"{_describe(first)} against {_describe(schema)}"
             )
     _refuse_lone_rows(rowless, first_file, first)
-    if not is_refit:
-        _refuse_overlaps(found, options)
+    if not (is_refit or options.key):
+        _refuse_two_formats(found)
     modes, constant = [], {mode.name.lower() for mode in first.modes}
     constant -= {
         mode.name.lower() for _, own in found for mode in own.modes if not _evidence(mode).is_constant
@@ -72,11 +71,16 @@ def merge_schemas(
             f"the input has the modes {', '.join(names)}, but the result has {', '.join(fitted)}"
         )
     key = (_merge_key([(file, own.key[at]) for file, own in found], options) for at in range(len(first.key)))
-    merged = Schema(modes=tuple(modes), value=first.value, key=tuple(key))
-    is_settled = is_refit or (fitted is None and options.reader_edition < 5)
-    marks = () if is_settled or options.allow_overlap else overlaps.chosen([own for _, own in found], merged)
-    is_one_file = len(found) == 1 and all(mark.path == marks[0].path for mark in marks)
-    return merged if is_one_file else replace(merged, landmarks=marks)
+    others = set.intersection(*(set(own.others) for _, own in found))
+    if len(found) > 1:
+        others -= set.intersection(*(set(own.numbering) for _, own in found))
+    return Schema(
+        modes=tuple(modes),
+        value=first.value,
+        key=tuple(key),
+        others=tuple(sorted(others)),
+        is_one_table=all(own.is_one_table for _, own in found),
+    )
 
 
 def _alike(name: str, modes: dict[str, Mode]) -> Mode:
@@ -99,28 +103,17 @@ def _refuse_lone_rows(rowless: Found, other: InputFile, schema: Schema) -> None:
             )
 
 
-def _refuse_overlaps(found: Found, options: InputOptions) -> None:
-    """Two formats of one table have the same name in one folder, or open with the same entries.
-
-    So do a table and the first of the parts that it was split into. The columns that are not fitted have no
-    say here: a copy may have another time of export.
-    """
-    seen: dict[object, InputFile] = {}
-    for file, schema in found:
+def _refuse_two_formats(found: Found) -> None:
+    """Two formats of one table have the same name in one folder."""
+    seen: dict[str, InputFile] = {}
+    for file, _ in found:
         suffix = table_suffix(file.path)
-        stem = file.path[: file.path.lower().rindex(suffix)] if suffix else file.path
-        for key in [stem, *([(schema.opening, file.partitions)] if schema.opening else [])]:
-            other = seen.setdefault(key, file)
-            if table_suffix(other.path) != suffix:
-                raise InputError(
-                    f"{other.path} and {file.path} look like one table in two formats, whose entries would "
-                    f"count twice; name one kind, as in '{os.path.dirname(file.path)}/*{suffix}'"
-                )
-            if key != stem and other != file and schema.opening_is_long and not options.allow_overlap:
-                raise InputError(
-                    f"{other.path} and {file.path} begin with the same entries, so one may be a copy or a "
-                    f"part of the other. Leave it out, or {overlaps.ADD_THEM_UP}"
-                )
+        other = seen.setdefault(file.path[: file.path.lower().rindex(suffix)] if suffix else file.path, file)
+        if table_suffix(other.path) != suffix:
+            raise InputError(
+                f"{other.path} and {file.path} look like one table in two formats, whose entries would "
+                f"count twice; name one kind, as in '{os.path.dirname(file.path)}/*{suffix}'"
+            )
 
 
 def _refuse_nearly_unique(views: _Views, schema: Schema) -> None:
@@ -261,6 +254,7 @@ def _merge_mode(views: _Views, options: InputOptions) -> Mode:
         declared=declared,
         time_part=modes[0].time_part if all(mode.time_part for mode in modes) else None,
         date_order=next((mode.date_order for mode in modes if mode.date_order), None),
+        by_minute=any(mode.by_minute for mode in modes),
         as_hex=any(mode.as_hex for mode in modes),
         keeps_zeros_apart=any(_evidence(mode).keeps_zeros_apart for mode in modes),
         evidence=None,

@@ -13,13 +13,11 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
-from elastic_cp.tensor.calendar import DayHours
-from elastic_cp.tensor.input import other_columns, overlaps
 from elastic_cp.tensor.input.columns import cells, listed_dates, samples
-from elastic_cp.tensor.input.columns.timestamps import DAY_S, hours_in, local_seconds, time_labels, with_clock
+from elastic_cp.tensor.input.columns.timestamps import DAY_S, instants, local_seconds, time_labels, with_clock
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.numerals import signs_in
-from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema, Seen
+from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.spellings import TWO_SPELLINGS, tidied, without_idle_zeros, words_of
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
@@ -32,16 +30,9 @@ def batches(
     schema: Schema,
     options: InputOptions,
     first_bad: FirstBad,
-    *,
-    most: int = 0,
-    alone: InputFile | None = None,
     also: Sequence[str] = (),
 ) -> Iterator[Batch]:
-    """With `most`, only that many rows from the start of each small chunk.
-
-    `alone` is the table's file, if its rows are to be refused where another file has them too.
-    `also` names the columns for `Batch.others`.
-    """
+    """`also` names the columns for `Batch.others`."""
     names = [name for mode in (*schema.modes, *schema.key) for name in mode.sources]
     names += [schema.value] if schema.value else []
     own = {name: table.find(name) for name in names}
@@ -50,20 +41,15 @@ def batches(
     if dated and (rows := table.rows_if_outside(piece, own[dated.source], options.since, options.until)):
         yield Batch(_no_labels(schema.modes), np.empty(0), rows, np.empty(0, np.intp))
         return
-    unfitted = other_columns.Piece(table, piece) if alone else None
-    rows_before = 0
-    for chunk in table.chunks(piece, list(dict.fromkeys([*own.values(), *also])), small=bool(most)):
-        named = Chunk({name: chunk.columns[own[name]][: most or None] for name in names}, chunk.place)
+    others = {name: table.find(name) for name in also}
+    for chunk in table.chunks(piece, list(dict.fromkeys([*own.values(), *others.values()]))):
+        named = Chunk({name: chunk.columns[own[name]] for name in names}, chunk.place)
         for start in range(0, len(named.columns[names[0]]), BATCH_ROWS):
             some = _Rows(table, named, start, options)
-            found: Batch | overlaps.Overlap = (batch := some.batch(schema, first_bad))
-            if alone:
-                in_piece = partial(some.numbers, rows_before)
-                found = overlaps.search(batch, schema, [alone], [len(batch.values)], unfitted, in_piece)
-            if isinstance(found, overlaps.Overlap):
-                raise overlaps.refusal(some.place(found.row), found.landmark)
-            yield dataclasses.replace(found, others=some.kept_of(chunk, also)) if also else found
-        rows_before += len(named.columns[names[0]])
+            batch = some.batch(schema, first_bad)
+            yield dataclasses.replace(
+                batch, others={name: some.kept_of(chunk.columns[others[name]]) for name in also}
+            )
 
 
 def _no_labels(modes: Sequence[Mode]) -> list[pa.Array]:
@@ -118,9 +104,6 @@ class _Rows:
             )
         labels = list(map(self._labels, schema.modes))
         values = self._values(schema.value, first_bad)
-        hours: DayHours = ()
-        if dated := schema.dated_mode:
-            hours = hours_in(self._seconds[dated.name], None if schema.value is None else values)
         signs = (
             signs_in(mode, own)
             for mode, own in zip(schema.modes, labels, strict=True)
@@ -128,16 +111,14 @@ class _Rows:
             and mode.kind == "text"
             and not (mode.time_part or mode.as_hex or options.exact_labels)
         )
-        seen = Seen(hours, lists, frozenset(filter(None, signs)))
-        return Batch(labels, values, *dropped, seen, self._seconds, keys, keyed_at)
+        seen = Seen(lists, frozenset(filter(None, signs)))
+        dated_by = schema.dated_mode.name if schema.dated_mode else None
+        return Batch(labels, values, *dropped, seen, self._seconds, keys, keyed_at, dated_by)
 
-    def numbers(self, first: int, rows: np.ndarray) -> np.ndarray:
-        """Of some of the batch's rows, if the chunk's first row has the number `first`."""
-        return np.asarray(first + self._start + (rows if self._kept is None else self._kept[rows]))
-
-    def kept_of(self, chunk: Chunk, names: Sequence[str]) -> dict[str, pa.Array]:
-        rows = self.numbers(0, np.arange(self._count))
-        return {name: chunk.columns[name].take(as_arrow(rows)) for name in names}
+    def kept_of(self, column: pa.Array) -> pa.Array:
+        """Of a column of the chunk."""
+        own = column[self._start : self._start + BATCH_ROWS]
+        return own if self._kept is None else own.take(as_arrow(self._kept))
 
     def _drop_incomplete(self, names: Collection[str], value: str | None) -> None:
         gaps = {
@@ -213,6 +194,8 @@ class _Rows:
 
     def _read_labels(self, mode: Mode) -> pa.Array:
         with self._column(mode.source) as column:
+            if mode.time_part == INSTANT:
+                return as_arrow(instants(column, mode.date_order, self._options))
             if mode.time_part is not None:
                 if mode.clock_column:
                     column = with_clock(column, self._columns[mode.clock_column])
@@ -220,7 +203,7 @@ class _Rows:
                 if mode.whole_days and (timed := seconds % DAY_S != 0).any():
                     advice = f"say {mode.source}:date in --modes to fit days, or write every cell with a time"
                     raise cells.BadCell(int(timed.argmax()), f"a time of day among dates; {advice}")
-                self._seconds[mode.name] = seconds
+                self._seconds[mode.name] = seconds // 60 * 60 if mode.by_minute else seconds
                 return time_labels(seconds, mode.time_part)
             if self._wary and mode.as_hex and not is_bytes(self._table.types[self._table.find(mode.source)]):
                 return cells.hex_digits(column)

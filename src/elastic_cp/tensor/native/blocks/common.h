@@ -21,10 +21,10 @@
 #define VECTORISED
 #endif
 
-enum { MAX_MODES = 8, TILE = 256 /* rows handled together, in the first-level cache */ };
+enum { MAX_MODES = 8, STRIP = 256 /* rows handled together, in the first-level cache */ };
 
 /* What exported functions return. Mirrored in bindings.py. */
-typedef enum { OK, NO_MEMORY, TOO_MANY_LABELS, MALFORMED } Status;
+typedef enum { OK, NO_MEMORY, TOO_MANY_LABELS, MALFORMED, TOO_MANY_ROWS } Status;
 
 #define TRY(call)                          \
     do {                                   \
@@ -33,6 +33,8 @@ typedef enum { OK, NO_MEMORY, TOO_MANY_LABELS, MALFORMED } Status;
     } while (0)
 
 INLINE int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
+
+INLINE int64_t larger(int64_t a, int64_t b) { return a > b ? a : b; }
 
 INLINE int bits_for(uint64_t largest) { return largest ? 64 - __builtin_clzll(largest) : 0; }
 
@@ -52,10 +54,25 @@ INLINE uint64_t hash_integer(uint64_t x) {
     return x ^ (x >> 31);
 }
 
+/* A cheap hash for tables in memory. */
+INLINE uint64_t fold(uint64_t x) {
+    unsigned __int128 product = (unsigned __int128)x * 0x9e3779b97f4a7c15;
+    uint64_t folded = (uint64_t)product ^ (uint64_t)(product >> 64);
+    return folded ^ folded >> 32;
+}
+
 typedef struct {
     const uint8_t *bytes;
     size_t length;
 } Text;
+
+INLINE bool same_text(Text a, Text b) {
+    if (a.length != b.length) return false;
+    if (a.length < 8) return !memcmp(a.bytes, b.bytes, a.length);
+    uint64_t differs = load(a.bytes + a.length - 8, 8) ^ load(b.bytes + a.length - 8, 8);
+    for (size_t at = 0; at + 8 < a.length; at += 8) differs |= load(a.bytes + at, 8) ^ load(b.bytes + at, 8);
+    return !differs;
+}
 
 INLINE uint64_t hash_text(Text text) {
     const uint8_t *bytes = text.bytes;
@@ -112,10 +129,10 @@ static inline void buffer_free(Buffer *buffer) {
 /* Makes room for `bytes`, keeping the first `kept`. */
 static inline Status buffer_reserve(Buffer *buffer, size_t bytes, size_t kept) {
     if (buffer->data && bytes <= buffer->capacity) return OK;
-    Buffer larger = {.capacity = 2 * bytes + 4096};
-    if (!(larger.data = allocate(larger.capacity))) return NO_MEMORY;
-    if (buffer->data) memcpy(larger.data, buffer->data, kept);
+    Buffer grown = {.capacity = 2 * bytes + 4096};
+    if (!(grown.data = allocate(grown.capacity))) return NO_MEMORY;
+    if (buffer->data) memcpy(grown.data, buffer->data, kept);
     buffer_free(buffer);
-    *buffer = larger;
+    *buffer = grown;
     return OK;
 }

@@ -13,6 +13,12 @@ VECTORISED Status labels_hash(const Labels *labels, uint64_t *hashes) {
     return OK;
 }
 
+/* Makes each of `hashes` that of its row with one more column. */
+VECTORISED Status labels_extend_hashes(uint64_t *restrict hashes, const uint64_t *more, int64_t count) {
+    for (int64_t i = 0; i < count; i++) hashes[i] = hash_integer(hashes[i]) ^ more[i];
+    return OK;
+}
+
 /* Copies the chosen texts to `text`, at `offsets`. */
 Status labels_take(const Labels *labels, const int64_t *chosen, int64_t count, const int64_t *offsets,
                    uint8_t *text) {
@@ -22,12 +28,12 @@ Status labels_take(const Labels *labels, const int64_t *chosen, int64_t count, c
 }
 
 static Status encode(Table *table, const Labels *labels, uint32_t *codes, int64_t *firsts) {
-    for (int64_t start = 0; start < labels->count; start += TILE) {
-        int count = smaller(TILE, labels->count - start);
+    for (int64_t start = 0; start < labels->count; start += STRIP) {
+        int count = smaller(STRIP, labels->count - start);
         int64_t next_code = table->count;
         if (labels->text) {
-            Text texts[TILE];
-            uint64_t hashes[TILE];
+            Text texts[STRIP];
+            uint64_t hashes[STRIP];
             for (int i = 0; i < count; i++) texts[i] = text_at(labels, start + i);
             TRY(table_add_texts(table, texts, count, hashes, codes + start));
         } else {
@@ -50,15 +56,10 @@ Status labels_encode(const Labels *labels, uint32_t *codes, int64_t *firsts, int
 }
 
 /* Hashes again, so that a label's part is independent of its shard, its row, and its part in other modes. */
-VECTORISED Status labels_parts_by_hash(const Labels *labels, int64_t mode, int64_t part_count,
-                                       uint32_t *parts) {
-    uint64_t salt = hash_integer(mode), hashes[TILE];
-    for (int64_t start = 0; start < labels->count; start += TILE) {
-        int count = smaller(TILE, labels->count - start);
-        hash_some(labels, start, count, hashes);
-        for (int i = 0; i < count; i++)
-            parts[start + i] = (hash_integer(hashes[i] ^ salt) >> 32) * part_count >> 32;
-    }
+VECTORISED Status labels_parts_by_hash(const uint64_t *hashes, int64_t count, int64_t mode, int64_t part_count,
+                                       uint32_t *restrict parts) {
+    uint64_t salt = hash_integer(mode);
+    for (int64_t i = 0; i < count; i++) parts[i] = (hash_integer(hashes[i] ^ salt) >> 32) * part_count >> 32;
     return OK;
 }
 

@@ -62,6 +62,8 @@ VECTORISED __attribute__((noinline)) static void sort_pass(const uint64_t *from,
                                                            int words, int word, int shift, int bits) {
     if (count <= RANKED_KEYS && words == 1)
         move_by_rank(from, to, count, 1, 0, shift, bits);
+    else if (count <= RANKED_KEYS && words == 2)
+        move_by_rank(from, to, count, 2, word, shift, bits);
     else if (count <= RANKED_KEYS)
         move_by_rank(from, to, count, words, word, shift, bits);
     else if (words == 1)
@@ -97,7 +99,7 @@ static uint64_t *sort_from(const KeyShape *shape, uint64_t *keys, uint64_t *spar
     }
 
     done += bits;
-    if (done == shape->sorted_bits[word] && word == words - 1) return keys;
+    if (done == shape->sorted_bits[word] && (word == words - 1 || !shape->sorted_bits[word + 1])) return keys;
     for (int64_t start = 0, end; start < count; start = end) {
         uint64_t *ties = keys + start * words;
         for (end = start + 1; end < count && !((keys[end * words + word] ^ ties[word]) >> lowest);) end++;

@@ -3,7 +3,7 @@
 
 #include "common.h"
 
-enum { MAX_WORDS = 5 /* eight indices of 32 bits, and a float64 */ };
+enum { MAX_WORDS = 32 };
 
 typedef struct {
     int words;

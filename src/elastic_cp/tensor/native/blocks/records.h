@@ -1,14 +1,13 @@
 /* Records: rows of unsigned fields, each as few bits wide as its column needs.
  *
- * Neighbouring rows of one slice are a group. Its head is a record of the slice and the number of rows, and
- * each row's body a record of the other modes and the value. Records are read and written as whole words, so
- * every list of them is followed by PADDING bytes. */
+ * Neighbouring rows of one slice are a group. Its head is a record of the slice's label and the number of rows,
+ * and each row's body a record of all else. Records are read and written as whole words, so every list of them
+ * is followed by PADDING bytes. */
 #pragma once
 
 #include "common.h"
 
-enum { PADDING = 8, MAX_FIELDS = MAX_MODES + 1 };
-enum { SLICE, LENGTH, HEAD_FIELDS };
+enum { PADDING = 8, MAX_FIELDS = 40 };
 
 /* A field holds its column's number minus `base`. */
 typedef struct {
@@ -23,14 +22,14 @@ typedef struct {
 } Place;
 
 typedef struct {
-    int words;
+    int fields, words;
     int64_t stride;
     int offsets[MAX_FIELDS]; /* of each word in a record */
     Place places[MAX_FIELDS];
 } Packing;
 
-/* A tile of records, by word. */
-typedef uint64_t Words[MAX_FIELDS][TILE];
+/* A strip of records, by word. */
+typedef uint64_t Words[MAX_FIELDS][STRIP];
 
 /* Where a list of groups is being written. */
 typedef struct {
@@ -40,12 +39,7 @@ typedef struct {
 /* A value's width names its type, and each type holds all the values of the narrower ones. */
 enum { UINT8 = 1, UINT16 = 2, FLOAT32 = 4, FLOAT64 = 8 };
 
-INLINE int type_with(int64_t bits) { return bits <= 8 ? UINT8 : bits <= 16 ? UINT16 : bits / 8; }
-
 INLINE uint64_t low_bits(int bits) { return bits == 64 ? UINT64_MAX : ((uint64_t)1 << bits) - 1; }
-
-/* The place of a mode's field in a body. The value's is that of the mode after the last. */
-INLINE int body_field(int mode, int slice_mode) { return mode - (mode > slice_mode); }
 
 PRIVATE Packing packing_of(const Field *fields, int count);
 
@@ -85,19 +79,38 @@ INLINE uint64_t get_field(Place place, Words words, int i) {
     return (words[place.word][i] >> place.shift & place.mask) + place.base;
 }
 
+/* Of one record, whose words are side by side. */
+INLINE uint64_t field_in(const uint64_t *words, Place place) {
+    return (words[place.word] >> place.shift & place.mask) + place.base;
+}
+
 /* The field must be clear. */
 INLINE void put_field(Place place, Words words, int i, uint64_t number) {
     words[place.word][i] |= ((number - place.base) & place.mask) << place.shift;
 }
 
-/* Appends each group at the cursor of its destination, unless that is NULL. `bodies` has them in order. */
-Status records_scatter(const Field *head_fields, int64_t groups, const int64_t *slices, const uint32_t *lengths,
-                       const uint32_t *destinations, const uint8_t *bodies, int64_t body_stride,
-                       Cursor *cursors);
+INLINE void get_fields(Place place, Words words, int count, uint64_t *restrict numbers) {
+    for (int i = 0; i < count; i++) numbers[i] = get_field(place, words, i);
+}
 
-/* Undoes `records_squeeze` for `together` lists, each of which is followed by PADDING in `records`. */
-Status records_expand(const Field *fields, const int64_t *field_counts, int64_t together, const int64_t *rows,
-                      const uint8_t *squeezed, int64_t bytes, uint8_t *records);
+INLINE void put_fields(Place place, Words words, int count, const uint64_t *restrict numbers) {
+    for (int i = 0; i < count; i++) put_field(place, words, i, numbers[i]);
+}
+
+typedef struct {
+    int64_t count, head_stride, body_stride;
+    const uint8_t *heads, *bodies;
+    const uint32_t *lengths, *destinations;
+} Groups;
+
+/* Appends each group at the cursor of its destination, unless that is NULL. */
+PRIVATE void scatter_groups(const Groups *groups, Cursor *cursors);
+
+/* Returns the end of what it wrote. */
+PRIVATE uint8_t *squeeze_records(const Packing *packing, const uint8_t *records, int64_t rows, uint8_t *out);
+/* Returns the end of what it read, or NULL if that is malformed. PADDING must follow `end`. */
+PRIVATE const uint8_t *expand_records(const Packing *packing, const uint8_t *at, const uint8_t *end,
+                                      int64_t rows, uint8_t *records);
 
 typedef union {
     uint64_t bits;

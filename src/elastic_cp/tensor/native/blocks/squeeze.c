@@ -1,22 +1,22 @@
 /* Records in about half their bytes, for the network and the disk. Stored blocks keep this format.
  *
- * Each field of each TILE records is a column, of its numbers or of their differences modulo 2^bits:
+ * Each field of each STRIP records is a column, of its numbers or of their differences modulo 2^bits:
  *   a byte    bits, the width of the largest number
  *   a byte    low, plus 128 for differences
  *   low bits  of each
  *   a bit     for each, set if it has more; and then bits - low more for each of those. Not if low = bits.
  * The lowest bit comes first, and each part is filled up to a byte. Numbers wider than WIDEST take 64 bits.
- * PADDING bytes follow the last column. */
+ * A field of no bits has no column. PADDING bytes follow the last column. */
 #include "records.h"
 
-enum { DIFFERENCES = 128, TILES_A_CHOICE = 32, WIDEST = 56, LANES = 8 };
+enum { DIFFERENCES = 128, STRIPS_A_CHOICE = 32, WIDEST = 56, LANES = 8 };
 
 typedef uint64_t __attribute__((vector_size(8 * LANES), aligned(8), may_alias)) Lanes;
 
 /* Neighbours are first joined by vector instructions, as far as they fit in a word beside 7 more bits. */
 INLINE uint8_t *put_bits(uint8_t *out, const uint64_t *numbers, int64_t count, int bits) {
     if (!bits) return out;
-    uint64_t joined[2][TILE + 1], *from = joined[0], *to = joined[1], held = 0, used = 0;
+    uint64_t joined[2][STRIP + 1], *from = joined[0], *to = joined[1], held = 0, used = 0;
     for (int64_t i = 0; i < count; i++) from[i] = numbers[i] & low_bits(bits);
     if (bits > WIDEST) return (uint8_t *)memcpy(out, from, 8 * count) + 8 * count;
     uint8_t *end = out + (count * bits + 7) / 8;
@@ -69,7 +69,7 @@ INLINE uint64_t flags_at(const uint8_t *flags, int first, int count) {
 
 /* `numbers[-1]` is 0. `choice` is a column's second byte, or -1 to have it made. */
 INLINE uint8_t *put_column(uint8_t *out, const uint64_t *numbers, int count, int *choice) {
-    uint64_t any = 0, differences[TILE], highs[TILE];
+    uint64_t any = 0, differences[STRIP], highs[STRIP];
     for (int i = 0; i < count; i++) any |= numbers[i];
     int bits = bits_for(any), longer = 0;
     if (*choice < 0 || *choice & DIFFERENCES)
@@ -85,7 +85,7 @@ INLINE uint8_t *put_column(uint8_t *out, const uint64_t *numbers, int count, int
     *out++ = low | (*choice & DIFFERENCES);
     out = put_bits(out, numbers, count, low);
     if (low == bits) return out;
-    uint8_t is_longer[TILE] = {0}, *flags = out;
+    uint8_t is_longer[STRIP] = {0}, *flags = out;
     for (int64_t i = 0; i < count; i++) is_longer[i] = numbers[i] >> low != 0;
     for (int i = 0; i < count; i += 8) *out++ = load(is_longer + i, 8) * 0x0102040810204080 >> 56;
     for (int first = 0; first < count; first += 64)
@@ -101,7 +101,7 @@ INLINE const uint8_t *get_column(const uint8_t *at, const uint8_t *end, uint64_t
     if (bits > 64 || low > bits || !(at = get_bits(at + 2, end, numbers, count, low))) return NULL;
     if (low < bits) {
         const uint8_t *flags = at;
-        uint64_t highs[TILE], *high = highs, longer = 0;
+        uint64_t highs[STRIP], *high = highs, longer = 0;
         if ((count + 7) / 8 > end - at) return NULL;
         for (int first = 0; first < count; first += 64) longer += __builtin_popcountll(flags_at(flags, first, count));
         if (!(at = get_bits(at + (count + 7) / 8, end, highs, longer, bits - low))) return NULL;
@@ -114,48 +114,34 @@ INLINE const uint8_t *get_column(const uint8_t *at, const uint8_t *end, uint64_t
     return at;
 }
 
-/* Writes at `*out`, and moves that on. */
-VECTORISED static void squeeze(const Field *fields, int field_count, const uint8_t *records, int64_t rows,
-                               uint8_t **restrict out) {
-    Packing packing = packing_of(fields, field_count);
+VECTORISED static uint8_t *squeeze(const Packing *packing, const uint8_t *records, int64_t rows, uint8_t *out) {
     int choices[MAX_FIELDS];
-    uint64_t numbers[1 + TILE] = {0};
+    uint64_t numbers[1 + STRIP] = {0};
     Words words;
-    for (int64_t start = 0; start < rows; start += TILE) {
-        int count = smaller(TILE, rows - start);
-        if (start % (TILE * TILES_A_CHOICE) == 0) memset(choices, -1, sizeof choices);
-        load_words(&packing, records + start * packing.stride, count, words);
-        for (int f = 0; f < field_count; f++) {
-            Place place = packing.places[f];
+    for (int64_t start = 0; start < rows; start += STRIP) {
+        int count = smaller(STRIP, rows - start);
+        if (start % (STRIP * STRIPS_A_CHOICE) == 0) memset(choices, -1, sizeof choices);
+        load_words(packing, records + start * packing->stride, count, words);
+        for (int f = 0; f < packing->fields; f++) {
+            Place place = packing->places[f];
+            if (!place.mask) continue;
             for (int64_t i = 0; i < count; i++) numbers[1 + i] = get_field(place, words, i) - place.base;
-            *out = put_column(*out, numbers + 1, count, &choices[f]);
+            out = put_column(out, numbers + 1, count, &choices[f]);
         }
     }
+    return out;
 }
 
-/* Squeezes lists of records. Each `together` lists, which have those `field_counts`, are joined and padded. */
-Status records_squeeze(const Field *fields, const int64_t *field_counts, int64_t together, int64_t joined,
-                       const uint8_t *const *records, const int64_t *rows, uint8_t *squeezed, int64_t *ends) {
-    uint8_t *out = squeezed;
-    for (int64_t each = 0; each < joined; each++) {
-        const Field *own = fields;
-        for (int list = 0; list < together; own += field_counts[list++])
-            squeeze(own, field_counts[list], *records++, *rows++, &out);
-        out = (uint8_t *)memset(out, 0, PADDING) + PADDING;
-        ends[each] = out - squeezed;
-    }
-    return OK;
-}
-
-VECTORISED static const uint8_t *expand(const Packing *packing, int field_count, const uint8_t *at,
-                                        const uint8_t *end, int64_t rows, uint8_t *records) {
-    uint64_t numbers[TILE];
+VECTORISED static const uint8_t *expand(const Packing *packing, const uint8_t *at, const uint8_t *end,
+                                        int64_t rows, uint8_t *records) {
+    uint64_t numbers[STRIP];
     Words words;
-    for (int64_t start = 0; start < rows; start += TILE) {
-        int count = smaller(TILE, rows - start);
+    for (int64_t start = 0; start < rows; start += STRIP) {
+        int count = smaller(STRIP, rows - start);
         clear_words(packing, count, words);
-        for (int f = 0; f < field_count; f++) {
+        for (int f = 0; f < packing->fields; f++) {
             Place place = packing->places[f];
+            if (!place.mask) continue;
             if (!(at = get_column(at, end, numbers, count))) return NULL;
             for (int i = 0; i < count; i++) put_field(place, words, i, numbers[i] + place.base);
         }
@@ -164,14 +150,26 @@ VECTORISED static const uint8_t *expand(const Packing *packing, int field_count,
     return at;
 }
 
-Status records_expand(const Field *fields, const int64_t *field_counts, int64_t together, const int64_t *rows,
-                      const uint8_t *squeezed, int64_t bytes, uint8_t *records) {
+uint8_t *squeeze_records(const Packing *packing, const uint8_t *records, int64_t rows, uint8_t *out) {
+    return squeeze(packing, records, rows, out);
+}
+
+const uint8_t *expand_records(const Packing *packing, const uint8_t *at, const uint8_t *end, int64_t rows,
+                              uint8_t *records) {
+    return expand(packing, at, end, rows, records);
+}
+
+Status records_squeeze(const Field *fields, int64_t field_count, const uint8_t *records, int64_t rows,
+                       uint8_t *squeezed, int64_t *bytes) {
+    Packing packing = packing_of(fields, field_count);
+    *bytes = (uint8_t *)memset(squeeze(&packing, records, rows, squeezed), 0, PADDING) + PADDING - squeezed;
+    return OK;
+}
+
+Status records_expand(const Field *fields, int64_t field_count, const uint8_t *squeezed, int64_t bytes,
+                      int64_t rows, uint8_t *records) {
     if (bytes < PADDING) return MALFORMED;
-    const uint8_t *at = squeezed, *end = squeezed + bytes - PADDING;
-    for (int list = 0; at && list < together; fields += field_counts[list++]) {
-        Packing packing = packing_of(fields, field_counts[list]);
-        at = expand(&packing, field_counts[list], at, end, rows[list], records);
-        records += rows[list] * packing.stride + PADDING;
-    }
-    return at == end ? OK : MALFORMED;
+    Packing packing = packing_of(fields, field_count);
+    const uint8_t *end = squeezed + bytes - PADDING;
+    return expand(&packing, squeezed, end, rows, records) == end ? OK : MALFORMED;
 }

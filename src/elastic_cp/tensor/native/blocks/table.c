@@ -3,7 +3,7 @@
 enum {
     SMALL_LABELS = 1 << 16,
     FIRST_SLOTS = 1 << 11,
-    LOOKAHEAD = 32,         /* a whole tile of prefetches at once overflows the processor's queue */
+    LOOKAHEAD = 32,         /* a whole strip of prefetches at once overflows the processor's queue */
     CACHED_SLOTS = 1 << 15, /* up to here the table is kept sparse, and prefetching gains nothing */
 };
 
@@ -24,9 +24,9 @@ void table_close(Table *table) {
     *table = (Table){0};
 }
 
-/* Makes room for a tile of new labels, so that the loops below need no checks. */
+/* Makes room for a strip of new labels, so that the loops below need no checks. */
 static Status make_room(Table *table) {
-    uint64_t needed = table->count + TILE;
+    uint64_t needed = table->count + STRIP;
     if (needed >= UINT32_MAX) return TOO_MANY_LABELS;
     TRY(buffer_reserve(&table->values, (needed + 1) * sizeof(int64_t), (table->count + 1) * sizeof(int64_t)));
     if (needed * (table->slot_count < CACHED_SLOTS ? 8 : 2) <= table->slot_count) return OK;
@@ -83,21 +83,13 @@ VECTORISED Status table_add_integers(Table *table, const int64_t *labels, int co
         }
         return OK;
     }
-    uint64_t hashes[TILE];
+    uint64_t hashes[STRIP];
     for (int i = 0; i < count; i++) hashes[i] = hash_integer(labels[i]);
     for (int i = -LOOKAHEAD; i < count; i++) {
         if (i + LOOKAHEAD < count) prefetch_slot(table, hashes[i + LOOKAHEAD]);
         if (i >= 0) codes[i] = number_of_integer(table, labels[i], hashes[i]) - 1;
     }
     return OK;
-}
-
-INLINE bool same_text(Text a, Text b) {
-    if (a.length != b.length) return false;
-    if (a.length < 8) return !memcmp(a.bytes, b.bytes, a.length);
-    uint64_t differs = load(a.bytes + a.length - 8, 8) ^ load(b.bytes + a.length - 8, 8);
-    for (size_t at = 0; at + 8 < a.length; at += 8) differs |= load(a.bytes + at, 8) ^ load(b.bytes + at, 8);
-    return !differs;
 }
 
 Status table_add_texts(Table *table, const Text *labels, int count, uint64_t *hashes, uint32_t *codes) {
@@ -113,7 +105,7 @@ Status table_add_texts(Table *table, const Text *labels, int count, uint64_t *ha
     uint8_t *text = table->text.data;
     Labels known = {.values = offsets, .text = text};
 
-    /* A match is three dependent cache misses: slot, offset and text. Each is overlapped across the tile. */
+    /* A match is three dependent cache misses: slot, offset and text. Each is overlapped across the strip. */
     if (table->slot_count > CACHED_SLOTS) {
         for (int i = 0; i < count; i++) {
             uint32_t number = probe(table, hashes[i], hashes[i])->number;

@@ -31,7 +31,7 @@ typedef struct {
 PRIVATE Status table_open(Table *table, bool is_text);
 PRIVATE void table_close(Table *table);
 
-/* Each takes at most TILE labels, and adds those that are new. */
+/* Each takes at most STRIP labels, and adds those that are new. */
 PRIVATE Status table_add_integers(Table *table, const int64_t *labels, int count, uint32_t *codes);
 PRIVATE Status table_add_texts(Table *table, const Text *labels, int count, uint64_t *hashes,
                                uint32_t *codes);

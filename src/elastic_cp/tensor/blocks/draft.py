@@ -5,9 +5,11 @@ import threading
 from collections import deque
 from collections.abc import Iterator, Sequence
 
-from elastic_cp.tensor.builder import BlockBuilder
-from elastic_cp.tensor.receipts import Receipts, Stretch
-from elastic_cp.tensor.shuffle import Chunk
+from elastic_cp.tensor.blocks.builder import BlockBuilder
+from elastic_cp.tensor.needs import Extent
+from elastic_cp.tensor.repeats.superseded import Superseded
+from elastic_cp.tensor.scatter.chunks import Chunk
+from elastic_cp.tensor.scatter.receipts import Receipts, Stretch
 
 
 class Draft:
@@ -35,6 +37,14 @@ class Draft:
     def absorb(self) -> None:
         with self._current():
             pass
+
+    def sort(self) -> Extent:
+        with self.whole() as builder:
+            return builder.sort()
+
+    def superseded(self) -> Superseded:
+        with self.whole() as builder:
+            return builder.superseded()
 
     @contextlib.contextmanager
     def whole(self) -> Iterator[BlockBuilder]:

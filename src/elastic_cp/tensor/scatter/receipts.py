@@ -24,16 +24,27 @@ def stamp_hashes(piece: int, stamp: Stamp | None) -> tuple[int, int]:
     return xxhash.xxh3_64_intdigest(visible), xxhash.xxh3_64_intdigest(whole)
 
 
+class Unsent(msgspec.Struct, frozen=True, array_like=True):
+    """What only the readers of some rows know."""
+
+    dropped: int = 0
+    superseded: int = 0
+    seen: Seen = NOTHING_SEEN
+
+    def __add__(self, other: "Unsent") -> "Unsent":
+        return Unsent(
+            self.dropped + other.dropped, self.superseded + other.superseded, self.seen | other.seen
+        )
+
+
 class Stretch(msgspec.Struct, frozen=True, array_like=True):
-    """Consecutive rows of a piece. Rows that were dropped as incomplete are not counted."""
+    """Consecutive rows of a piece, whether they are sent or not."""
 
     piece: int
     start: int
     stop: int
-    dropped: int | None = None
-    """For the piece's last stretch: the rows dropped from the whole piece."""
-    seen: Seen = NOTHING_SEEN
-    """Likewise, as in `Batch`. The first piece of a run of small files has those of all."""
+    unsent: Unsent | None = None
+    """For the piece's last stretch: of the whole piece. The first of a run of small files has that of all."""
     stamp: tuple[int, int] = (0, 0)
     """For the piece's first stretch: the `stamp_hashes` from before it was read."""
 
@@ -45,8 +56,7 @@ class Receipts(msgspec.Struct):
     begun: dict[int, int] = {}
     """The rows so far of the pieces that are not whole."""
     rows: int = 0
-    dropped: int = 0
-    seen: Seen = NOTHING_SEEN
+    unsent: Unsent = Unsent()
     stamps: tuple[int, int] = (0, 0)
     """Those of the pieces' first stretches, joined by exclusive or."""
 
@@ -71,19 +81,21 @@ class Receipts(msgspec.Struct):
                 self.stamps = self.stamps[0] ^ each.stamp[0], self.stamps[1] ^ each.stamp[1]
             self.rows += each.stop - each.start
             self.begun[each.piece] = each.stop
-            if each.dropped is not None:
-                self.dropped += each.dropped
-                if each.seen != NOTHING_SEEN:
-                    self.seen |= each.seen
+            if each.unsent is not None:
+                self.unsent += each.unsent
                 self.whole[each.piece // 8] |= 1 << each.piece % 8
                 del self.begun[each.piece]
         return True
 
-    def differ_in_change_times(self, stamps: np.ndarray) -> bool:
-        """Whether the pieces were read with these `stamp_hashes` but for the change times."""
+    def touched(self) -> np.ndarray:
+        """For each piece, whether the block has any of it."""
         had = np.unpackbits(np.frombuffer(self.whole, np.uint8), count=self.pieces, bitorder="little")
         had[list(self.begun)] = 1
-        visible, whole = np.bitwise_xor.reduce(stamps[had > 0]).tolist()
+        return had > 0
+
+    def differ_in_change_times(self, stamps: np.ndarray) -> bool:
+        """Whether the pieces were read with these `stamp_hashes` but for the change times."""
+        visible, whole = np.bitwise_xor.reduce(stamps[self.touched()]).tolist()
         return bool(visible == self.stamps[0] and whole != self.stamps[1])
 
     def _is_next(self, stretch: Stretch) -> bool:
@@ -92,7 +104,7 @@ class Receipts(msgspec.Struct):
     def _has(self, stretch: Stretch) -> bool:
         if self.whole[stretch.piece // 8] >> stretch.piece % 8 & 1:
             return True
-        return stretch.dropped is None and stretch.stop <= self.begun.get(stretch.piece, 0)
+        return stretch.unsent is None and stretch.stop <= self.begun.get(stretch.piece, 0)
 
 
 class Owed(NamedTuple):

@@ -1,0 +1,37 @@
+"""Has whole rows sampled where rows repeat, and refuses the input if they would count twice."""
+
+from collections.abc import Awaitable, Callable, Sequence
+
+from elastic_cp.protocol.core.ports import Request
+from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.load.post import grouped
+from elastic_cp.tensor.repeats.verdict import Order
+from elastic_cp.tensor.repeats.whole_rows import RowSample
+from elastic_cp.tensor.source import InputOptions, Schema
+
+
+class SampleRows(Request[list[RowSample]], frozen=True):
+    orders: tuple[tuple[Source, Order], ...]
+    schema: Schema
+    options: InputOptions
+
+
+async def sample_rows(
+    request: SampleRows,
+    readers_of: Callable[[Source], Sequence[str]],
+    call: Callable[[str, SampleRows], Awaitable[list[RowSample]]],
+) -> list[tuple[Order, RowSample]]:
+    """Shares the request out among the addresses that can read each file."""
+
+    def reader(turn: int) -> str:
+        able = readers_of(request.orders[turn][0])
+        return able[turn % len(able)]
+
+    async def ask(address: str, turns: list[int]) -> list[tuple[Order, RowSample]]:
+        own = tuple(request.orders[turn] for turn in turns)
+        samples = await call(address, SampleRows(own, request.schema, request.options))
+        return [(order, sample) for (_, order), sample in zip(own, samples, strict=True)]
+
+    shares = grouped(range(len(request.orders)), reader)
+    return [pair for pairs in await every(ask(*share) for share in shares.items()) for pair in pairs]

@@ -1,0 +1,1 @@
+"""From tiles to a block that can be trained on."""

@@ -1,0 +1,153 @@
+"""Builds one block from the chunks that it is sent: they wait in lanes, become tiles, and are opened."""
+
+import threading
+from collections.abc import Iterator, Mapping
+
+import msgspec
+import numpy as np
+import xxhash
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.problem import Totals
+from elastic_cp.tensor.blocks.opening import BlockOpener, KeyOpener, Opened, Tally
+from elastic_cp.tensor.blocks.renumbering import renumbered
+from elastic_cp.tensor.dictionary import Dictionary, Offer
+from elastic_cp.tensor.grid import Sharding
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.needs import LANE_BYTES, Extent
+from elastic_cp.tensor.repeats.superseded import Superseded
+from elastic_cp.tensor.scatter.chunks import Chunk
+from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.tiles.lanes import Lanes
+from elastic_cp.tensor.tiles.tile import Tile
+
+
+class Built(msgspec.Struct, frozen=True, eq=False):
+    block: Block
+    totals: Totals
+    tally: Tally
+    extent: Extent
+
+
+class BlockBuilder:
+    """Takes chunks in any order and from any thread. The result does not depend on their order."""
+
+    def __init__(self, form: RowFormat, block: int, binary: bool = False) -> None:
+        self._form, self._modes = form, form.schema.modes
+        self._block = block
+        self._binary = binary
+        self._lock = threading.Lock()
+        self._lanes = Lanes(form)
+        self._tiles: list[list[Tile]] = [[] for _ in range(self._lanes.buckets)]
+        self._opened: Opened | None = None
+        self._superseded: Superseded | None = None
+        self._is_sealed = self._is_finished = False
+
+    def add(self, *chunks: Chunk) -> None:
+        """Keeps no reference to the chunks."""
+        with self._lock:
+            if self._is_sealed:
+                raise RuntimeError("the block is already sorted")
+            if self._lanes.held_bytes >= LANE_BYTES:
+                for tiles, tile in zip(self._tiles, self._lanes.empty(), strict=True):
+                    tiles += filter(None, [tile])
+            self._lanes.add(chunks)
+
+    def sort(self) -> Extent:
+        """Ends the adding, and does most of the work. The layers are the labels that the block has seen."""
+        with self._lock:
+            return _extent(self._open())
+
+    def superseded(self) -> Superseded:
+        """In place of `sort` and all that follows it, for a block of keys."""
+        with self._lock:
+            if self._superseded is None:
+                self._seal()
+                opener = KeyOpener(self._form)
+                for tiles in self._buckets():
+                    opener.open(tiles)
+                self._superseded = opener.finish()
+            return self._superseded
+
+    def offers(self, sharding: Sharding) -> dict[int, Offer]:
+        """For each of the block's shards. Works again with another sharding, also after `finish`."""
+        with self._lock:
+            opened = self._open()
+        offers = {shard: Offer({}, {}) for shard in sharding.shards_of(self._block)}
+        for mode, labels in enumerate(opened.labels):
+            shards = sharding.layer_shards(self._block, mode)
+            places = sharding.places(mode, labels.hashes())
+            bounds = np.searchsorted(places, np.arange(len(shards) + 1)).tolist()
+            for shard, start, stop in zip(shards, bounds, bounds[1:], strict=False):
+                offers[shard].labels[mode] = labels.slice(start, stop)
+                offers[shard].margins[mode] = opened.margins[mode][start:stop]
+        return offers
+
+    def finish(self, dictionaries: Mapping[int, Dictionary], sharding: Sharding) -> Built:
+        """Takes the dictionary of each of the block's shards. A second call returns the same result."""
+        with self._lock:
+            opened = self._open()
+            if not self._is_finished:
+                layers = [
+                    Labels.concatenate(
+                        [dictionaries[s].labels[m] for s in sharding.layer_shards(self._block, m)]
+                    )
+                    for m in range(len(self._modes))
+                ]
+                rows = [self._rows_in(layer, opened.labels[mode], mode) for mode, layer in enumerate(layers)]
+                block = renumbered(opened.block, rows, tuple(map(len, layers)))
+                self._opened = opened = replace(opened, block=block)
+                self._is_finished = True
+            return Built(opened.block, opened.totals, opened.tally, _extent(opened))
+
+    def _rows_in(self, layer: Labels, seen: Labels, mode: int) -> Array | None:
+        """The rows of the labels seen, or None if they are the whole layer."""
+        if seen.equals(layer):
+            return None
+        rows = seen.positions_in(layer)
+        if len(missing := np.flatnonzero(rows < 0)):
+            (label,) = seen.take(missing[:1]).to_list()
+            raise InputError(
+                "the input has changed since it was first read: "
+                f"{self._modes[mode].name} has the new label {label!r}"
+            )
+        return rows
+
+    def _open(self) -> Opened:
+        if self._opened is None:
+            self._seal()
+            opener = BlockOpener(self._form, self._lanes.labels, self._lanes.rows, self._binary)
+            for tiles in self._buckets():
+                opener.open(tiles)
+            self._opened = opener.finish()
+        return self._opened
+
+    def _seal(self) -> None:
+        if self._is_sealed:
+            raise RuntimeError("the block could not be sorted")
+        self._is_sealed = True
+
+    def _buckets(self) -> Iterator[list[Tile]]:
+        """Each bucket's tiles, which are let go as the block grows."""
+        for bucket, tiles in enumerate(self._tiles):
+            tiles += filter(None, [self._lanes.tile(bucket)])
+            if tiles:
+                yield tiles
+            tiles.clear()
+        self._lanes.close()
+
+
+def content_hash(block: Block) -> int:
+    """Tells a block from any other. Ledgers keep it, so it must not change between releases."""
+    shape = [*block.sizes, block.slice_mode, block.indices.itemsize, block.values.itemsize]
+    digest = xxhash.xxh3_64()
+    for array in (np.array(shape, np.int64), block.starts, block.indices, block.values):
+        digest.update(array.ravel().data)
+    return digest.intdigest()
+
+
+def _extent(opened: Opened) -> Extent:
+    block, lengths = opened.block, tuple(each.mean_bytes() for each in opened.labels)
+    return Extent(opened.rows, len(block.values), block.values.itemsize, block.sizes, lengths)

@@ -1,0 +1,218 @@
+"""Opens tiles, a bucket at a time: settles equal rows, folds the time, and sums each cell's rows."""
+
+import ctypes
+import math
+import weakref
+from collections.abc import Callable, Sequence
+
+import msgspec
+import numpy as np
+
+from elastic_cp.errors import InputError
+from elastic_cp.libraries import address
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.problem import Totals
+from elastic_cp.tensor.bindings import MOST_FIELDS, call, fresh_bytes
+from elastic_cp.tensor.blocks.renumbering import index_type, renumbered
+from elastic_cp.tensor.calendar import DayHours
+from elastic_cp.tensor.hours import QUARTER_S, hours_of_quarters
+from elastic_cp.tensor.input.columns.timestamps import time_labels
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.repeats.counts import Equals
+from elastic_cp.tensor.repeats.superseded import Superseded
+from elastic_cp.tensor.scatter.row_format import NO_TEXTS, RowFormat, Settling
+from elastic_cp.tensor.source import MOST_MODES, Mode
+from elastic_cp.tensor.tiles.tile import Tile
+from elastic_cp.tensor.values import VALUE_TYPES
+
+_CARRIED, _COMPARED = 1, 2
+_KEYED_USES = {"void": _CARRIED, "piece": _CARRIED, "row": _CARRIED, "key": _COMPARED}
+_USES = {
+    Settling.ADD_EQUALS: {},
+    Settling.COUNT_EQUALS: {"piece": _CARRIED, "quarter": _COMPARED, "second": _COMPARED},
+    Settling.KEEP_LAST: _KEYED_USES,
+    Settling.LIST_SUPERSEDED: _KEYED_USES,
+}
+
+
+class Tally(msgspec.Struct, frozen=True, eq=False):
+    """What became of a block's rows."""
+
+    repeats: int
+    """Rows that were not zero, and fell on a cell that another such row had."""
+    superseded: int
+    void: int
+    """Rows that were the last of their key, and were left out."""
+    equals: Equals
+    hours: DayHours
+    """Of the rows that count."""
+
+
+class Opened(msgspec.Struct, frozen=True, eq=False):
+    """The block as it would be if its layers had only the labels of its own rows."""
+
+    block: Block
+    totals: Totals
+    tally: Tally
+    rows: int
+    labels: list[Labels]
+    margins: list[Array]
+
+
+def _integers(*names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
+    return [(name, ctypes.c_int64) for name in names]
+
+
+class _Native(ctypes.Structure):
+    """As in open.h."""
+
+    _fields_ = (
+        *_integers("modes", "slice_mode", "binary", "index_bytes", "settling", "dated_field"),
+        ("uses", ctypes.c_int64 * MOST_FIELDS),
+        *((name, ctypes.c_int64 * MOST_MODES) for name in ("mode_fields", "sizes")),
+        *((name, ctypes.c_void_p * MOST_MODES) for name in ("rows_by_code", "margins", "has_zeros")),
+        *((name, ctypes.c_void_p) for name in ("slice_ends", "indices", "values", "dated_rows")),
+        *((name, ctypes.c_void_p) for name in ("dated_amounts", "rows_with_equals", "shares_rows")),
+        ("superseded_rows", ctypes.c_void_p),
+        *_integers("value_type", "count", "repeats", "equal_rows", "superseded", "void_rows"),
+        *((name, ctypes.c_double) for name in ("total", "absolute", "squares", "largest")),
+        ("buffers", ctypes.c_int64 * 10),
+    )
+
+
+class _Opener:
+    """Takes the buckets in their order."""
+
+    def __init__(self, form: RowFormat) -> None:
+        uses = {"value": _CARRIED, **_USES[form.settling]}
+        self._slice_mode = form.grid.slice_mode
+        self._native = _Native(
+            modes=len(form.grid.counts),
+            slice_mode=self._slice_mode,
+            settling=form.settling,
+            dated_field=-1,
+            uses=tuple(uses.get(field.role, 0) for field in form.body),
+            value_type=1,
+        )
+        weakref.finalize(self, call, "open_end", ctypes.byref(self._native)).atexit = False
+
+    def _open(self, tiles: Sequence[Tile], slices: Array, slice_count: int) -> None:
+        """`slices` has one for each label of each tile."""
+        described, at = [], address(slices)
+        for tile in tiles:
+            pointers = address(tile.ranges), address(tile.records), at, address(tile.lengths)
+            described.append((*pointers, len(tile.labels), tile.rows))
+            at += slices.itemsize * len(tile.labels)
+        self._native.sizes[self._slice_mode] = slice_count
+        call("open_bucket", ctypes.byref(self._native), np.array(described, np.int64), len(tiles))
+
+
+class KeyOpener(_Opener):
+    def __init__(self, form: RowFormat) -> None:
+        super().__init__(form)
+        self._found: list[Superseded] = []
+
+    def open(self, tiles: Sequence[Tile]) -> None:
+        labels, slices = Labels.concatenate([tile.labels for tile in tiles]).encode()
+        listed, before = np.empty((sum(tile.rows for tile in tiles), 2), np.int64), self._native.superseded
+        self._native.superseded_rows = address(listed)
+        self._open(tiles, slices, len(labels))
+        self._found.append(Superseded.of(*listed[: self._native.superseded - before].T))
+
+    def finish(self) -> Superseded:
+        return Superseded.union(self._found)
+
+
+class BlockOpener(_Opener):
+    def __init__(self, form: RowFormat, labels_of: Callable[[int], Labels], rows: int, binary: bool) -> None:
+        """`labels_of` gives a field's labels by code, and `rows` are those of all the tiles."""
+        super().__init__(form)
+        native, self._rows = self._native, rows
+        self._labels: list[list[Labels]] = []
+        self._margins: list[list[Array]] = [[] for _ in form.schema.modes]
+        self._has_zeros: list[list[Array]] = [[] for _ in form.schema.modes]
+        self._rows_by_code: list[Array] = []
+        self._ends: list[Array] = [np.zeros(1, np.int64)]
+        for at, mode in enumerate(form.schema.modes):
+            self._labels.append([])
+            if at == self._slice_mode:
+                self._extend(at, NO_TEXTS if form.has_text_ids else Labels(np.empty(0, np.int64)))
+                continue
+            native.mode_fields[at] = field = form.field_of(mode)
+            labels, rows_by_code = _in_hash_order(_folded(labels_of(field), mode))
+            self._rows_by_code.append(rows_by_code)
+            native.rows_by_code[at], native.sizes[at] = address(rows_by_code), len(labels)
+            self._extend(at, labels)
+
+        others, kind = len(self._labels) - 1, np.dtype(index_type(native.sizes, self._slice_mode))
+        self._indices = fresh_bytes(rows * others * kind.itemsize).view(kind).reshape(rows, others)
+        self._values = fresh_bytes(rows * max(VALUE_TYPES))
+        native.binary, native.index_bytes = binary, kind.itemsize
+        native.indices, native.values = address(self._indices), address(self._values)
+        self._with_equals, self._shares = np.zeros(form.pieces, np.int64), np.zeros(form.pieces, np.bool_)
+        native.rows_with_equals, native.shares_rows = address(self._with_equals), address(self._shares)
+        self._quarters: Array = np.empty(0, np.int64)
+        if dated := form.schema.dated_mode:
+            native.dated_field = field = form.field_of(dated)
+            native.uses[field] = native.uses[field] or _CARRIED
+            self._quarters = labels_of(field).values
+        self._dated = np.zeros(len(self._quarters), np.int64), np.zeros(len(self._quarters))
+        native.dated_rows, native.dated_amounts = map(address, self._dated)
+
+    def open(self, tiles: Sequence[Tile]) -> None:
+        labels, slices = _in_hash_order(Labels.concatenate([tile.labels for tile in tiles]))
+        self._extend(self._slice_mode, labels)
+        self._ends.append(np.zeros(len(labels), np.int64))
+        self._native.slice_ends = address(self._ends[-1])
+        self._open(tiles, slices, len(labels))
+
+    def finish(self) -> Opened:
+        native = self._native
+        if not math.isfinite(native.absolute):
+            raise InputError("the values are too large: their sum is beyond a 64-bit float")
+        labels = list(map(Labels.concatenate, self._labels))
+        margins = list(map(np.concatenate, self._margins))
+        values = self._values.view(VALUE_TYPES[native.value_type])[: native.count]
+        starts = np.maximum.accumulate(np.concatenate(self._ends))
+        block = Block(
+            tuple(map(len, labels)), self._slice_mode, starts, self._indices[: native.count], values
+        )
+
+        # A label may have only superseded or void rows, or be one of the vocabulary that never came.
+        rows: list[Array | None] = [None] * len(labels)
+        for mode, zeros in enumerate(self._has_zeros):
+            if not (is_used := (margins[mode] > 0) | np.concatenate(zeros)).all():
+                rows[mode] = np.where(is_used, np.cumsum(is_used) - 1, -1)
+                labels[mode], margins[mode] = (
+                    labels[mode].take(np.flatnonzero(is_used)),
+                    margins[mode][is_used],
+                )
+        block = renumbered(block, rows, tuple(map(len, labels)))
+
+        totals = Totals(native.count, native.total, native.absolute, native.squares, native.largest)
+        equals = Equals.by_piece(native.equal_rows, self._with_equals, self._shares)
+        hours = hours_of_quarters(self._quarters, *self._dated)
+        tally = Tally(native.repeats, native.superseded, native.void_rows, equals, hours)
+        return Opened(block, totals, tally, self._rows, labels, margins)
+
+    def _extend(self, mode: int, labels: Labels) -> None:
+        margins, has_zeros = np.zeros(len(labels)), np.zeros(len(labels), np.bool_)
+        self._labels[mode].append(labels)
+        self._margins[mode].append(margins)
+        self._has_zeros[mode].append(has_zeros)
+        self._native.margins[mode], self._native.has_zeros[mode] = address(margins), address(has_zeros)
+
+
+def _folded(by_code: Labels, mode: Mode) -> Labels:
+    if mode.time_part is None:
+        return by_code
+    return Labels.from_arrow(time_labels(by_code.values * QUARTER_S, mode.time_part))
+
+
+def _in_hash_order(labels: Labels) -> tuple[Labels, Array]:
+    """The distinct labels in the order of a layer's rows, and each given label's row."""
+    distinct, codes = labels.encode()
+    order = distinct.hash_order()
+    rows = np.empty(len(order), np.uint32)
+    rows[order] = np.arange(len(order), dtype=np.uint32)
+    return distinct.take(order), rows.take(codes)

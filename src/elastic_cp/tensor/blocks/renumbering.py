@@ -1,0 +1,36 @@
+"""Moving a block's rows to their places in other layers."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.tensor.labels import offsets_of
+
+_ENTRIES_AT_ONCE = 1 << 18
+
+
+def index_type(sizes: Iterable[int], slice_mode: int) -> type[np.uint16] | type[np.uint32]:
+    longest = max(size for mode, size in enumerate(sizes) if mode != slice_mode)
+    return np.uint16 if longest <= 2**16 else np.uint32
+
+
+def renumbered(block: Block, rows: Sequence[Array | None], sizes: tuple[int, ...]) -> Block:
+    """`rows` has each row's new number, by mode: -1 drops a row without entries, and None keeps all.
+
+    They keep their order, so the entries stay sorted. The block's own indices may be overwritten.
+    """
+    slice_mode, starts = block.slice_mode, block.starts
+    if (slices := rows[slice_mode]) is not None:
+        lengths = np.zeros(sizes[slice_mode], np.int64)
+        lengths[slices[slices >= 0]] = np.diff(starts)[slices >= 0]
+        starts = offsets_of(lengths)
+    kind = index_type(sizes, slice_mode)
+    indices: Array = block.indices.astype(np.promote_types(kind, block.indices.dtype), copy=False)
+    for column, of_mode in enumerate([*rows[:slice_mode], *rows[slice_mode + 1 :]]):
+        if of_mode is not None:
+            new_index: Array = of_mode.astype(indices.dtype)
+            for start in range(0, len(indices), _ENTRIES_AT_ONCE):
+                some = indices[start : start + _ENTRIES_AT_ONCE, column]
+                some[:] = new_index[some]
+    return Block(sizes, slice_mode, starts, indices.astype(kind, copy=False), block.values)

@@ -1,0 +1,81 @@
+"""An input that this machine reads by itself, with each row counted once as a load would count it."""
+
+import itertools
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor
+
+from elastic_cp import resources
+from elastic_cp.tensor.blocks.builder import BlockBuilder
+from elastic_cp.tensor.input import reading
+from elastic_cp.tensor.input.reading import FirstBad, Piece
+from elastic_cp.tensor.repeats import superseded, verdict
+from elastic_cp.tensor.repeats.counts import CellSample, share_of
+from elastic_cp.tensor.repeats.superseded import Superseded
+from elastic_cp.tensor.repeats.whole_rows import RowSample, sample_of
+from elastic_cp.tensor.scatter.chunks import split
+from elastic_cp.tensor.scatter.placed import Placed, of_piece, of_run
+from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.source import InputFile, InputOptions, Schema
+
+
+class LocalInput:
+    """With a key, making one reads all the keys."""
+
+    def __init__(
+        self,
+        files: Sequence[InputFile],
+        schema: Schema,
+        options: InputOptions,
+        first_bad: FirstBad,
+        pool: Executor,
+    ) -> None:
+        self.files = sorted(files, key=lambda file: file.path)
+        self.pieces = reading.pieces_of(self.files)
+        self._schema, self._options, self._first_bad, self._pool = schema, options, first_bad, pool
+        *firsts, self._piece_count = itertools.accumulate((file.pieces for file in self.files), initial=0)
+        self.first_pieces = {file.path: first for file, first in zip(self.files, firsts, strict=True)}
+        self._rows = sum(file.rows for file in files)
+        self._samples: list[CellSample] = []
+        self.superseded = self._settle_keys() if schema.key else superseded.NONE
+
+    def read(self, piece: Piece, schema: Schema) -> Iterator[Placed]:
+        """The rows that count. `schema` may have other modes than the input's own."""
+        return map(self.superseded.removed_from, self._all_rows(piece, schema))
+
+    def note(self, placed: Placed, schema: Schema) -> None:
+        """For `refuse_repeats`. Takes each row at most once, with all the input's modes."""
+        if verdict.is_needed(schema, self._options):
+            self._samples.append(CellSample.of(placed, schema, share_of(self._rows)))
+
+    def refuse_repeats(self) -> None:
+        schema, options = self._schema, self._options
+
+        def sample(order: verdict.Order) -> tuple[verdict.Order, RowSample]:
+            file = self.files[order.file]
+            batches = reading.read_piece(file, order.piece, schema, options, self._first_bad, schema.others)
+            return order, sample_of(batches, schema, order.share, seeks_ids=order.seeks_ids)
+
+        equals = CellSample.union(self._samples).equals(share_of(self._rows))
+        found = list(self._pool.map(sample, verdict.orders(self.files, equals, schema, options)))
+        verdict.refuse_repeats(self.files, found, schema)
+
+    def _all_rows(self, piece: Piece, schema: Schema) -> Iterator[Placed]:
+        how = schema, self._options, self._first_bad
+        if piece.run and (joined := reading.read_joined(piece.run, *how)):
+            yield of_run(joined, [self.first_pieces[file.path] for file in piece.run])
+            return
+        for file in piece.run or [piece.file]:
+            batches = reading.read_piece(file, piece.number, *how)
+            yield from of_piece(batches, self.first_pieces[file.path] + piece.number, piece.number)
+
+    def _settle_keys(self) -> Superseded:
+        form = RowFormat.for_keys(self._schema, resources.cores(), self._piece_count, self._rows)
+        builders = [BlockBuilder(form, block) for block in range(form.grid.blocks)]
+
+        def scatter(piece: Piece) -> None:
+            for placed in self._all_rows(piece, form.schema):
+                for block, chunk in split([placed], form).items():
+                    builders[block].add(chunk)
+
+        list(self._pool.map(scatter, self.pieces))
+        return Superseded.union(self._pool.map(BlockBuilder.superseded, builders))

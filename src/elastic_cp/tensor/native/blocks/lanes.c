@@ -1,0 +1,329 @@
+/* From chunks to runs. */
+#include "lanes.h"
+
+enum { RUN_ROWS = 1 << 18, RUN_SEGMENTS = 1 << 10, LARGEST_SLAB = 16 << 20 };
+
+typedef struct {
+    SegmentHeader header;
+    Ranges ranges[LISTS];
+    const uint8_t *records;
+    struct {
+        TextList list;
+        int64_t first; /* of the listed labels' codes, in CODES */
+    } texts[HEAD_FIELDS + MAX_FIELDS];
+} Segment;
+
+/* The segments that will make one run. */
+typedef struct {
+    int64_t segments, codes, counts[LISTS];
+    Ranges ranges[LISTS];
+} Pending;
+
+Status lanes_close(Lanes **opened) {
+    Lanes *lanes = *opened;
+    if (!lanes) return OK;
+    for (int f = 0; f < lanes->fields; f++) table_close(&lanes->coders[f].table);
+    for (int i = 0; i < BUFFERS; i++) buffer_free(&lanes->buffers[i]);
+    for (Slab *slab; (slab = lanes->slabs); release(slab, slab->bytes)) lanes->slabs = slab->next;
+    free(lanes);
+    *opened = NULL;
+    return OK;
+}
+
+static Status learn(Coder *coder, const Labels *vocabulary) {
+    for (; coder->known < vocabulary->count; coder->known++) {
+        Text text = text_at(vocabulary, coder->known);
+        uint64_t hash;
+        uint32_t code;
+        TRY(table_add_texts(&coder->table, &text, 1, &hash, &code));
+        if (code != coder->known) return MALFORMED;
+    }
+    return OK;
+}
+
+/* `vocabularies` has one for each field of TEXTS. The caller closes the lanes also if this fails. */
+Status lanes_open(Lanes **opened, int64_t fields, const int64_t *codings, const Labels *const *vocabularies,
+                  uint64_t vocabulary, int64_t bucket_bits, int64_t has_text_ids) {
+    if (fields > HEAD_FIELDS + MAX_FIELDS) return MALFORMED;
+    Lanes *lanes = *opened = calloc(1, sizeof(Lanes));
+    if (!lanes) return NO_MEMORY;
+    *lanes = (Lanes){fields, bucket_bits, has_text_ids, vocabulary};
+    for (int f = 0; f < fields; f++) {
+        Coder *coder = &lanes->coders[f];
+        if ((coder->coding = codings[f]) != PLAIN) TRY(table_open(&coder->table, codings[f] == TEXTS));
+        if (codings[f] == TEXTS) TRY(learn(coder, vocabularies[f]));
+    }
+    return OK;
+}
+
+/* Forgets the rows, but not the codes. */
+Status lanes_empty(Lanes *lanes) {
+    for (Slab *slab = lanes->slabs; slab; slab = slab->next) slab->used = sizeof(Slab);
+    memset(lanes->ranges, 0, sizeof lanes->ranges);
+    lanes->runs = NULL;
+    lanes->bytes = 0;
+    return OK;
+}
+
+/* Slabs grow with the lanes, so that a small block gets no huge pages. */
+static Status take_room(Lanes *lanes, size_t bytes, void **room) {
+    bytes = (bytes + 7) & -8;
+    Slab *slab = lanes->slabs;
+    while (slab && slab->used + bytes > slab->bytes) slab = slab->next;
+    if (!slab) {
+        size_t size = larger(bytes + sizeof(Slab), smaller(2 * lanes->bytes, LARGEST_SLAB));
+        if (!(slab = allocate(size))) return NO_MEMORY;
+        *slab = (Slab){lanes->slabs, size, sizeof(Slab)};
+        lanes->slabs = slab;
+    }
+    *room = (uint8_t *)slab + slab->used;
+    slab->used += bytes;
+    lanes->bytes += bytes;
+    return OK;
+}
+
+typedef struct {
+    const uint8_t *at, *end;
+} Unread;
+
+INLINE Status read_bytes(Unread *unread, void *into, uint64_t bytes) {
+    if (bytes > (uint64_t)(unread->end - unread->at)) return MALFORMED;
+    if (into) memcpy(into, unread->at, bytes);
+    unread->at += bytes;
+    return OK;
+}
+
+/* `number` is 0. */
+static Status read_number(Unread *unread, int64_t *number) {
+    uint8_t bytes;
+    TRY(read_bytes(unread, &bytes, 1));
+    return bytes > sizeof *number ? MALFORMED : read_bytes(unread, number, bytes);
+}
+
+/* Finds the codes of a list's labels. */
+static Status read_texts(Unread *unread, Table *table, int64_t listed, uint32_t *codes) {
+    for (int64_t start = 0; start < listed; start += STRIP) {
+        int count = smaller(STRIP, listed - start);
+        Text texts[STRIP];
+        uint64_t hashes[STRIP];
+        for (int i = 0; i < count; i++) {
+            uint32_t length = 0;
+            TRY(read_bytes(unread, &length, 1));
+            if (length == UINT8_MAX) TRY(read_bytes(unread, &length, 4));
+            texts[i] = (Text){unread->at, length};
+            TRY(read_bytes(unread, NULL, length));
+        }
+        TRY(table_add_texts(table, texts, count, hashes, codes + start));
+    }
+    return OK;
+}
+
+static Status read_segment(Lanes *lanes, Unread *unread, Pending *pending) {
+    Buffer *segments = &lanes->buffers[SEGMENTS], *codes = &lanes->buffers[CODES];
+    TRY(buffer_reserve(segments, (pending->segments + 1) * sizeof(Segment), pending->segments * sizeof(Segment)));
+    Segment *segment = memset((Segment *)segments->data + pending->segments++, 0, sizeof(Segment));
+    TRY(read_bytes(unread, &segment->header, sizeof segment->header));
+    SegmentHeader header = segment->header;
+    if (!header.groups || header.groups > header.rows || header.rows > INT32_MAX) return MALFORMED;
+    if (__builtin_popcount(header.value_type) != 1 || header.value_type > FLOAT64) return MALFORMED;
+    if (header.vocabulary && header.vocabulary != lanes->vocabulary) return MALFORMED;
+    segment->ranges[HEADS].value_type = UINT8;
+    segment->ranges[BODIES].value_type = header.value_type;
+    for (int f = 0; f < lanes->fields; f++) {
+        Ranges *ranges = &segment->ranges[f >= HEAD_FIELDS];
+        Range *range = &ranges->of[ranges->count++];
+        if (!(header.ranged >> f & 1)) continue;
+        TRY(read_number(unread, &range->least));
+        TRY(read_number(unread, &range->greatest));
+    }
+    segment->records = unread->at;
+    TRY(read_bytes(unread, NULL, header.record_bytes));
+    for (int f = 0; f < lanes->fields; f++) {
+        Coder *coder = &lanes->coders[f];
+        if (coder->coding != TEXTS) continue;
+        TextList *list = &segment->texts[f].list;
+        TRY(read_bytes(unread, list, sizeof *list));
+        if (list->known > coder->known || list->listed > unread->end - unread->at) return MALFORMED;
+        int64_t first = segment->texts[f].first = pending->codes;
+        TRY(buffer_reserve(codes, (pending->codes += list->listed) * sizeof(uint32_t), first * sizeof(uint32_t)));
+        TRY(read_texts(unread, &coder->table, list->listed, (uint32_t *)codes->data + first));
+    }
+    pending->counts[HEADS] += header.groups;
+    pending->counts[BODIES] += header.rows;
+    for (int list = 0; list < LISTS; list++) include_ranges(&pending->ranges[list], &segment->ranges[list]);
+    return OK;
+}
+
+/* Replaces a strip of one field's labels by the block's codes. */
+INLINE Status recode(Lanes *lanes, const Segment *segment, int field, uint64_t *restrict numbers, int count) {
+    if (lanes->coders[field].coding == INTEGERS) {
+        uint32_t codes[STRIP];
+        TRY(table_add_integers(&lanes->coders[field].table, (const int64_t *)numbers, count, codes));
+        for (int i = 0; i < count; i++) numbers[i] = codes[i];
+    } else if (lanes->coders[field].coding == TEXTS) {
+        uint64_t known = segment->texts[field].list.known, greatest = 0;
+        const uint32_t *codes = (uint32_t *)lanes->buffers[CODES].data + segment->texts[field].first;
+        for (int i = 0; i < count; i++) greatest = numbers[i] > greatest ? numbers[i] : greatest;
+        if (greatest >= known + segment->texts[field].list.listed) return MALFORMED;
+        for (int i = 0; greatest >= known && i < count; i++)
+            if (numbers[i] >= known) numbers[i] = codes[numbers[i] - known];
+    }
+    return OK;
+}
+
+/* Packs one of a segment's lists as the run does. */
+INLINE Status repack(Lanes *lanes, const Segment *segment, int list, const Packing *from, const uint8_t *records,
+                     int64_t rows, const Run *run, uint8_t *out) {
+    const Packing *to = &run->packings[list];
+    Words read, written;
+    for (int64_t start = 0; start < rows; start += STRIP) {
+        int count = smaller(STRIP, rows - start);
+        load_words(from, records + start * from->stride, count, read);
+        clear_words(to, count, written);
+        for (int f = 0; f < to->fields; f++) {
+            if (start && !to->places[f].mask && !from->places[f].mask) continue;
+            uint64_t numbers[STRIP];
+            get_fields(from->places[f], read, count, numbers);
+            TRY(recode(lanes, segment, first_field(list) + f, numbers, count));
+            if (list == BODIES && f == VALUE)
+                widen_values(numbers, count, segment->header.value_type, run->value_type);
+            put_fields(to->places[f], written, count, numbers);
+        }
+        store_words(to, written, count, out + start * to->stride);
+    }
+    return OK;
+}
+
+INLINE Status read_heads(const Lanes *lanes, SegmentHeader header, const Packing *packing, const uint8_t *heads,
+                         uint32_t *restrict lengths, uint32_t *restrict buckets) {
+    Place length = packing->places[LENGTH], bucket = packing->places[BUCKET];
+    Place integer = packing->places[ID + FIRST_WORD];
+    uint64_t rows = 0, empty = 0, bits = lanes->bucket_bits;
+    Words words;
+    for (int64_t start = 0; start < header.groups; start += STRIP, lengths += STRIP, buckets += STRIP) {
+        int count = smaller(STRIP, header.groups - start);
+        load_words(packing, heads + start * packing->stride, count, words);
+        for (int i = 0; i < count; i++) {
+            rows += lengths[i] = get_field(length, words, i);
+            empty |= !lengths[i];
+        }
+        if (lanes->has_text_ids)
+            for (int i = 0; i < count; i++) buckets[i] = get_field(bucket, words, i) & ((1u << bits) - 1);
+        else
+            for (int i = 0; i < count; i++) buckets[i] = hash_integer(get_field(integer, words, i)) >> 32 >> (32 - bits);
+    }
+    return rows == header.rows && !empty ? OK : MALFORMED;
+}
+
+/* Appends a segment to `groups`, which has `rows` so far. */
+VECTORISED static Status add_groups(Lanes *lanes, const Segment *segment, const Run *run, Groups *groups,
+                                    int64_t rows) {
+    SegmentHeader header = segment->header;
+    Packing head = packing_for(&segment->ranges[HEADS]), body = packing_for(&segment->ranges[BODIES]);
+    uint64_t head_bytes = header.groups * head.stride + PADDING;
+    uint64_t bytes = head_bytes + header.rows * body.stride + PADDING;
+    const uint8_t *records = segment->records;
+    if (header.is_squeezed ? header.record_bytes < PADDING : header.record_bytes != bytes) return MALFORMED;
+    if (header.is_squeezed) {
+        uint8_t *expanded;
+        SCRATCH(expanded, &lanes->buffers[EXPANDED], bytes);
+        const uint8_t *end = records + header.record_bytes - PADDING;
+        const uint8_t *bodies = expand_records(&head, records, end, header.groups, expanded);
+        if (!bodies || expand_records(&body, bodies, end, header.rows, expanded + head_bytes) != end)
+            return MALFORMED;
+        records = expanded;
+    }
+    int64_t had = groups->count;
+    groups->count += header.groups;
+    TRY(read_heads(lanes, header, &head, records, (uint32_t *)groups->lengths + had,
+                   (uint32_t *)groups->destinations + had));
+    TRY(repack(lanes, segment, HEADS, &head, records, header.groups, run,
+               (uint8_t *)groups->heads + had * groups->head_stride));
+    return repack(lanes, segment, BODIES, &body, records + head_bytes, header.rows, run,
+                  (uint8_t *)groups->bodies + rows * groups->body_stride);
+}
+
+/* Makes the ranges of coded fields those of the codes. Returns whether any now needs other bits. */
+static bool fit_codes(const Lanes *lanes, Ranges *ranges) {
+    bool has_changed = false;
+    for (int f = 0; f < lanes->fields; f++) {
+        if (lanes->coders[f].coding == PLAIN) continue;
+        int list = f >= HEAD_FIELDS;
+        Range *range = &ranges[list].of[f - first_field(list)];
+        int64_t greatest = larger(0, lanes->coders[f].table.count - 1);
+        has_changed |= bits_for(greatest) != bits_for(range->greatest);
+        *range = (Range){0, greatest};
+    }
+    return has_changed;
+}
+
+static Status gather_groups(Lanes *lanes, const Pending *pending, Run *run, Groups *groups) {
+    for (int list = 0; list < LISTS; list++) run->packings[list] = packing_for(&pending->ranges[list]);
+    *groups = (Groups){0, run->packings[HEADS].stride, run->packings[BODIES].stride};
+    SCRATCH(groups->heads, &lanes->buffers[PENDING_HEADS], pending->counts[HEADS] * groups->head_stride);
+    SCRATCH(groups->bodies, &lanes->buffers[PENDING_BODIES], pending->counts[BODIES] * groups->body_stride);
+    SCRATCH(groups->lengths, &lanes->buffers[LENGTHS], pending->counts[HEADS]);
+    SCRATCH(groups->destinations, &lanes->buffers[BUCKETS], pending->counts[HEADS]);
+    const Segment *segments = lanes->buffers[SEGMENTS].data;
+    for (int64_t i = 0, rows = 0; i < pending->segments; rows += segments[i++].header.rows)
+        TRY(add_groups(lanes, &segments[i], run, groups, rows));
+    return OK;
+}
+
+static Status make_run(Lanes *lanes, Pending *pending) {
+    int64_t buckets = 1 << lanes->bucket_bits, bytes = sizeof(Run) + (buckets + 1) * sizeof(Start);
+    void *room;
+    TRY(take_room(lanes, bytes, &room));
+    Run *run = memset(room, 0, bytes);
+    run->value_type = pending->ranges[BODIES].value_type;
+    pending->ranges[HEADS].of[BUCKET] = (Range){0, 0};
+    Groups groups;
+    fit_codes(lanes, pending->ranges);
+    do { /* Integers get their codes only as they are met, so a field may turn out too narrow. */
+        TRY(gather_groups(lanes, pending, run, &groups));
+    } while (fit_codes(lanes, pending->ranges));
+
+    for (int64_t i = 0; i < groups.count; i++) {
+        run->starts[groups.destinations[i] + 1].group++;
+        run->starts[groups.destinations[i] + 1].row += groups.lengths[i];
+    }
+    for (int64_t bucket = 0; bucket < buckets; bucket++) {
+        run->starts[bucket + 1].group += run->starts[bucket].group;
+        run->starts[bucket + 1].row += run->starts[bucket].row;
+    }
+    Cursor *cursors;
+    SCRATCH(cursors, &lanes->buffers[CURSORS], buckets);
+    TRY(take_room(lanes, lane_offset(run, buckets), &room));
+    run->records = room;
+    for (int64_t bucket = 0; bucket < buckets; bucket++) cursors[bucket] = lane_of(run, bucket);
+    scatter_groups(&groups, cursors);
+    run->next = lanes->runs;
+    lanes->runs = run;
+    lanes->rows += pending->counts[BODIES];
+    for (int list = 0; list < LISTS; list++) include_ranges(&lanes->ranges[list], &pending->ranges[list]);
+    *pending = (Pending){0};
+    return OK;
+}
+
+/* Gives the rows that were ever added, and the bytes that the lanes hold now. */
+Status lanes_add(Lanes *lanes, const Unread *chunks, int64_t count, int64_t *held) {
+    Pending pending = {0};
+    for (int64_t i = 0; i < count; i++) {
+        Unread unread = chunks[i];
+        do {
+            TRY(read_segment(lanes, &unread, &pending));
+            if (pending.counts[BODIES] >= RUN_ROWS || pending.segments == RUN_SEGMENTS)
+                TRY(make_run(lanes, &pending));
+        } while (unread.at < unread.end);
+    }
+    if (pending.segments) TRY(make_run(lanes, &pending));
+    held[0] = lanes->rows, held[1] = lanes->bytes;
+    return OK;
+}
+
+/* A field's labels in the order of their codes, valid until the next chunk. */
+Status lanes_labels(const Lanes *lanes, int64_t field, Labels *labels) {
+    const Table *table = &lanes->coders[field].table;
+    *labels = (Labels){table->count, table->values.data, table->is_text ? table->text.data : NULL};
+    return OK;
+}

@@ -1,0 +1,159 @@
+/* Gathers a bucket's rows in the order of their slices, and settles, sorts and writes each slice. */
+#include "open.h"
+
+#include <math.h>
+
+enum { WRITTEN_ROWS = 1 << 10 /* sorted slices are written out while they are in the first-level cache */ };
+enum { GATHERED, SORTED, NEXT, PLACES, MARKS, BUFFERS };
+
+/* Mirrored in blocks/opening.py. */
+typedef struct {
+    const Ranges *ranges;
+    const uint8_t *records;
+    const uint32_t *slices, *lengths; /* of each label */
+    int64_t labels, rows;
+} Tile;
+
+static Place append_field(Layout *layout, int bits, uint64_t base, bool is_sorted) {
+    if (!bits) return (Place){.base = base};
+    if (bits > layout->free_bits) {
+        layout->shape.words++;
+        layout->free_bits = 64;
+    }
+    Place place = {layout->shape.words - 1, layout->free_bits -= bits, low_bits(bits), base};
+    if (is_sorted) layout->shape.sorted_bits[place.word] += bits;
+    return place;
+}
+
+static Layout lay_out(const Opening *opening, const Ranges *ranges) {
+    Layout layout = {.shape.words = 1, .free_bits = 64, .value_type = ranges->value_type};
+    for (int turn = -1; turn < opening->modes; turn++) {
+        if (turn == opening->slice_mode) continue;
+        int mode = turn < 0 ? opening->slice_mode : turn;
+        Place place = layout.modes[mode] = append_field(&layout, bits_for(opening->sizes[mode] - 1), 0, true);
+        layout.cell_masks[place.word] |= place.mask << place.shift;
+    }
+    if (opening->settling == COUNT_EQUALS) memcpy(layout.compared_masks, layout.cell_masks, sizeof layout.cell_masks);
+    for (int f = 0; f < ranges->count; f++) {
+        if (opening->uses[f] == UNUSED) continue;
+        /* A sum of floats depends on their order, which must not be the order of arrival. */
+        bool is_float = f == VALUE && ranges->value_type >= FLOAT32;
+        Range range = ranges->of[f];
+        int bits = bits_for((uint64_t)range.greatest - range.least);
+        Place place = layout.fields[f] = append_field(&layout, bits, is_float ? 0 : range.least, is_float);
+        if (opening->uses[f] == COMPARED) layout.compared_masks[place.word] |= place.mask << place.shift;
+    }
+    return layout;
+}
+
+/* Puts a tile's rows at their places, as yet without their slices. */
+INLINE void gather(const Opening *opening, const Layout *layout, const Tile *tile, const uint32_t *places,
+                   uint64_t *restrict gathered, int words) {
+    Packing from = packing_for(tile->ranges);
+    Words read, written;
+    for (int64_t start = 0; start < tile->rows; start += STRIP) {
+        int count = smaller(STRIP, tile->rows - start);
+        uint64_t numbers[STRIP];
+        load_words(&from, tile->records + start * from.stride, count, read);
+        for (int w = 0; w < words; w++) memset(written[w], 0, count * sizeof(uint64_t));
+        for (int mode = 0; mode < opening->modes; mode++) {
+            if (mode == opening->slice_mode) continue;
+            const uint32_t *rows = opening->rows_by_code[mode];
+            get_fields(from.places[opening->mode_fields[mode]], read, count, numbers);
+            for (int i = 0; i < count; i++) numbers[i] = rows[numbers[i]];
+            put_fields(layout->modes[mode], written, count, numbers);
+        }
+        for (int f = 0; f < from.fields; f++) {
+            if (!layout->fields[f].mask) continue;
+            get_fields(from.places[f], read, count, numbers);
+            if (f == VALUE) widen_values(numbers, count, tile->ranges->value_type, layout->value_type);
+            put_fields(layout->fields[f], written, count, numbers);
+        }
+        for (int i = 0; i < count; i++)
+            for (int w = 0; w < words; w++) gathered[(int64_t)places[start + i] * words + w] = written[w][i];
+    }
+}
+
+INLINE bool shares_a_cell(const Layout *layout, const uint64_t *sorted, int64_t count, int words) {
+    uint64_t found = 0;
+    for (int64_t i = 1; i < count; i++) {
+        uint64_t differs = 0;
+        for (int w = 0; w < words; w++)
+            differs |= (sorted[i * words + w] ^ sorted[(i - 1) * words + w]) & layout->cell_masks[w];
+        found |= !differs;
+    }
+    return found;
+}
+
+INLINE void tally_dates(Opening *opening, const Layout *layout, const uint64_t *rows, int64_t count, int words) {
+    Place code = layout->fields[opening->dated_field], value = layout->fields[VALUE];
+    int64_t *restrict counts = opening->dated_rows;
+    double *restrict amounts = opening->dated_amounts;
+    for (const uint64_t *row = rows; row < rows + count * words; row += words) {
+        counts[field_in(row, code)]++;
+        amounts[field_in(row, code)] += fabs(value_of(field_in(row, value), layout->value_type));
+    }
+}
+
+INLINE void write_slices(Opening *opening, const Layout *layout, const uint32_t *ends, int words) {
+    uint64_t *gathered = opening->buffers[GATHERED].data, *sorted = opening->buffers[SORTED].data;
+    uint32_t *marks = opening->buffers[MARKS].data;
+    Place place = layout->modes[opening->slice_mode];
+    int64_t slices = opening->sizes[opening->slice_mode];
+    for (int64_t slice = 0, start = 0, waiting = 0; slice < slices; start = ends[slice++]) {
+        uint64_t *rows = gathered + start * words, *out = sorted + waiting * words;
+        int64_t count = ends[slice] - start;
+        if (opening->settling >= KEEP_LAST) count = keep_last(opening, layout, rows, count, marks);
+        if (opening->settling == LIST_SUPERSEDED) continue;
+        for (int64_t i = 0; i < count; i++) rows[i * words] |= (uint64_t)slice << place.shift;
+        sort_keys(&layout->shape, bits_for(place.mask), rows, out, count);
+        if (opening->settling == COUNT_EQUALS && shares_a_cell(layout, out, count, words))
+            count_equals(opening, layout, out, count, marks);
+        if ((waiting += count) < WRITTEN_ROWS && slice + 1 < slices) continue;
+        if (opening->dated_field >= 0) tally_dates(opening, layout, sorted, waiting, words);
+        write_cells(opening, layout, sorted, waiting);
+        waiting = 0;
+    }
+}
+
+INLINE void open_rows(Opening *opening, const Layout *layout, const Tile *tiles, int64_t count, int words) {
+    uint32_t *next = opening->buffers[NEXT].data, *places = opening->buffers[PLACES].data;
+    for (const Tile *tile = tiles; tile < tiles + count; tile++) {
+        place_rows(tile->slices, tile->lengths, tile->labels, tile->rows, next, places);
+        gather(opening, layout, tile, places, opening->buffers[GATHERED].data, words);
+    }
+    write_slices(opening, layout, next, words);
+}
+
+VECTORISED Status open_bucket(Opening *opening, const Tile *tiles, int64_t count) {
+    int64_t slices = opening->sizes[opening->slice_mode], rows = 0, longest = 0;
+    Buffer *buffers = opening->buffers;
+    Ranges ranges = {0};
+    uint32_t *next;
+    SCRATCH(next, &buffers[NEXT], slices);
+    memset(next, 0, slices * sizeof *next);
+    for (const Tile *tile = tiles; tile < tiles + count; tile++) {
+        if ((rows += tile->rows) >= INT32_MAX) return TOO_MANY_ROWS;
+        include_ranges(&ranges, tile->ranges);
+        for (int64_t i = 0; i < tile->labels; i++) longest = larger(longest, next[tile->slices[i]] += tile->lengths[i]);
+        TRY(buffer_reserve(&buffers[PLACES], (tile->rows + PLACES_AT_ONCE) * sizeof(uint32_t), 0));
+    }
+    to_starts(next, slices);
+    Layout layout = lay_out(opening, &ranges);
+    int words = layout.shape.words;
+    TRY(buffer_reserve(&buffers[GATHERED], rows * words * sizeof(uint64_t), 0));
+    TRY(buffer_reserve(&buffers[SORTED], (longest + WRITTEN_ROWS) * words * sizeof(uint64_t), 0));
+    TRY(buffer_reserve(&buffers[MARKS], 8 * longest * sizeof(uint32_t), 0));
+    switch (words) { /* the usual cases, as constants */
+        case 1: open_rows(opening, &layout, tiles, count, 1); break;
+        case 2: open_rows(opening, &layout, tiles, count, 2); break;
+        default: open_rows(opening, &layout, tiles, count, words);
+    }
+    return OK;
+}
+
+Status open_end(Opening *opening) {
+    _Static_assert(sizeof opening->buffers == BUFFERS * sizeof(Buffer), "one for each name");
+    for (int i = 0; i < BUFFERS; i++) buffer_free(&opening->buffers[i]);
+    return OK;
+}

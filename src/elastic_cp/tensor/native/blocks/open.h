@@ -1,0 +1,48 @@
+/* Opening a bucket: from its tiles to its slices of a block. */
+#pragma once
+
+#include "radix.h"
+#include "rows.h"
+
+/* What opening does with a field of the bodies, besides making modes of it. */
+typedef enum { UNUSED, CARRIED, COMPARED } Use;
+
+/* What becomes of rows that are equal. They are so in the COMPARED fields, and for counting also in their cell. */
+typedef enum { ADD_EQUALS, COUNT_EQUALS, KEEP_LAST, LIST_SUPERSEDED } Settling;
+
+/* Mirrored in blocks/opening.py. Outputs are zeroed, or have room for every row with values of any type. */
+typedef struct {
+    int64_t modes, slice_mode, binary, index_bytes, settling, dated_field /* or -1 */;
+    int64_t uses[MAX_FIELDS], mode_fields[MAX_MODES], sizes[MAX_MODES];
+    const uint32_t *rows_by_code[MAX_MODES];
+
+    double *margins[MAX_MODES]; /* These three, and its size, are the bucket's own for the slice mode. */
+    bool *has_zeros[MAX_MODES]; /* a cell whose rows add up to 0 */
+    int64_t *slice_ends;        /* left 0 for a slice without entries */
+    uint8_t *indices, *values;
+    int64_t *dated_rows; /* by code */
+    double *dated_amounts;
+    int64_t *rows_with_equals; /* by piece */
+    bool *shares_rows;
+    int64_t (*superseded_rows)[2]; /* the bucket's: a piece and a row */
+    int64_t value_type, count, repeats, equal_rows, superseded, void_rows;
+    double total, absolute, squares, largest;
+    Buffer buffers[5];
+} Opening;
+
+/* An opened row is its slice, its other indices in order, its value, and then the fields that are not UNUSED.
+ * No field straddles two words. */
+typedef struct {
+    KeyShape shape;
+    Place modes[MAX_MODES], fields[MAX_FIELDS];
+    uint64_t cell_masks[MAX_WORDS], compared_masks[MAX_WORDS];
+    int value_type, free_bits /* in the last word */;
+} Layout;
+
+/* These two take one slice's rows, and room for 8 marks a row. The first returns how many are left. */
+PRIVATE int64_t keep_last(Opening *opening, const Layout *layout, uint64_t *rows, int64_t count, uint32_t *marks);
+PRIVATE void count_equals(Opening *opening, const Layout *layout, const uint64_t *rows, int64_t count,
+                          uint32_t *marks);
+
+/* Takes whole slices, sorted, and sums the rows of each cell. */
+PRIVATE void write_cells(Opening *opening, const Layout *layout, const uint64_t *rows, int64_t count);

@@ -1,0 +1,261 @@
+/* From a batch's columns to one segment for each block. */
+#include "segment.h"
+#include "table.h"
+
+enum { RANGE_BYTES = 2 + sizeof(Range) };
+
+/* Mirrored in scatter/segments.py. Items of 4 and 8 bytes are signed. */
+typedef struct {
+    const void *items; /* NULL if all are `constant` */
+    int64_t item_bytes, constant;
+    const Labels *texts; /* for a field of TEXTS: those from `known` on */
+    int64_t known;
+} Column;
+
+typedef struct {
+    int64_t counts[LISTS], text_bytes;
+} Share;
+
+/* Mirrored too. */
+typedef struct {
+    const Column *columns;
+    const uint32_t *lengths, *blocks; /* of each group */
+    const bool *is_wanted;
+    int64_t counts[LISTS], fields, value_type, block_count, squeeze;
+    uint64_t vocabulary;
+} Batch;
+
+typedef struct {
+    Ranges ranges[LISTS];
+    Share shares[];
+} Measures;
+
+INLINE int64_t item_at(const void *items, int item_bytes, int64_t i) {
+    if (item_bytes == 1) return ((const uint8_t *)items)[i];
+    if (item_bytes == 2) return ((const uint16_t *)items)[i];
+    return item_bytes == 4 ? ((const int32_t *)items)[i] : ((const int64_t *)items)[i];
+}
+
+INLINE void put_items(Place place, Words words, const uint8_t *restrict items, int item_bytes, int count) {
+    for (int i = 0; i < count; i++) put_field(place, words, i, item_at(items, item_bytes, i));
+}
+
+INLINE int64_t find_ends(const void *items, int item_bytes, const uint32_t *parts, int64_t rows, int64_t *ends) {
+    int64_t groups = 0;
+    for (int64_t i = 1; i < rows; i++) {
+        ends[groups] = i;
+        groups += (item_at(items, item_bytes, i) != item_at(items, item_bytes, i - 1)) |
+                  (parts && parts[i] != parts[i - 1]);
+    }
+    ends[groups] = rows;
+    return groups + 1;
+}
+
+/* Cuts one or more rows into groups, each within one of `parts` if they are given. The outputs have room for
+ * a group a row, and `parts` becomes each group's. */
+Status scatter_group(const void *items, int64_t item_bytes, uint32_t *parts, int64_t rows, int64_t *slices,
+                     uint32_t *lengths, int64_t *groups) {
+    int64_t *ends = slices, start = 0;
+    if (parts)
+        *groups = find_ends(items, item_bytes, parts, rows, ends);
+    else if (item_bytes == 4)
+        *groups = find_ends(items, 4, NULL, rows, ends);
+    else
+        *groups = find_ends(items, 8, NULL, rows, ends);
+    for (int64_t group = 0; group < *groups; start += lengths[group++]) {
+        lengths[group] = ends[group] - start;
+        slices[group] = item_at(items, item_bytes, start);
+        if (parts) parts[group] = parts[start];
+    }
+    return OK;
+}
+
+INLINE Range range_of_items(const void *items, int item_bytes, int64_t count) {
+    int64_t least = INT64_MAX, greatest = INT64_MIN;
+    for (int64_t i = 0; i < count; i++) {
+        least = smaller(least, item_at(items, item_bytes, i));
+        greatest = larger(greatest, item_at(items, item_bytes, i));
+    }
+    return (Range){least, greatest};
+}
+
+VECTORISED static Range range_of(const Column *column, int64_t count) {
+    if (!column->items) return (Range){column->constant, column->constant};
+    if (column->texts) return (Range){0, column->known + column->texts->count - 1};
+    switch (column->item_bytes) { /* constants let the compiler vectorise */
+        case 1: return range_of_items(column->items, 1, count);
+        case 2: return range_of_items(column->items, 2, count);
+        case 4: return range_of_items(column->items, 4, count);
+        default: return range_of_items(column->items, 8, count);
+    }
+}
+
+/* Allows for every row to list its label. */
+static void count_texts(const Batch *batch, const Column *column, int list, Share *shares) {
+    for (int64_t group = 0, i = 0; group < batch->counts[HEADS]; group++)
+        for (int64_t end = i + (list == HEADS ? 1 : batch->lengths[group]); i < end; i++) {
+            int64_t number = item_at(column->items, column->item_bytes, i) - column->known;
+            if (number >= 0) shares[batch->blocks[group]].text_bytes += 5 + text_at(column->texts, number).length;
+        }
+}
+
+/* Fills in `measures`, which is zeroed, and finds the room for each segment and then for scratch. */
+Status scatter_measure(const Batch *batch, Measures *measures, int64_t *room) {
+    int64_t strides[LISTS], all_texts = 0, labels = 0;
+    for (int64_t i = 0; i < batch->counts[HEADS]; i++) {
+        measures->shares[batch->blocks[i]].counts[HEADS]++;
+        measures->shares[batch->blocks[i]].counts[BODIES] += batch->lengths[i];
+    }
+    for (int list = 0; list < LISTS; list++) {
+        Ranges *ranges = &measures->ranges[list];
+        ranges->count = list == HEADS ? HEAD_FIELDS : batch->fields - HEAD_FIELDS;
+        if (ranges->count > MAX_FIELDS) return MALFORMED;
+        for (int f = 0; f < ranges->count; f++) {
+            const Column *column = &batch->columns[first_field(list) + f];
+            ranges->of[f] = range_of(column, batch->counts[list]);
+            if (!column->texts || !column->texts->count) continue;
+            count_texts(batch, column, list, measures->shares);
+            labels += column->texts->count;
+            all_texts += 5 * column->texts->count + column->texts->values[column->texts->count];
+        }
+        set_value_type(ranges, list == HEADS ? UINT8 : batch->value_type);
+        strides[list] = packing_for(ranges).stride;
+    }
+    int64_t fixed = sizeof(SegmentHeader) + batch->fields * (RANGE_BYTES + sizeof(TextList)) + 2 * PADDING;
+    for (int64_t block = 0; block < batch->block_count; block++) {
+        Share share = measures->shares[block];
+        room[block] = fixed + smaller(share.text_bytes, all_texts);
+        for (int list = 0; list < LISTS; list++) room[block] += share.counts[list] * strides[list];
+        if (!share.counts[HEADS] || !batch->is_wanted[block]) room[block] = 0;
+    }
+    /* Squeezed, a number takes at worst a byte more, and a column 5. */
+    int64_t *scratch = &room[batch->block_count], spare = batch->squeeze ? 2 * batch->fields : 0;
+    *scratch = 8 * labels + fixed;
+    for (int list = 0; list < LISTS; list++) *scratch += batch->counts[list] * (strides[list] + spare);
+    return OK;
+}
+
+VECTORISED static void pack(const Column *columns, const Packing *packing, int64_t rows, uint8_t *records) {
+    Words words;
+    for (int64_t start = 0; start < rows; start += STRIP) {
+        int count = smaller(STRIP, rows - start);
+        clear_words(packing, count, words);
+        for (int f = 0; f < packing->fields; f++) {
+            Place place = packing->places[f];
+            if (!place.mask) continue;
+            const uint8_t *items = (const uint8_t *)columns[f].items + start * columns[f].item_bytes;
+            switch (columns[f].item_bytes) {
+                case 1: put_items(place, words, items, 1, count); break;
+                case 2: put_items(place, words, items, 2, count); break;
+                case 4: put_items(place, words, items, 4, count); break;
+                default: put_items(place, words, items, 8, count);
+            }
+        }
+        store_words(packing, words, count, records + start * packing->stride);
+    }
+}
+
+typedef struct {
+    uint32_t segment; /* the last that used the label, counting from 1 */
+    uint32_t number;  /* there */
+} Listing;
+
+/* Writes the list of the labels that one field of a segment uses, and renumbers the field to match. */
+static uint8_t *list_texts(const Column *column, Listing *listings, uint32_t segment, const Packing *packing,
+                           Place place, uint8_t *records, int64_t rows, uint8_t *out) {
+    TextList list = {column->known, 0};
+    uint8_t *at = out + sizeof list;
+    Words words;
+    for (int64_t start = 0; column->texts->count && start < rows; start += STRIP) {
+        int count = smaller(STRIP, rows - start);
+        load_words(packing, records + start * packing->stride, count, words);
+        for (int i = 0; i < count; i++) {
+            uint32_t number = get_field(place, words, i);
+            if (number < list.known) continue;
+            Listing *listing = &listings[number - list.known];
+            if (listing->segment != segment) {
+                *listing = (Listing){segment, list.known + list.listed++};
+                Text text = text_at(column->texts, number - list.known);
+                *at++ = smaller(text.length, UINT8_MAX);
+                if (text.length >= UINT8_MAX) at = (uint8_t *)memcpy(at, &text.length, 4) + 4;
+                at = (uint8_t *)memcpy(at, text.bytes, text.length) + text.length;
+            }
+            words[place.word][i] ^= (uint64_t)(number ^ listing->number) << place.shift;
+        }
+        store_words(packing, words, count, records + start * packing->stride);
+    }
+    memcpy(out, &list, sizeof list);
+    return at;
+}
+
+/* Squeezes a segment's records where they lie, unless that makes them larger. */
+static void try_squeezing(SegmentHeader *header, const Packing *packings, Cursor records, uint8_t *scratch) {
+    uint8_t *end = squeeze_records(&packings[HEADS], records.heads, header->groups, scratch);
+    end = memset(squeeze_records(&packings[BODIES], records.bodies, header->rows, end), 0, PADDING);
+    if (end + PADDING - scratch >= (int64_t)header->record_bytes) return;
+    header->is_squeezed = true;
+    header->record_bytes = end + PADDING - scratch;
+    memcpy(records.heads, scratch, header->record_bytes);
+}
+
+static uint8_t *put_number(uint8_t *out, uint64_t number) {
+    *out = (bits_for(number) + 7) / 8;
+    return (uint8_t *)memcpy(out + 1, &number, *out) + *out;
+}
+
+/* Segment b begins at `starts[b]` of `out`, and is left out if the next begins there too. */
+Status scatter_write(const Batch *batch, const Measures *measures, const int64_t *starts, uint8_t *out,
+                     int64_t *ends, uint8_t *scratch, Cursor *cursors) {
+    Packing packings[LISTS] = {packing_for(&measures->ranges[HEADS]), packing_for(&measures->ranges[BODIES])};
+    uint8_t ranges[(HEAD_FIELDS + MAX_FIELDS) * RANGE_BYTES], *ranges_end = ranges;
+    Listing *listings[HEAD_FIELDS + MAX_FIELDS];
+    uint64_t ranged = 0;
+    for (int f = 0; f < batch->fields; f++) {
+        int list = f >= HEAD_FIELDS;
+        Range range = measures->ranges[list].of[f - first_field(list)];
+        if (range.least || range.greatest) {
+            ranged |= (uint64_t)1 << f;
+            ranges_end = put_number(put_number(ranges_end, range.least), range.greatest);
+        }
+        size_t bytes = batch->columns[f].texts ? batch->columns[f].texts->count * sizeof(Listing) : 0;
+        listings[f] = memset(scratch, 0, bytes);
+        scratch += bytes;
+    }
+    int64_t head_stride = packings[HEADS].stride, body_stride = packings[BODIES].stride;
+    for (int64_t block = 0; block < batch->block_count; block++) {
+        uint8_t *heads = out + starts[block] + sizeof(SegmentHeader) + (ranges_end - ranges);
+        uint8_t *bodies = heads + measures->shares[block].counts[HEADS] * head_stride + PADDING;
+        cursors[block] = starts[block] < starts[block + 1] ? (Cursor){heads, bodies} : (Cursor){0};
+    }
+    uint8_t *bodies = scratch + batch->counts[HEADS] * head_stride + PADDING;
+    pack(batch->columns, &packings[HEADS], batch->counts[HEADS], scratch);
+    pack(batch->columns + HEAD_FIELDS, &packings[BODIES], batch->counts[BODIES], bodies);
+    scatter_groups(
+        &(Groups){batch->counts[HEADS], head_stride, body_stride, scratch, bodies, batch->lengths, batch->blocks},
+        cursors);
+
+    for (int64_t block = 0; block < batch->block_count; block++) {
+        ends[block] = starts[block];
+        if (!cursors[block].heads) continue;
+        const int64_t *counts = measures->shares[block].counts;
+        Cursor last = cursors[block];
+        Cursor first = {last.heads - counts[HEADS] * head_stride, last.bodies - counts[BODIES] * body_stride};
+        memset(last.heads, 0, PADDING);
+        uint8_t *texts = (uint8_t *)memset(last.bodies, 0, PADDING) + PADDING, *end = texts;
+        for (int f = 0; f < batch->fields; f++) {
+            int list = f >= HEAD_FIELDS;
+            if (batch->columns[f].texts)
+                end = list_texts(&batch->columns[f], listings[f], block + 1, &packings[list],
+                                 packings[list].places[f - first_field(list)],
+                                 list == HEADS ? first.heads : first.bodies, counts[list], end);
+        }
+        SegmentHeader header = {counts[HEADS],     counts[BODIES], texts - first.heads,
+                                batch->vocabulary, ranged,         batch->value_type};
+        if (batch->squeeze) try_squeezing(&header, packings, first, scratch);
+        memcpy(out + starts[block], &header, sizeof header);
+        memcpy(out + starts[block] + sizeof header, ranges, ranges_end - ranges);
+        memmove(first.heads + header.record_bytes, texts, end - texts);
+        ends[block] = first.heads + header.record_bytes + (end - texts) - out;
+    }
+    return OK;
+}

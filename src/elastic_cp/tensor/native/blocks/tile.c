@@ -1,0 +1,186 @@
+/* From a bucket's lane to a tile: number its ids, and put the bodies of each together. */
+#include "lanes.h"
+
+enum { FIRST_SLOTS = 1 << 10, FETCHED_BYTES = 2048 };
+
+/* Mirrored in tiles/lanes.py. It points into scratch memory. */
+typedef struct {
+    Labels labels;
+    uint32_t *lengths;
+    int64_t rows, stride;
+} MadeTile;
+
+/* A hash table of ids, each packed into `words` words. A bucket has few enough for it to stay in the cache. */
+typedef struct {
+    Buffer *slots, *ids; /* A slot has an id's number plus one. */
+    uint64_t count, mask;
+} Numbering;
+
+INLINE uint32_t *slot_of(const Numbering *numbering, const uint64_t *id, int words) {
+    uint32_t *slots = numbering->slots->data;
+    const uint64_t *ids = numbering->ids->data;
+    uint64_t at = 0;
+    for (int w = 0; w < words; w++) at = fold(at ^ id[w]);
+    for (;; at++) {
+        uint32_t *slot = &slots[at & numbering->mask];
+        if (!*slot) return slot;
+        uint64_t differs = 0;
+        for (int w = 0; w < words; w++) differs |= id[w] ^ ids[(uint64_t)(*slot - 1) * words + w];
+        if (!differs) return slot;
+    }
+}
+
+/* Makes room for a strip of new ids. */
+static Status make_room(Numbering *numbering, int words) {
+    uint64_t needed = numbering->count + STRIP, id_bytes = words * sizeof(uint64_t);
+    TRY(buffer_reserve(numbering->ids, needed * id_bytes, numbering->count * id_bytes));
+    if (4 * needed <= numbering->mask + 1) return OK;
+    numbering->mask = numbering->mask ? 4 * numbering->mask + 3 : FIRST_SLOTS - 1;
+    uint32_t *slots;
+    SCRATCH(slots, numbering->slots, numbering->mask + 1);
+    memset(slots, 0, (numbering->mask + 1) * sizeof *slots);
+    for (uint64_t i = 0; i < numbering->count; i++)
+        *slot_of(numbering, (uint64_t *)numbering->ids->data + i * words, words) = i + 1;
+    return OK;
+}
+
+INLINE void number_strip(Numbering *numbering, Words packed, int count, int words, uint32_t *restrict labels) {
+    for (int i = 0; i < count; i++) {
+        uint64_t *id = (uint64_t *)numbering->ids->data + numbering->count * words;
+        for (int w = 0; w < words; w++) id[w] = packed[w][i];
+        uint32_t *slot = slot_of(numbering, id, words);
+        if (!*slot) *slot = ++numbering->count;
+        labels[i] = *slot - 1;
+    }
+}
+
+/* Moves a strip of records to a packing that holds them. */
+INLINE void convert(const Packing *from, Words read, int from_type, const Packing *to, Words written, int to_type,
+                    int count) {
+    clear_words(to, count, written);
+    for (int f = 0; f < to->fields; f++) {
+        if (!to->places[f].mask) continue;
+        uint64_t numbers[STRIP];
+        get_fields(from->places[f], read, count, numbers);
+        if (f == VALUE) widen_values(numbers, count, from_type, to_type);
+        put_fields(to->places[f], written, count, numbers);
+    }
+}
+
+INLINE void fetch(const uint8_t *records, int64_t bytes) {
+    for (int64_t at = 0; at < smaller(bytes, FETCHED_BYTES); at += 64) __builtin_prefetch(records + at, 0, 2);
+}
+
+/* Finds each group's label and length. */
+VECTORISED static Status number_groups(const Lanes *lanes, int64_t bucket, const Packing *id, Numbering *numbering,
+                                       uint32_t *labels, uint32_t *restrict lengths) {
+    Words read, packed;
+    for (const Run *run = lanes->runs; run; run = run->next) {
+        if (run->next)
+            fetch(lane_of(run->next, bucket).heads, lane_offset(run->next, bucket + 1) - lane_offset(run->next, bucket));
+        const Packing *head = &run->packings[HEADS];
+        Place length = head->places[LENGTH];
+        for (int64_t start = 0, groups = lane_size(run, bucket).group; start < groups; start += STRIP) {
+            int count = smaller(STRIP, groups - start);
+            load_words(head, lane_of(run, bucket).heads + start * head->stride, count, read);
+            for (int i = 0; i < count; i++) lengths[i] = get_field(length, read, i);
+            convert(head, read, UINT8, id, packed, UINT8, count);
+            TRY(make_room(numbering, id->words));
+            if (id->words == 1) /* the usual case, as a constant */
+                number_strip(numbering, packed, count, 1, labels);
+            else
+                number_strip(numbering, packed, count, id->words, labels);
+            labels += count, lengths += count;
+        }
+    }
+    return OK;
+}
+
+VECTORISED static void place_bodies(const Lanes *lanes, int64_t bucket, const Packing *to, const uint32_t *places,
+                                    int64_t all_rows, uint64_t *restrict placed) {
+    Words read, written;
+    for (const Run *run = lanes->runs; run; run = run->next) {
+        const Packing *from = &run->packings[BODIES];
+        if (run->next) fetch(lane_of(run->next, bucket).bodies, lane_size(run->next, bucket).row * from->stride);
+        for (int64_t start = 0, rows = lane_size(run, bucket).row; start < rows; start += STRIP) {
+            int count = smaller(STRIP, rows - start);
+            load_words(from, lane_of(run, bucket).bodies + start * from->stride, count, read);
+            convert(from, read, run->value_type, to, written, lanes->ranges[BODIES].value_type, count);
+            for (int w = 0; w < to->words; w++)
+                for (int i = 0; i < count; i++) placed[w * all_rows + places[i]] = written[w][i];
+            places += count;
+        }
+    }
+}
+
+static Status spell_labels(Lanes *lanes, const Packing *id, int64_t count, Labels *labels) {
+    const Table *table = &lanes->coders[ID + LONG_TEXT].table;
+    Labels long_texts = {table->count, table->values.data, table->text.data};
+    Buffer *text = &lanes->buffers[OUT_TEXT];
+    int64_t *values, used = 0;
+    SCRATCH(values, &lanes->buffers[OUT_VALUES], count + 1);
+    TRY(buffer_reserve(text, 0, 0));
+    for (int64_t i = 0; i < count; i++) {
+        const uint64_t *packed = (uint64_t *)lanes->buffers[IDS].data + i * id->words;
+        if (!lanes->has_text_ids) {
+            values[i] = field_in(packed, id->places[ID + FIRST_WORD]);
+            continue;
+        }
+        uint64_t fields[ID_FIELDS];
+        for (int f = 0; f < ID_FIELDS; f++) fields[f] = field_in(packed, id->places[ID + f]);
+        Text whole = text_at(&long_texts, fields[LONG_TEXT]);
+        TRY(buffer_reserve(text, used + LONGEST_ID + whole.length, used));
+        uint8_t *to = (uint8_t *)text->data + (values[i] = used);
+        if (fields[FORM] == LONG_FORM) memcpy(to, whole.bytes, whole.length);
+        used += fields[FORM] == LONG_FORM ? (int64_t)whole.length : spell_id((uint8_t)fields[FORM], fields + FIRST_WORD, to);
+    }
+    values[count] = used;
+    *labels = (Labels){count, values, lanes->has_text_ids ? text->data : NULL};
+    return OK;
+}
+
+/* Makes all of a tile but its records, for which the caller then finds room. */
+Status tile_make(Lanes *lanes, int64_t bucket, MadeTile *tile, Ranges *ranges) {
+    Buffer *buffers = lanes->buffers;
+    int64_t groups = 0, rows = 0;
+    for (const Run *run = lanes->runs; run; run = run->next)
+        groups += lane_size(run, bucket).group, rows += lane_size(run, bucket).row;
+    if (rows > INT32_MAX) return TOO_MANY_ROWS;
+    Ranges of_ids = lanes->ranges[HEADS];
+    of_ids.of[LENGTH] = (Range){0, 0};
+    *ranges = lanes->ranges[BODIES];
+    Packing id = packing_for(&of_ids), body = packing_for(ranges);
+    *tile = (MadeTile){.rows = rows, .stride = body.stride};
+
+    Numbering numbering = {&buffers[SLOTS], &buffers[IDS]};
+    uint32_t *labels, *lengths, *next, *places;
+    uint64_t *placed;
+    SCRATCH(labels, &buffers[LABELS], groups);
+    SCRATCH(lengths, &buffers[LENGTHS], groups);
+    TRY(number_groups(lanes, bucket, &id, &numbering, labels, lengths));
+    SCRATCH(tile->lengths, &buffers[OUT_LENGTHS], numbering.count);
+    SCRATCH(next, &buffers[NEXT], numbering.count);
+    SCRATCH(places, &buffers[PLACES], rows + PLACES_AT_ONCE);
+    SCRATCH(placed, &buffers[PLACED], rows * body.words);
+    memset(next, 0, numbering.count * sizeof *next);
+    for (int64_t i = 0; i < groups; i++) next[labels[i]] += lengths[i];
+    memcpy(tile->lengths, next, numbering.count * sizeof *next);
+    to_starts(next, numbering.count);
+    place_rows(labels, lengths, groups, rows, next, places);
+    place_bodies(lanes, bucket, &body, places, rows, placed);
+    return spell_labels(lanes, &id, numbering.count, &tile->labels);
+}
+
+/* Of the tile that was made last. */
+VECTORISED Status tile_write_records(const Lanes *lanes, int64_t rows, uint8_t *records) {
+    Packing body = packing_for(&lanes->ranges[BODIES]);
+    const uint64_t *placed = lanes->buffers[PLACED].data;
+    Words words;
+    for (int64_t start = 0; start < rows; start += STRIP) {
+        int count = smaller(STRIP, rows - start);
+        for (int w = 0; w < body.words; w++) memcpy(words[w], placed + w * rows + start, count * sizeof *placed);
+        store_words(&body, words, count, records + start * body.stride);
+    }
+    memset(records + rows * body.stride, 0, PADDING);
+    return OK;
+}

@@ -1,0 +1,86 @@
+"""How many of each file's rows have an equal: a row with the same labels and, to the second, the same times.
+
+A load counts them exactly, since they meet in their bucket. Commands that build no blocks count in a sample.
+"""
+
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.labels import row_hashes
+from elastic_cp.tensor.scatter.placed import Placed
+from elastic_cp.tensor.source import Batch, Schema
+
+SAMPLED_ROWS = 1_000_000
+
+
+class Equals(msgspec.Struct, frozen=True, eq=False):
+    rows: int
+    """Those that equal an earlier one."""
+    files: np.ndarray
+    """Those with such rows, by the number of their first piece. One may be listed more than once."""
+    with_equals: np.ndarray
+    are_shared: np.ndarray
+    """Whether some of the equals are in other files."""
+
+    @staticmethod
+    def by_piece(rows: int, with_equals: Array, are_shared: Array) -> "Equals":
+        files = np.flatnonzero(with_equals).astype(np.int32)
+        return Equals(rows, files, with_equals[files], are_shared[files].view(np.uint8))
+
+    @staticmethod
+    def total(parts: Sequence["Equals"]) -> "Equals":
+        files = np.concatenate([part.files for part in parts])
+        counts = np.bincount(files, np.concatenate([part.with_equals for part in parts]))
+        shared = np.bincount(files, np.concatenate([part.are_shared for part in parts]))
+        return Equals.by_piece(sum(part.rows for part in parts), counts, shared > 0)
+
+
+class CellSample(msgspec.Struct, frozen=True, eq=False):
+    hashes: np.ndarray
+    files: np.ndarray
+
+    @staticmethod
+    def of(placed: Placed, schema: Schema, share: float) -> "CellSample":
+        at, hashes = sampled(placed.batch, schema, share)
+        if isinstance(placed.file, int):
+            return CellSample(hashes, np.full(len(at), placed.file, np.int32))
+        return CellSample(
+            hashes, placed.file[at if placed.batch.kept_at is None else placed.batch.kept_at[at]]
+        )
+
+    @staticmethod
+    def union(parts: Iterable["CellSample"]) -> "CellSample":
+        parts = [CellSample(np.empty(0, np.uint64), np.empty(0, np.int32)), *parts]
+        return CellSample(np.concatenate([p.hashes for p in parts]), np.concatenate([p.files for p in parts]))
+
+    def equals(self, share: float) -> Equals:
+        """An estimate for the whole input, of which it has that share."""
+        _, firsts, groups, sizes = np.unique(
+            self.hashes, return_index=True, return_inverse=True, return_counts=True
+        )
+        is_mixed = np.bincount(groups, self.files != self.files[firsts][groups]) > 0
+        counts, shared = (np.bincount(self.files, each[groups]) for each in (sizes > 1, is_mixed))
+        return Equals.by_piece(round((len(groups) - len(sizes)) / share), counts / share, shared > 0)
+
+
+def share_of(rows: int) -> float:
+    return min(1.0, SAMPLED_ROWS / max(rows, 1))
+
+
+def sampled(batch: Batch, schema: Schema, share: float) -> tuple[Array, Array]:
+    """Which of the kept rows are in the sample, and their hashes. Equal rows are in it or not together."""
+    if not len(batch.values):
+        return np.empty(0, np.intp), np.empty(0, np.uint64)
+    columns = {
+        "+".join(mode.sources).lower() if mode.time_part else f":{mode.name.lower()}": (
+            as_arrow(batch.seconds[mode.name]) if mode.time_part else labels
+        )
+        for mode, labels in zip(schema.modes, batch.labels, strict=True)
+    }
+    hashes = row_hashes([columns[name] for name in sorted(columns)])
+    at = np.flatnonzero(hashes <= min(int(share * 2**64), 2**64 - 1))
+    return at, hashes[at]

@@ -1,0 +1,87 @@
+"""A sample of a piece's whole rows, as hashes that are the same in any format."""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.labels import Labels, row_hashes
+from elastic_cp.tensor.repeats.cells import cell_hashes
+from elastic_cp.tensor.repeats.counts import sampled
+from elastic_cp.tensor.source import Batch, Schema
+
+ROWS_SEARCHED_FOR_IDS = 1 << 18
+FEWEST_ROWS_WITH_IDS = 20
+NEARLY_UNIQUE = 0.95
+"""An id is not quite unique among the distinct rows of a feed that also sends corrections."""
+
+
+class RowSample(msgspec.Struct, frozen=True, eq=False):
+    rows: np.ndarray
+    """uint64: a hash of all but the value. It is a sum, with a term for each column that is not fitted."""
+    values: np.ndarray
+    constants: dict[str, int] = {}
+    """The terms of the columns that have one cell in all these rows."""
+    has_times: bool = False
+    """In a column that is not fitted."""
+    ids: tuple[str, ...] | None = None
+    """The columns that are unique but for repeated rows, where that was looked into."""
+
+    @staticmethod
+    def union(parts: Iterable["RowSample"]) -> "RowSample":
+        parts = [RowSample(np.empty(0, np.uint64), np.empty(0)), *parts]
+        constants = [set(part.constants.items()) for part in parts if len(part.rows)]
+        ids = [set(part.ids) for part in parts if part.ids is not None]
+        return RowSample(
+            np.concatenate([part.rows for part in parts]),
+            np.concatenate([part.values for part in parts]),
+            dict(sorted(set.intersection(*constants))) if constants else {},
+            any(part.has_times for part in parts),
+            tuple(sorted(set.intersection(*ids))) if ids else None,
+        )
+
+    def with_values(self) -> Array:
+        return row_hashes([as_arrow(each.view(np.int64)) for each in (self.rows, self.values)])
+
+
+def sample_of(batches: Iterable[Batch], schema: Schema, share: float, *, seeks_ids: bool) -> RowSample:
+    """The batches have the columns that are not fitted as their `others`."""
+    parts, searched = [], []
+    unsearched = ROWS_SEARCHED_FOR_IDS if seeks_ids else 0
+    for batch in batches:
+        parts.append(_sample(batch, *sampled(batch, schema, share))[0])
+        if unsearched > 0:
+            at, hashes = sampled(batch, schema, 1.0)
+            searched.append(_sample(batch, at[:unsearched], hashes[:unsearched]))
+            unsearched -= len(at)
+    return msgspec.structs.replace(RowSample.union(parts), ids=_ids(searched))
+
+
+def _sample(batch: Batch, at: Array, hashes: Array) -> tuple[RowSample, dict[str, Array]]:
+    terms, has_times = {}, False
+    for name, column in batch.others.items() if len(at) else ():
+        cells, are_times = cell_hashes(column.take(as_arrow(at)))
+        salt = Labels.from_strings([name]).hashes()
+        terms[name] = Labels((cells ^ salt).view(np.int64)).hashes()
+        has_times |= are_times
+    constants = {name: int(own[0]) for name, own in terms.items() if (own == own[0]).all()}
+    values = batch.values[at].astype(np.float32).astype(np.float64)  # One copy may have had fewer digits.
+    return RowSample(sum(terms.values(), hashes), values, constants, has_times), terms
+
+
+def _ids(searched: Sequence[tuple[RowSample, Mapping[str, Array]]]) -> tuple[str, ...] | None:
+    distinct = _distinct(RowSample.union(sample for sample, _ in searched).with_values())
+    if distinct < FEWEST_ROWS_WITH_IDS:
+        return None
+    terms = [own for _, own in searched if own]
+    return tuple(
+        name
+        for name in (terms[0] if terms else ())
+        if _distinct(np.concatenate([own[name] for own in terms])) >= NEARLY_UNIQUE * distinct
+    )
+
+
+def _distinct(hashes: Array) -> int:
+    return int(np.count_nonzero(np.diff(np.sort(hashes)))) + bool(len(hashes))

@@ -1,0 +1,187 @@
+"""Cuts batches into chunks, one for each block that gets rows."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from elastic_cp.libraries import plain
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, text_array
+from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.hours import QUARTER_S
+from elastic_cp.tensor.labels import Labels, row_hashes
+from elastic_cp.tensor.scatter.ids import integer_ids, text_ids
+from elastic_cp.tensor.scatter.placed import Placed
+from elastic_cp.tensor.scatter.row_format import Field, RowFormat, Settling
+from elastic_cp.tensor.scatter.segments import Column, Groups, segments
+from elastic_cp.tensor.source import Batch
+from elastic_cp.tensor.values import VALUE_TYPES, value_bytes
+
+Chunk: TypeAlias = np.ndarray
+"""uint8: segments, one after another."""
+
+_TRIAL_LABELS = 1 << 15
+
+
+class _Rows(NamedTuple):
+    """Rows to send. The batch's keys are those of its kept rows."""
+
+    batch: Batch
+    piece: Array | int = 0
+    row: Array | int = 0
+    is_void: bool = False
+    """They were left out, and are sent only to supersede others."""
+
+
+def split(
+    batches: Iterable[Placed], form: RowFormat, wanted: Sequence[int] | None = None, *, squeeze: bool = False
+) -> dict[int, Chunk]:
+    """The chunks by block. Each batch is packed and let go while it is still in the cache."""
+    is_wanted = np.full(form.grid.blocks, wanted is None)
+    is_wanted[list(wanted or ())] = True
+    by_block = defaultdict(list)
+    for placed in batches:
+        for rows in filter(lambda rows: len(rows.batch.values), _rows_to_send(placed, form)):
+            for block, segment in segments(_grouped(rows, form), form, is_wanted, squeeze=squeeze).items():
+                by_block[block].append(segment)
+    return {block: np.concatenate(by_block[block]) for block in sorted(by_block)}
+
+
+def _rows_to_send(placed: Placed, form: RowFormat) -> Iterator[_Rows]:
+    batch = placed.batch
+    if not form.has_keys:
+        files = _at(placed.file, batch.kept_at) if form.settling == Settling.COUNT_EQUALS else 0
+        yield _Rows(batch, files)
+        return
+    rows, keys = placed.rows(), batch.keys
+    if batch.kept_at is not None and len(keys[0]) > len(batch.values):
+        keyed_at = np.arange(len(rows)) if batch.keyed_at is None else batch.keyed_at
+        is_kept = np.zeros(len(rows), np.bool_)
+        is_kept[batch.kept_at] = True
+        is_kept = is_kept[keyed_at]
+        void, at = _void([key.filter(as_arrow(~is_kept)) for key in keys], form), keyed_at[~is_kept]
+        yield _Rows(void, _at(placed.piece, at), rows[at], is_void=True)
+        keys = [key.filter(as_arrow(is_kept)) for key in keys]
+    kept = Batch(batch.labels, batch.values, seconds=batch.seconds, keys=keys)
+    yield _Rows(kept, _at(placed.piece, batch.kept_at), _at(rows, batch.kept_at))
+
+
+def _at(numbers: Array | int, positions: Array | None) -> Array | int:
+    return numbers if positions is None or isinstance(numbers, int) else numbers[positions]
+
+
+def _void(keys: list[pa.Array], form: RowFormat) -> Batch:
+    """Any labels will do besides the id, since those that no entry has are dropped."""
+    zeros, modes = np.zeros(len(keys[0]), np.int32), form.schema.modes
+    blank = pa.DictionaryArray.from_arrays(as_arrow(zeros), text_array([""]), safe=False)
+    labels = [blank if mode.kind == "text" else blank.indices for mode in modes]
+    assert form.slice_key is not None
+    labels[form.grid.slice_mode] = keys[form.slice_key]
+    return Batch(
+        labels, np.ones(len(zeros), np.uint8), seconds={mode.name: zeros for mode in modes}, keys=keys
+    )
+
+
+def _grouped(rows: _Rows, form: RowFormat) -> Groups:
+    """A group ends where the id changes, or the block."""
+    batch, grid, count = rows.batch, form.grid, len(rows.batch.values)
+    if any(len(column) != count for column in (*batch.labels, *batch.keys * form.has_keys)):
+        raise ValueError("a batch's columns differ in length")
+
+    def blocks_by(mode: int) -> Array:
+        numbers, texts = _numbered(batch.labels[mode])
+        if texts is None:
+            parts = grid.parts(mode, Labels(numbers.astype(np.int64, copy=False)))
+        else:
+            parts = grid.parts(mode, texts).take(numbers)
+        return parts * math.prod(grid.counts[mode + 1 :])
+
+    others = [mode for mode, parts in enumerate(grid.counts) if parts > 1 and mode != grid.slice_mode]
+    by_others = sum(map(blocks_by, others)) if others else None
+    numbers, texts = _ids(batch, form)
+    ids, lengths, found = np.empty(count, np.int64), np.empty(count, np.uint32), np.zeros(1, np.int64)
+    call("scatter_group", numbers, numbers.itemsize, by_others, count, ids, lengths, found)
+    ids, lengths = ids[: found[0]], lengths[: found[0]]
+    if texts is None:
+        head, blocks = [Column(), *integer_ids(ids)], grid.parts(grid.slice_mode, Labels(ids))
+    else:
+        fields, hashes = text_ids(texts, ids)
+        if grid.bounds is None:
+            blocks = grid.parts_by_hash(grid.slice_mode, hashes)
+        else:
+            blocks = grid.parts(grid.slice_mode, texts).take(ids)
+        buckets = hashes.view(np.uint16)[3::4] >> (16 - form.bucket_bits) if form.bucket_bits else 0
+        head = [Column(buckets), *fields]
+    if isinstance(by_others, np.ndarray):
+        blocks = blocks * math.prod(grid.counts[grid.slice_mode + 1 :]) + by_others[: len(ids)]
+    return Groups([Column(lengths), *head, *_body(rows, form)], lengths, blocks)
+
+
+def _ids(batch: Batch, form: RowFormat) -> tuple[Array, Labels | None]:
+    """Integers, or places in a list of texts. Equal neighbours have equal numbers."""
+    if form.is_of_keys:
+        return row_hashes(batch.keys) >> (64 - form.key_slice_bits), None
+    column = batch.labels[form.grid.slice_mode]
+    if pa.types.is_dictionary(column.type) or pa.types.is_integer(column.type):
+        return _numbered(column)
+    texts, firsts = Labels.from_arrow(column), np.empty(len(column), np.uint32)
+    call("ids_find_runs", texts.pointer(), firsts)
+    return firsts, texts
+
+
+def _numbered(column: pa.Array) -> tuple[Array, Labels | None]:
+    """Integers, or places in a list of texts, which may hold a label twice."""
+    if pa.types.is_integer(column.type):
+        return plain(
+            as_numpy(column) if column.type == pa.int32() else Labels.from_arrow(column).values
+        ), None
+    if pa.types.is_dictionary(column.type):
+        return as_numpy(column.indices).astype(np.int32, copy=False), Labels.from_arrow(column.dictionary)
+    labels = Labels.from_arrow(column)
+    trial = labels.slice(0, min(len(labels), _TRIAL_LABELS))
+    # Finding repeats makes chunks of stations smaller. Among millions of labels it only costs time.
+    if len(trial.encode()[0]) < 0.75 * len(trial):
+        return labels.encode()[::-1]
+    return np.arange(len(labels), dtype=np.uint32), labels
+
+
+def _body(rows: _Rows, form: RowFormat) -> Iterator[Column]:
+    """In the order of `RowFormat.body`."""
+    batch = rows.batch
+    yield Column(batch.values.astype(VALUE_TYPES[value_bytes([batch.values])], copy=False))
+    yield from map(Column, (int(rows.is_void), rows.piece, rows.row))
+    for field in form.body:
+        if field.mode is not None and field.role == "label":
+            yield _label_column(batch.labels[field.mode], field, form)
+        elif field.mode is not None and field.role == "quarter":
+            seconds = batch.seconds[form.schema.modes[field.mode].name]
+            yield Column(quarters := (seconds // QUARTER_S).astype(np.int32))
+        elif field.role == "second":
+            yield Column(seconds.astype(np.uint16) - quarters.astype(np.uint16) * QUARTER_S)
+    for at in form.key_columns("integer"):
+        yield Column(_numbered(batch.keys[at])[0])
+    if columns := [decoded(batch.keys[at]) for at in form.key_columns("text")]:
+        yield from text_ids(Labels.from_arrow(_joined(columns)), np.arange(len(batch.values)))[0]
+
+
+def _label_column(column: pa.Array, field: Field, form: RowFormat) -> Column:
+    numbers, texts = _numbered(column)
+    if texts is None or not (known := len(vocabulary := form.vocabulary(field))):
+        return Column(numbers, texts)
+    places = texts.positions_in(vocabulary).astype(np.int32)
+    unknown = np.flatnonzero(places < 0)
+    places[unknown] = known + np.arange(len(unknown))
+    return Column(places.take(numbers), texts.take(unknown), known)
+
+
+def _joined(texts: Sequence[pa.Array]) -> pa.Array:
+    """All but the last follow their lengths, so that no two rows of different texts are joined alike."""
+    if len(texts) == 1:
+        return texts[0]
+    lengths = [pc.binary_length(each).cast(pa.string()) for each in texts[:-1]]
+    return pc.binary_join_element_wise(*lengths, *texts, text_array([","])[0])
