@@ -12,6 +12,7 @@ from elastic_cp.version import __version__
 if TYPE_CHECKING:
     from elastic_cp.client.anomalies.days import DaysLeftOut
     from elastic_cp.client.anomalies.findings import Anomaly, CellsLeftOut
+    from elastic_cp.client.api.administering import declare_folders, init_cluster
     from elastic_cp.client.api.anomalies import anomalies
     from elastic_cp.client.api.assigning import assign
     from elastic_cp.client.api.cluster import Cluster
@@ -43,6 +44,8 @@ _HOMES = {
     "Verification": "client.verify.verification",
     "assign": "client.api.assigning",
     "anomalies": "client.api.anomalies",
+    "declare_folders": "client.api.administering",
+    "init_cluster": "client.api.administering",
     "fit": "client.api.fitting",
     "generate": "synthetic.generate",
     "generate_raw": "synthetic.raw",
@@ -70,9 +73,11 @@ __all__ = [
     "__version__",
     "anomalies",
     "assign",
+    "declare_folders",
     "fit",
     "generate",
     "generate_raw",
+    "init_cluster",
     "inspect",
     "save_part",
     "verify",

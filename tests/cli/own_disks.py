@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 from elastic_cp import Cluster
 from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.nodes import membership
 from tests.cluster.machines import Machines
 from tests.cluster.waiting import eventually
 
@@ -33,11 +34,11 @@ class Site:
 
     def __init__(self, folder, count):
         self.data = folder / "data"
-        self.disks = [self.data / f"disk-{number}" for number in range(count)]
-        for disk in self.disks:
+        self.disks = [folder / f"disk-{number}" for number in range(count)]
+        for disk in (self.data, *self.disks):
             disk.mkdir(parents=True)
         entry = ("-m", __name__)
-        self.machines = Machines(folder, count, ledgers=1, data_folders=[self.data], entry=entry)
+        self.machines = Machines(folder, count, ledgers=1, data_folders=[self.data, OWN], entry=entry)
 
     def start(self, number):
         self.machines[number].start(OWN_DISK=str(self.disks[number]))
@@ -70,6 +71,7 @@ class Site:
 
 def _node_in_its_folder(host):
     os.chdir(os.environ["OWN_DISK"])
+    membership.FLAKY_LOSSES = 100  # The tests stop one machine again and again, each for its own reason.
     return Node(host)
 
 

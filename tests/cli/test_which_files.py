@@ -6,16 +6,19 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from elastic_cp import anomalies
+from elastic_cp import anomalies, declare_folders
 from elastic_cp.client.api import own_files
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.tensor.input import folder_stamps
 from tests.cli.own_disks import MODES, OWN, ROWS, Site, write_part
+from tests.cli.running import run
 from tests.cluster.waiting import eventually
 
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     with Site(tmp_path_factory.mktemp("site"), 3).running() as running:
+        declare_folders(running.machines.path, local_folders={OWN: ["m0", "m1", "m2"]})
         yield running
 
 
@@ -140,3 +143,26 @@ def test_a_folder_that_the_nodes_are_barred_from_is_sent_only_if_it_is_the_clien
         (disk / "linked" / "late.parquet").symlink_to(private)
     with contextlib.chdir(site.disks[0]), pytest.raises(ElasticError, match="m1, m2 may hold more"):
         submit(site, week)
+
+
+def test_a_link_into_a_missing_folder_is_left_to_the_job_also_on_the_clients_machine(site, tmp_path):
+    week, stamp = spread(site, "late"), site.disks[0] / folder_stamps.NAME
+    assert rows_fitted(submit(site, week), tmp_path / "before") == 3 * ROWS
+    (site.disks[0] / "late" / "zz").symlink_to(OWN / "second")
+    aside = stamp.rename(tmp_path / "stamp")
+    with contextlib.chdir(site.disks[0]):
+        job = submit(site, week / "part-0.parquet", week)
+    reason = reason_of_stall(job)
+    aside.rename(stamp)
+    job.delete()
+    assert "is not mounted on m0" in reason
+
+
+def test_a_folder_that_is_newer_than_the_nodes_is_not_sent_in_part(site, tmp_path):
+    write_part((new := tmp_path / "new") / "0.parquet", 0)
+    declare = ["cluster", "declare", "--cluster", site.machines.path]
+    said = run(*declare, "--local-folder", new, "--on", "m0,m1").stdout
+    assert f"{new}: local on m0,m1" in said and f"{site.data}: shared" in said and "restart" in said
+    with pytest.raises(ElasticError, match="leads outside the data folders"):
+        submit(site, new)
+    assert str(new) not in run(*declare, "--remove", new).stdout + site.machines.path.read_text()

@@ -5,6 +5,7 @@ import contextlib
 
 import elastic_cp.protocol.node  # noqa: F401 (It defines the requests.)
 from elastic_cp.errors import ElasticError
+from elastic_cp.protocol.access.forgetting import forget
 from elastic_cp.protocol.core.ports import Request
 from tests.simulation import inputs
 from tests.simulation.network import Weather
@@ -282,7 +283,7 @@ class Faults:
         """As the operator would. It is refused until the leader has given the machine up."""
         while any(place.id in self._world.roster.members for place in self._destroyed):
             with contextlib.suppress(ElasticError):
-                await self._world.control.forget(self._expendable)
+                await forget(self._world.control, self._expendable, lose_input=True, lose_files=True)
             await asyncio.sleep(1.0)
 
 

@@ -18,7 +18,7 @@ import xxhash
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input import access, files, reading, whereabouts
+from elastic_cp.tensor.input import access, files, folder_stamps, reading
 from elastic_cp.tensor.source import Batch
 
 MODES = ("rider", "station", "fare")
@@ -49,6 +49,11 @@ ENTRIES = _entries()
 @functools.cache
 def _scratch():
     return tempfile.TemporaryDirectory(prefix="simulation-")
+
+
+def top():
+    """The data folder that holds the input."""
+    return _scratch().name
 
 
 @functools.cache
@@ -94,15 +99,17 @@ def all_files():
 
 
 @contextlib.contextmanager
-def seen_through(mtime_shift, hangs, own_disk, fails):
+def seen_through(mtime_shift, hangs, look, fails):
     """Gives each machine its own view of the folder.
 
     `mtime_shift(index)` says how much newer the running machine's copy of a file is, or None if it has none.
     `hangs(index)` is told of each read, and says whether the work that is running will hang there.
-    `own_disk()` names the running machine's disk, if the folder is on it.
+    `look` stands in for `folder_stamps.look` on the running machine.
     `fails(index, is_listing)` says whether a read meets an error of the disk.
     """
     indices = {file.path: index for index, file in enumerate(all_files())}
+
+    hung_at = []
 
     def as_seen(file):
         shift = mtime_shift(indices[file.path]) if file.path in indices else 0
@@ -123,17 +130,24 @@ def seen_through(mtime_shift, hangs, own_disk, fails):
         return real
 
     def list_share(patterns, allowed, on_step, share, **_):
+        hung_at.clear()
         seen = list(filter(None, map(as_seen, _listed(tuple(patterns)))))
         for file in seen[share]:
             on_step(file.path)
             check_disk(file, True)
             if file.path in indices and hangs(indices[file.path]):
+                hung_at.append(functools.partial(on_step, file.path))
                 break
         return hash(tuple((indices.get(file.path, -1), file.mtime_ns) for file in seen)), seen[share]
 
+    def stamp_of(*arguments, **options):
+        for name_the_step in hung_at:  # Simulated work runs to its end before it is held.
+            name_the_step()
+        return look(*arguments, **options)
+
     with (
         mock.patch.object(files, "list_share", list_share),
-        mock.patch.object(whereabouts, "of", lambda *_: whereabouts.Whereabouts(disk=own_disk())),
+        mock.patch.object(folder_stamps, "look", stamp_of),
         mock.patch.object(reading, "read_schema", lambda file, options: _schema(original(file), options)),
         mock.patch.object(reading, "read_piece", lambda file, *rest: _cut(_batches(original(file), *rest))),
     ):

@@ -1,8 +1,9 @@
-"""Reads of the input that are slow, or hang."""
+"""The machines' data folders: their stamps, and reads that are slow, fail or hang."""
 
 import asyncio
 from collections import Counter
 
+from elastic_cp.tensor.input.folder_stamps import Stamp
 from tests.simulation import inputs
 
 
@@ -16,6 +17,11 @@ class Mounts:
         """By machine: the files whose reads meet an error of the disk."""
         self.fail_listings = True
         """Otherwise the errors lie where only a whole reading meets them."""
+        self.stamps = {}
+        """By machine for its own disk, and by None for the share."""
+        self.is_read_only = False
+        self.remounts = Counter()
+        """By machine."""
         self._world = world
         self._hangs = {}
 
@@ -38,8 +44,17 @@ class Mounts:
             and (self.fail_listings or not is_listing)
         )
 
-    def own_disk(self):
-        return self._running().machine if self._world.input_holders else ""
+    def table(self, machine):
+        return {inputs.top(): str(self.remounts[machine])}
+
+    def look(self, *_, may_stamp, links_count):
+        machine, holders = self._running().machine, self._world.input_holders
+        if machine in self._world.unmounted:
+            return Stamp(is_empty=True)
+        disk, has_files = machine if holders else None, not holders or any(machine in h for h in holders)
+        if may_stamp and has_files and not self.is_read_only:
+            self.stamps.setdefault(disk, Stamp(f"id{len(self.stamps)}", len(self.stamps)))
+        return self.stamps.get(disk, Stamp(is_empty=not has_files))
 
     def _running(self):
         return self._world.place(asyncio.get_running_loop().name)

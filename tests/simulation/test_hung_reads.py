@@ -107,10 +107,10 @@ async def test_a_client_does_not_take_a_listing_that_hangs_for_an_empty_one(worl
     world.input_holders = [["m1"]] * inputs.FILE_COUNT
     mend = world.mounts.hang(["m1"])
     nodes, listing = await world.control.nodes(), ListInputs((inputs.folder(),))
-    assert (await finding.take_census(world.control, nodes, listing)).unknown == ["m1"]
+    assert (await finding.find(world.control, nodes, listing)).unknown == ["m1"]
     mend()
     await asyncio.sleep(1)
-    assert len((await finding.take_census(world.control, nodes, listing)).whole()) == inputs.FILE_COUNT
+    assert len((await finding.find(world.control, nodes, listing)).whole()) == inputs.FILE_COUNT
 
 
 @scenario(one_host=True)
@@ -225,7 +225,7 @@ def test_an_export_gets_round_a_node_whose_view_of_the_result_folder_hangs(monke
     async def story(world):
         job = (await finished(world, await users.submit(world))).id
         for allowed_s in (NOTICED_S, 1):
-            began, destination = world.now, exporting.Destination(write, staging="/mount/result")
+            began, destination = world.now, exporting.Destination(write, staging=f"{inputs.top()}/result")
             files.clear()
             world.checker.exported(job, await exporting.export(world.control, job, None, destination), files)
             assert waiting and world.now - began < allowed_s
@@ -277,7 +277,6 @@ async def test_watching_a_listing_that_never_ends_costs_few_threads(world):
     await finished(world, job, within_s=75)
 
 
-@pytest.mark.xfail(strict=True, reason="a node tries no new read until the old one has hung for two minutes")
 def test_a_hung_share_that_is_mounted_anew_ends_the_stall_within_a_minute():
     async def story(world):
         world.input_holders = [["m0"], ["m0"], ["m1"], ["m1"]]
@@ -285,6 +284,7 @@ def test_a_hung_share_that_is_mounted_anew_ends_the_stall_within_a_minute():
         job = await users.submit(world)
         await asyncio.sleep(45)
         mend(stuck=True)
+        world.mounts.remounts["m1"] += 1
         await asyncio.sleep(60)
         went_on = world.records[job].layout is not None
         await finished(world, job, within_s=300)

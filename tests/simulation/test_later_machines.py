@@ -46,7 +46,7 @@ def test_the_last_machine_that_listed_it_is_forgotten_only_if_a_later_one_has_it
 def test_input_that_was_deleted_everywhere_does_not_keep_a_machine():
     async def story(world):
         await finished(world, await users.submit(world))
-        world.unmounted += [place.machine for place in world.places]
+        world.is_input_deleted = True
         (gone := world.places[-1]).kill()
         await users.until(world, lambda: world.roster.absent)
         await forget(world.control, gone.machine)

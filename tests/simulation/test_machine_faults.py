@@ -153,7 +153,7 @@ def test_a_job_whose_versions_turn_out_too_large_for_the_disks_fails(has_saved, 
 async def test_a_loaded_job_without_its_input_waits_for_copies_that_are_late(world):
     job = await users.submit(world, exchanges=40)
     await world.when(written(lambda record: record.layout and record.layout.loaded))
-    world.unmounted += [place.machine for place in world.places]
+    world.is_input_deleted = True
     name = world.records[job].layout.blocks.name(0)
     late = {place: place.platter.files.pop(name) for place in holders(world, name)}
     for place in world.places:
@@ -176,9 +176,6 @@ def test_a_small_job_says_loaded_although_its_warm_start_went_to_other_machines(
     play(story, world)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing names such a machine, so no fix exists"
-)
 def test_a_machine_that_has_never_joined_is_waited_for():
     async def story(world):
         await users.assembled(world)
@@ -198,7 +195,7 @@ def test_a_machine_that_has_never_joined_is_waited_for():
 async def test_a_sum_does_not_trust_a_list_of_nodes_that_lacks_some_of_the_roster(world):
     world.input_holders = [[place.machine] for place in world.places]
     nodes = (await world.control.nodes())[:2]
-    found = await finding.take_census(world.control, nodes, ListInputs((inputs.folder(),)))
+    found = await finding.find(world.control, nodes, ListInputs((inputs.folder(),)))
     assert found.whole() is None and len(found.unknown) == 2
 
 
@@ -215,14 +212,16 @@ async def test_a_small_job_tries_all_nodes_when_its_own_lose_the_mount(world):
 
 
 @scenario(machines=5)
-async def test_a_folder_that_one_machine_lacks_waits_for_the_absent_and_does_without_the_bare(world):
+async def test_the_absent_and_the_bare_are_waited_for_until_their_folder_is_declared_as_shared(world):
     absent, bare = followers(world)[:2]
+    world.declare(is_assumed=True)
     world.unmounted.append(bare.machine)
     absent.kill()
     job = await users.submit(world)
-    await stalled(world, job, f"waiting for {absent.machine}")
-    absent.start()
+    await stalled(world, job, f"waiting for {absent.machine}, {bare.machine}")
+    world.declare()
     record = await finished(world, job)
+    absent.start()
     assert all(source.machines is None for source in (await world.control.inputs(record)).sources)
     await users.check_margin(world)
 

@@ -39,13 +39,22 @@ async def test_nor_does_one_that_loses_it_just_after_the_listing(world):
 
 @scenario()
 async def test_input_that_no_machine_has_any_longer_fails_the_job_at_once(world):
-    unmount_at(world, "Prepare", [place.machine for place in world.places])
+    world.when(request("Prepare"), lambda _: setattr(world, "is_input_deleted", True))
     job = await users.submit(world)
     await asyncio.sleep(3)
     record = world.records[job]
     assert (record.state, record.bad_input, record.epoch) == ("failed", True, 1)
     assert "vanished" in record.reason
     await world.control.delete(job)
+
+
+@scenario()
+async def test_a_share_that_all_machines_lose_stalls_the_job_until_one_has_it(world):
+    unmount_at(world, "Prepare", [place.machine for place in world.places])
+    job = await users.submit(world)
+    await stalled(world, job, "is not mounted")
+    world.unmounted.pop()
+    await finished(world, job)
 
 
 @scenario()

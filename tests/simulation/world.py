@@ -10,10 +10,12 @@ from dataclasses import dataclass
 from unittest import mock
 
 import xxhash
+from msgspec.structs import replace
 
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core import tree
+from elastic_cp.protocol.core.folders import DataFolder, Declaration, FolderRecord
 from elastic_cp.protocol.core.ports import Host, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
 from elastic_cp.protocol.epochs import allocation
@@ -106,9 +108,11 @@ class Place:
             ledger,
             disk,
             self.threads,
-            None,
+            None if world.one_host else (inputs.top(),),
             self.wall_clock,
             disk_bytes=self.disk_bytes,
+            declared=Declaration(() if world.one_host else (DataFolder(inputs.top()),)),
+            mounts=lambda: world.mounts.table(self.machine),
         )
         self.node = Node(host, counting.numerics(world.center, self.threads.spend))
         world.wires.by_address[self.member.address] = self
@@ -164,10 +168,11 @@ class World:
         self.records = {}
         self.zones = {}
         """By machine. A node takes its zone when it starts."""
-        self.input_holders = None
-        """For each input file, the machines that have a copy of their own. None: they share a folder."""
+        self._input_holders = None
         self.unmounted = []
         """Machines that do not see the input folder at present."""
+        self.is_input_deleted = False
+        """From a folder that is still there."""
         self.mounts = Mounts(self)
         self.submitting = 0
         """Users whose `submit` has not returned."""
@@ -206,6 +211,23 @@ class World:
     def roster(self):
         entry = self.ledger.read("roster")
         return registry.decode(entry, Roster) if entry else Roster()
+
+    @property
+    def input_holders(self):
+        """For each input file, the machines that have a copy of their own. None: they share a folder."""
+        return self._input_holders
+
+    @input_holders.setter
+    def input_holders(self, holders):
+        """The operator declares the folder accordingly."""
+        self._input_holders = holders
+        self.declare(on=tuple(sorted({machine for each in holders or () for machine in each})))
+
+    def declare(self, **fields):
+        entry = self.ledger.read("folders")
+        record = registry.decode(entry, FolderRecord) if entry else FolderRecord()
+        record = replace(record, changes=Declaration((DataFolder(inputs.top(), **fields),)))
+        self.ledger.swap("folders", entry.revision if entry else 0, registry.encode(record), self.client)
 
     def random(self, purpose):
         return random.Random(f"{self.seed} {purpose}")
@@ -284,6 +306,8 @@ class World:
         return task.result()
 
     def _mtime_shift(self, index):
+        if self.is_input_deleted:
+            return None
         if self.input_holders is None and not self.unmounted:
             return 0
         machine = self.place(asyncio.get_running_loop().name).machine
@@ -304,7 +328,7 @@ class World:
 
         handler.emit = emit
         with (
-            inputs.seen_through(self._mtime_shift, self.mounts.read, self.mounts.own_disk, self.mounts.fails),
+            inputs.seen_through(self._mtime_shift, self.mounts.read, self.mounts.look, self.mounts.fails),
             mock.patch.object(secrets, "token_hex", lambda size: draw.randbytes(size).hex()),
             mock.patch.object(logging.getLogger("elastic_cp"), "handlers", [handler]),
             mock.patch.object(allocation, "ROWS_A_NODE", self.rows_a_node),

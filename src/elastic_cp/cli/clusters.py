@@ -1,6 +1,8 @@
 """Commands that run and look after clusters."""
 
+import itertools
 import logging
+import re
 from pathlib import Path
 from typing import Annotated
 
@@ -12,11 +14,47 @@ from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import answer
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import DEFAULT_NODE_PORT, ClusterConfig
+from elastic_cp.errors import InputError
 
 app = typer.Typer(no_args_is_help=True, help="Start, stop and look after clusters.")
 
 Folder = Annotated[Path, Argument(metavar="DIR")]
 NodeOrMachine = Annotated[str, Argument(metavar="NAME", help="A node's id or a machine's name.")]
+DataFolders = Annotated[
+    list[str] | None,
+    Option(
+        metavar="DIR", help="A folder that all machines share, or an s3:// prefix, for the nodes. Repeatable."
+    ),
+]
+LocalFolders = Annotated[
+    list[str] | None,
+    Option(metavar="DIR", help="A folder on the own disks of the machines after --on. Repeatable."),
+]
+On = Annotated[
+    list[str] | None,
+    Option(metavar="MACHINES", help="Names with commas, or @FILE. One for each --local-folder, or for all."),
+]
+Markers = Annotated[
+    list[str] | None,
+    Option(
+        metavar="FILE", help="A file that a read-only folder always has, in place of its stamp. Repeatable."
+    ),
+]
+
+
+def _with_machines(folders: list[str] | None, on: list[str] | None) -> dict[Path | str, list[str]]:
+    folders, on, found = folders or [], on or [], dict[Path | str, list[str]]()
+    if len(on) != len(folders) and not (folders and len(on) == 1):
+        raise InputError(
+            "each --local-folder DIR needs --on with its machines, such as --on alpha,beta or --on @FILE"
+        )
+    for folder, names in zip(folders, itertools.cycle(on)):
+        try:
+            text = Path(names[1:]).read_text("utf-8-sig") if names.startswith("@") else names
+        except (OSError, UnicodeDecodeError) as error:
+            raise InputError(f"cannot read the machines' names from {names[1:]}: {error}") from None
+        found.setdefault(folder, []).extend(filter(None, map(str.strip, re.split("[,\n]", text))))
+    return found
 
 
 @app.command()
@@ -44,21 +82,59 @@ def init(
         list[str],
         Option(metavar="HOST[:PORT],...", help="The machines that keep the ledger: three or five."),
     ],
-    data_folder: Annotated[
-        list[str] | None,
-        Option(help="Nodes may read and write under this folder or s3:// prefix. Repeatable."),
-    ] = None,
+    data_folder: DataFolders = None,
+    local_folder: LocalFolders = None,
+    on: On = None,
+    marker: Markers = None,
     node_port: Annotated[int, Option(help="The first port of each machine's nodes.")] = DEFAULT_NODE_PORT,
 ) -> None:
     """Write the cluster file and keys for real machines."""
     from elastic_cp.cluster import setup
 
     hosts = [host for listed in ledger for host in listed.split(",")]
-    config = setup.init(file, hosts, data_folder or [], node_port)
+    config = setup.init(
+        file,
+        hosts,
+        data_folder or [],
+        node_port,
+        local_folders=_with_machines(local_folder, on),
+        markers=marker or [],
+    )
     answer(
         f"Copy {config.path} and the secret folder {config.keys.folder} to every machine and client.\n"
         f"Then run on each machine: elastic-cp node --cluster {config.path.name} --data-dir DIR"
     )
+
+
+@app.command()
+def declare(
+    cluster: p.ClusterPath,
+    data_folder: DataFolders = None,
+    local_folder: LocalFolders = None,
+    on: On = None,
+    marker: Markers = None,
+    remove: Annotated[
+        list[str] | None, Option(metavar="DIR", help="A folder, prefix or marker to give up. Repeatable.")
+    ] = None,
+) -> None:
+    """Change the data folders of a standing cluster, and print them."""
+    before = ClusterConfig.load(cluster)
+    declared = elastic_cp.declare_folders(
+        cluster,
+        data_folder or [],
+        local_folders=_with_machines(local_folder, on),
+        markers=marker or [],
+        remove=remove or [],
+    )
+    for folder in declared.folders:
+        kind = "not declared yet" if folder.is_assumed else "shared"
+        answer(f"{folder.path}: {'local on ' + ','.join(folder.on) if folder.on else kind}")
+    for each in declared.markers:
+        answer(f"{each}: marker")
+    if set(ClusterConfig.load(cluster).data_folders or ()) != set(before.data_folders or ()):
+        answer(
+            f"Copy {before.path} to every machine and client, and restart `elastic-cp node` on each in turn."
+        )
 
 
 @app.command()

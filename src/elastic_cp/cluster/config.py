@@ -14,6 +14,7 @@ import msgspec
 
 from elastic_cp.cluster.storage import files, json_files
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core.folders import DataFolder, Declaration
 from elastic_cp.protocol.core.ports import Ledger, Network
 
 FORMAT = 2
@@ -32,9 +33,19 @@ class ClusterFile(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
     ledger_hosts: tuple[str, ...] = ()
     """`host:port` of each etcd member. A local cluster has none."""
     data_folders: tuple[str, ...] = ()
+    """The prefixes of objects, and the folders of format 1, which did not say whether they are shared."""
+    folders: tuple[DataFolder, ...] = ()
+    markers: tuple[str, ...] = ()
     node_port: int = 0
     """The first of the consecutive ports on which a machine's nodes listen."""
     local_nodes: int = 0
+
+    def declaration(self) -> Declaration:
+        """Of the folders on disks."""
+        assumed = tuple(
+            DataFolder(each, is_assumed=True) for each in self.data_folders if each.startswith("/")
+        )
+        return Declaration(assumed).changed_by(Declaration(self.folders, self.markers))
 
     def write(self, path: Path) -> None:
         files.write_durably(path, json_files.encode(self))
@@ -75,7 +86,9 @@ class ClusterConfig:
         self.secret = secret
         self.keys = Keys.beside(path)
         self.is_local = not file.ledger_hosts
-        self.data_folders = None if self.is_local else file.data_folders
+        self.data_folders = (
+            None if self.is_local else (*(each.path for each in file.folders), *file.data_folders)
+        )
 
     @classmethod
     def load(cls, path: Path | str) -> "ClusterConfig":

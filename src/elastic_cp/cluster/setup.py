@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from elastic_cp import objects
+from elastic_cp.cluster import declaring
 from elastic_cp.cluster.config import (
     DEFAULT_LEDGER_PORT,
     DEFAULT_NODE_PORT,
@@ -44,12 +44,18 @@ _SIGNS_CERTIFICATES = x509.KeyUsage(
 
 
 def init(
-    path: Path,
+    path: Path | str,
     ledger_hosts: Sequence[str],
-    data_folders: Sequence[Path | str],
+    data_folders: Sequence[Path | str] = (),
     node_port: int = DEFAULT_NODE_PORT,
+    *,
+    local_folders: declaring.LocalFolders | None = None,
+    markers: Sequence[Path | str] = (),
 ) -> ClusterConfig:
-    """Each ledger host is `host` or `host:port`. Never replaces an existing cluster's file or keys."""
+    """Each ledger host is `host` or `host:port`. Never replaces an existing cluster's file or keys.
+
+    All machines see the same `data_folders`. `local_folders` gives the machines that each have their own.
+    """
     path = Path(path).absolute()
     members = [_parse_ledger_host(text) for text in ledger_hosts]
     hosts = [host for host, _ in members]
@@ -63,11 +69,15 @@ def init(
     for taken in (path, keys.folder):
         if taken.exists():
             raise InputError(f"{taken} exists already; new keys would lock out the cluster that uses it")
+    said = declaring.stamped(declaring.checked(data_folders, local_folders or {}, markers))
+    declaring.require_folders_of(said.markers, said)
     file = ClusterFile(
         format=FORMAT,
         id=secrets.token_hex(8),
         ledger_hosts=tuple(sockets.join_address(host, port) for host, port in members),
-        data_folders=tuple(map(objects.absolute, data_folders)),
+        data_folders=declaring.prefixes_among(data_folders),
+        folders=said.folders,
+        markers=said.markers,
         node_port=node_port,
     )
     try:

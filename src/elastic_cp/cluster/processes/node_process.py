@@ -1,6 +1,5 @@
 """The life of one node's process: claim the folder, listen, build the Host, run the Node."""
 
-import dataclasses
 import logging
 import math
 import os
@@ -23,11 +22,12 @@ from elastic_cp.cluster.processes.launch import NodePlan
 from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.cluster.storage import disk
-from elastic_cp.cluster.storage.mount_points import MountPoints
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
-from elastic_cp.protocol.core.tasks import first
-from elastic_cp.protocol.listing import late_mounts
-from elastic_cp.tensor.input import whereabouts
+from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.listing.memory import note_mounts
+from elastic_cp.tensor.input import mounts
+from elastic_cp.tensor.input.access import is_within
 
 SWITCH_INTERVAL_S = 0.0005
 """The loop gives up the interpreter lock for each TLS record, and may wait this long to get it back."""
@@ -61,7 +61,6 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         on_ledger_host=plan.on_ledger_host,
         killed_for_memory=plan.killed_for_memory,
         home=f"{plan.advertise} {plan.first_port} {Path(plan.data_dir).parent.resolve()}",
-        disks=_disks(config),
         lacks_disk=plan.lacks_disk,
     )
     disk.claim(Path(me.data_dir), me)
@@ -71,28 +70,22 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
 
     async def main() -> None:
         async with connect(config) as (network, ledger):
-            host, noting = make_host(config, plan, me, network, ledger), None
-            if not config.is_local:  # Its user sees the same folders.
-                host, noting = _with_mounts(config, host)
+            host = make_host(config, plan, me, network, ledger)
             node = make_node(host)
             async with serve(listener, node.handle, config.key, config.server_tls):
                 log.info("%s (incarnation %s) listens on %s", me.id, me.incarnation, me.address)
                 on_ready()
-                if noting:
-                    table = _mount_table if Path(me.data_dir).name == "0" else None
-                    await first(node.run(), noting.run(host, table))
-                else:
-                    await node.run()
+                await both(node.run(), _note_mounts(host))
 
     uvloop.run(main())
 
 
-def _mount_table() -> object:
-    return whereabouts.mounts(), whereabouts.mounted_from()
-
-
-def _disks(config: ClusterConfig) -> whereabouts.Disks:
-    return whereabouts.disks_of([each for each in config.data_folders or () if each.startswith("/")])
+async def _note_mounts(host: Host) -> None:
+    """So that a disk below a data folder is missed even if it goes before the first job."""
+    folders = [each.path for each in host.declared.folders]
+    below = {point for point in host.mounts() if any(is_within(point, each) for each in folders)}
+    if points := set(filter(str.isprintable, below)).difference(folders):
+        await note_mounts(Registry(host.ledger), host.me.machine, points)
 
 
 def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:
@@ -107,16 +100,6 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         cores=resources.cores(),
         release_memory=resources.release_memory,
         disk_bytes=shutil.disk_usage(me.data_dir).total,
+        declared=config.file.declaration(),
+        mounts=mounts.table,
     )
-
-
-def _with_mounts(config: ClusterConfig, host: Host) -> tuple[Host, late_mounts.Noting]:
-    points = MountPoints.of_node(Path(host.me.data_dir), config.data_folders or ())
-    noting = late_mounts.Noting(points)
-    return dataclasses.replace(
-        host,
-        unmounted=points.unmounted,
-        disks=lambda: _disks(config),
-        sources=whereabouts.sources_behind,
-        listing=noting.listing,
-    ), noting

@@ -9,9 +9,10 @@ from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Source
-from elastic_cp.protocol.core.tasks import every, first
+from elastic_cp.protocol.core.tasks import both, every, first
 from elastic_cp.protocol.jobs.messages import NodeStatus
-from elastic_cp.protocol.listing import census, late_mounts
+from elastic_cp.protocol.listing import union
+from elastic_cp.protocol.listing.memory import Memory
 from elastic_cp.protocol.listing.messages import Listing, ListInputs, ListShare, Trouble
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.tensor.input.search import Manifest
@@ -19,19 +20,22 @@ from elastic_cp.tensor.input.search import Manifest
 OBJECT_TIMEOUT_S = 60.0
 
 
-async def take_census(
+async def find(
     control: Control,
     nodes: Sequence[NodeStatus],
     request: ListInputs,
     is_enough: Callable[[Listing], bool] | None = None,
-) -> census.Census:
+) -> union.Found:
     """Asks one node of each machine. If the first one's answer `is_enough`, it stands for all."""
     roll_call, answers = RollCall(control.alive), dict[str, Listing]()
+    memory, roster = await both(Memory.read(control.registry), control.registry.roster())
 
     async def hear(node: Member) -> None:
         async def call() -> None:
             try:
-                answers[node.machine] = await control.network.call(node.address, request)
+                answers[node.machine] = await control.network.call(
+                    node.address, memory.briefed(request, node.machine)
+                )
             except Unreachable:
                 pass
             except Refused as refusal:
@@ -43,14 +47,13 @@ async def take_census(
 
     asked = _one_a_machine([node.member for node in nodes if node.alive])
     if is_enough and asked:
-        await hear(ahead := asked.pop(0))
+        await hear(asked.pop(0))
         if any(map(is_enough, answers.values())):
-            return census.take(request.patterns, answers, [ahead])
+            return union.of(request.patterns, answers, answers, memory.record)
     await every(map(hear, asked))
     # A new leader may not have heard of every machine yet.
-    known = [*(node.member for node in nodes), *(await control.registry.roster()).members.values()]
-    seen = await late_mounts.as_last_seen(control.registry, known, answers)
-    return census.take(request.patterns, dict(sorted(answers.items())), *seen)
+    machines = {each.machine for each in (*(node.member for node in nodes), *roster.members.values())}
+    return await memory.conclude(control.registry, request.patterns, dict(sorted(answers.items())), machines)
 
 
 async def whole_input(
@@ -59,11 +62,12 @@ async def whole_input(
     """Adds to `faulty` the machines that the input can do without, and that cannot read it."""
     if not any(node.alive for node in nodes):
         raise Unreachable("no node of the cluster is running")
-    found = await take_census(control, nodes, ListInputs(tuple(patterns)))
+    found = await find(control, nodes, ListInputs(tuple(patterns)))
     if (sources := found.whole()) is None:  # Their files would pass for an outage.
-        state = "cannot tell which files it has" if found.unknown[0] in found.troubles else "is down"
-        raise Unreachable(f"{found.unknown[0]} {state}, and may hold input files{found.why()}")
-    faulty.update(found.troubles, found.bare)
+        machine = min(found.waited_for(), default="another machine")
+        state = "cannot tell which files it has" if machine in found.verdict.troubles else "is down"
+        raise Unreachable(f"{machine} {state}, and may hold input files{found.why()}")
+    faulty.update(found.verdict.troubles)
     return sources, found.manifests
 
 

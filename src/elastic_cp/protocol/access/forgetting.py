@@ -1,10 +1,13 @@
 """Forgetting a machine, after which nothing waits for it. That must lose no input or saved file unnoticed."""
 
+from functools import partial
+
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core.folders import FolderRecord
 from elastic_cp.protocol.core.records import Mounts
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.protocol.listing.messages import ListInputs
@@ -26,9 +29,33 @@ async def forget(control: Control, name: str, *, lose_input: bool = False, lose_
             "would leave that out unnoticed. Put it on another machine under the same path, "
             "or add --lose-input to do without it"
         )
+    registry, leaving = control.registry, (await _machines(control, name))[0]
+    if (
+        leaving
+    ):  # First, since a retry would no longer know the name. It means nothing for a machine that stays.
+        await registry.change_folders(
+            lambda old: replace(old, forgotten=tuple(sorted({*old.forgotten, *leaving})))
+        )
     await control.forget(name)
-    if await control.registry.mounts(name) != Mounts():
-        await control.registry.change_mounts(name, lambda _: Mounts())
+    for machine in leaving:
+        await registry.change_folders(partial(_without_stamps_of, machine))
+        if await registry.mounts(machine) != Mounts():
+            await registry.change_mounts(machine, lambda _: Mounts())
+
+
+async def _machines(control: Control, name: str) -> tuple[set[str], set[str]]:
+    """Those that go with this node or machine, and those that stay."""
+    members = (await control.registry.roster()).members.values()
+    staying = {each.machine for each in members if name not in (each.id, each.machine)}
+    return {each.machine for each in members} - staying, staying
+
+
+def _without_stamps_of(machine: str, record: FolderRecord) -> FolderRecord:
+    findings = {
+        path: replace(finding, ids={name: each for name, each in finding.ids.items() if name != machine})
+        for path, finding in record.findings.items()
+    }
+    return replace(record, findings=findings)
 
 
 async def _with_last_copies_on(control: Control, name: str) -> list[str]:
@@ -47,9 +74,7 @@ async def _with_last_copies_on(control: Control, name: str) -> list[str]:
 
 async def _only_on(control: Control, name: str) -> dict[str, str]:
     """By path, a job that listed it."""
-    members, nodes = (await control.registry.roster()).members.values(), await control.nodes()
-    staying = {each.machine for each in members if name not in (each.id, each.machine)}
-    leaving = {each.machine for each in members} - staying
+    (leaving, staying), nodes = await _machines(control, name), await control.nodes()
     if not leaving or any(node.alive and node.member.machine in leaving for node in nodes):
         return {}
     lost: dict[str, str] = {}
@@ -60,7 +85,7 @@ async def _only_on(control: Control, name: str) -> dict[str, str]:
                 if machines & leaving and not machines & staying:
                     lost |= dict.fromkeys(paths, record.id)
     if lost:
-        found = await finding.take_census(control, nodes, ListInputs(tuple(lost), only_allowed=True))
+        found = await finding.find(control, nodes, ListInputs(tuple(lost), only_allowed=True))
         for source in found.sources:
             lost.pop(source.file.path, None)
     return lost

@@ -7,7 +7,7 @@ ALL = ""
 """Stands for the machine in the ids of a shared folder."""
 
 
-class DataFolder(msgspec.Struct, frozen=True):
+class DataFolder(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     path: str
     on: tuple[str, ...] = ()
     """The machines that each have a folder of their own there. Without any, all see the same one."""

@@ -5,14 +5,14 @@ time only through the running event loop. A simulator supplies its own host and 
 """
 
 import typing
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import AbstractAsyncContextManager, nullcontext
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
 import msgspec
 
 from elastic_cp.errors import ElasticError
+from elastic_cp.protocol.core.folders import Declaration
 
 T = TypeVar("T")
 
@@ -152,8 +152,6 @@ class Member(msgspec.Struct, frozen=True, kw_only=True):
     """Whether that is how the previous start ended."""
     home: str = ""
     """Its machine's address, first port and data folder, which tell apart two machines with one name."""
-    disks: tuple[tuple[str, str], ...] = ()
-    """What is mounted in the data folders, as `whereabouts.disks_of` gives them."""
     lacks_disk: str = ""
     """Why its folder is not the one that holds its files, and what to do. It saves nothing there."""
 
@@ -181,11 +179,7 @@ class Host:
     """Gives freed memory back to the system."""
     disk_bytes: int = 1 << 60
     """The size of the file system that holds the node's files, when the node started."""
-    unmounted: Callable[[Sequence[str]], list[str]] = lambda _: []
-    """The empty mount points that it knows, also of these paths. It blocks on the disk."""
-    disks: Callable[[], tuple[tuple[str, str], ...]] = tuple
-    """As in `Member`, but as they are now."""
-    sources: Callable[[Sequence[str]], set[str]] = lambda _: set()
-    """The disks and servers that a search of these folders reaches. It blocks on the disk."""
-    listing: Callable[[], AbstractAsyncContextManager[None]] = nullcontext
-    """Encloses each listing, which needs the machine's note of its mounts and may add to it."""
+    declared: Declaration = field(default_factory=Declaration)
+    """What the cluster file says of the data folders on disks."""
+    mounts: Callable[[], Mapping[str, str]] = dict
+    """As `mounts.table` gives them."""

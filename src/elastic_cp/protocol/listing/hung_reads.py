@@ -46,13 +46,13 @@ def able_despite(view: View, able: Sequence[Member], source: Source) -> list[Mem
     raise Hindrance(f"no usable node can read {source.file.path}: reads hang on {machines}")
 
 
-async def list_on(view: View, node: Member, patterns: Sequence[str]) -> m.Listing:
+async def list_on(view: View, node: Member, request: m.ListInputs) -> m.Listing:
     """A listing, whose refusal is noted if it hangs."""
     try:
-        return await view.call(node, m.ListInputs(tuple(patterns)))
+        return await view.call(node, request)
     except Refused as refusal:
         if refusal.code == "hung":
-            view.hung.setdefault(node.machine, set()).update(patterns)
+            view.hung.setdefault(node.machine, set()).update(request.patterns)
         raise
 
 
@@ -76,7 +76,7 @@ async def try_elsewhere(view: View, sources: Sequence[Source]) -> None:
 
     async def try_on(node: Member) -> None:
         with contextlib.suppress(Refused):
-            await list_on(view, node, paths[:MOST_TRIED_FILES])
+            await list_on(view, node, m.ListInputs(tuple(paths[:MOST_TRIED_FILES])))
 
     if paths:
         machines = placement.by_machine(view.members)

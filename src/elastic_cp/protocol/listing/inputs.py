@@ -12,10 +12,12 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, Superseded, View, some
-from elastic_cp.protocol.listing import census, hung_reads, late_mounts, manifests
+from elastic_cp.protocol.listing import hung_reads, manifests
 from elastic_cp.protocol.listing import messages as m
+from elastic_cp.protocol.listing.memory import Memory, is_in_data_folders, recall
 from elastic_cp.protocol.listing.readers import note_blind, readers
 from elastic_cp.protocol.listing.shares import list_in_shares
+from elastic_cp.protocol.listing.union import Found
 from elastic_cp.tensor.input import files, reading, search
 from elastic_cp.tensor.source import Schema
 
@@ -40,7 +42,8 @@ async def fixed_inputs(view: View) -> Inputs:
             await manifests.check(
                 view.spec.inputs, sources, claimed, view.spec.options, partial(readers, view), view.call
             )
-            await refuse_twins(sources, lambda s: view.call(readers(view, s)[0], m.HashInput(s)))
+            if not view.spec.options.key:  # A key settles copies exactly.
+                await refuse_twins(sources, lambda s: view.call(readers(view, s)[0], m.HashInput(s)))
             schema = await _describe(view, sources)
             break
         except Refused as refusal:
@@ -89,28 +92,42 @@ async def _list(view: View) -> tuple[list[Source], set[search.Manifest]]:
     known = [presence.member for presence in view.cluster.members.nodes.values()]
     one_disk = placement.share_a_host(known) and len(view.workers) == len(known) and not view.hung
     if one_disk or all(map(objects.is_url, view.spec.inputs)):
-        found, claimed = await list_in_shares(view)
-        if found:
-            return list(map(Source, found)), claimed
-    answers = await _ask_each_machine(view)
-    seen = await late_mounts.as_last_seen(view.cluster.registry, known, answers)
-    found_by = census.take(view.spec.inputs, answers, *seen)
-    if (sources := found_by.whole()) is None:
-        hung = [node for node in _listers(view) if node.machine in view.hung.keys() & found_by.unknown]
+        listed, claimed = await list_in_shares(view)
+        if listed and await _are_folders_in_order(view):
+            return list(map(Source, listed)), claimed
+    found = await _find(view, m.ListInputs(view.spec.inputs))
+    if (sources := found.whole()) is None:
+        waited_for = found.waited_for()
+        hung = [node for node in _listers(view) if node.machine in view.hung.keys() & waited_for]
         raise Hindrance(
-            f"waiting for {some(found_by.unknown)}, which may hold input files{found_by.why()}",
+            f"waiting for {some(waited_for) or 'another machine'}, which may hold input files{found.why()}",
             partial(hung_reads.until_one_lists, view, hung) if hung else None,
         )
-    passed_over = {name: each for name, each in found_by.troubles.items() if name not in view.hung}
-    if blind := found_by.bare.union(passed_over):
-        for source in sources:
+    passed_over = {name: each for name, each in found.verdict.troubles.items() if name not in view.hung}
+    for source in sources:
+        if blind := found.verdict.without(source.file.path) - view.hung.keys():
             view.blind.machines.setdefault(source.file.path, set()).update(blind)
     if passed_over:
         view.blind.faults |= {name: each.text for name, each in passed_over.items() if each.is_fault}
         said = some(sorted({each.text for each in passed_over.values()}), 1)
-        text = f"{said}; other machines read instead of {some(sorted(passed_over))}"
+        text = f"{said} ; other machines read instead of {some(sorted(passed_over))}"
         await view.writer.write(lambda record: view.writer.noted(record, text, failure=True))
-    return sources, found_by.manifests
+    return sources, found.manifests
+
+
+async def _are_folders_in_order(view: View) -> bool:
+    """A listing in shares looks at no stamps."""
+    if not is_in_data_folders(view):
+        return True
+    verdict = (await _find(view, m.ListInputs(view.spec.inputs, most_files=1))).verdict
+    return not (verdict.awaited or verdict.unseen or verdict.refusals or verdict.troubles)
+
+
+async def _find(view: View, request: m.ListInputs) -> Found:
+    memory = await recall(view)
+    answers = await _ask_each_machine(view, request, memory)
+    machines = {presence.member.machine for presence in view.cluster.members.nodes.values()}
+    return await memory.conclude(view.cluster.registry, request.patterns, answers, machines)
 
 
 def _listers(view: View) -> list[Member]:
@@ -118,16 +135,15 @@ def _listers(view: View) -> list[Member]:
     return [max(nodes, key=lambda node: node.id in view.by_id) for nodes in machines]
 
 
-async def _ask_each_machine(view: View) -> dict[str, m.Listing]:
-    patterns = view.spec.inputs
-
+async def _ask_each_machine(view: View, request: m.ListInputs, memory: Memory) -> dict[str, m.Listing]:
     async def listing(node: Member) -> m.Listing | None:
+        own = memory.briefed(request, node.machine)
         if node.id not in view.by_id:
             # Its loss does not end the epoch, so it cannot be waited for without end.
-            asking = ask(view.cluster.peers, node.address, m.ListInputs(patterns), OUTSIDER_TIMEOUT_S)
+            asking = ask(view.cluster.peers, node.address, own, OUTSIDER_TIMEOUT_S)
             return await view.cluster.members.while_alive(node, asking)
         try:
-            return await hung_reads.list_on(view, node, patterns)
+            return await hung_reads.list_on(view, node, own)
         except Refused as refusal:
             if refusal.code != "hung":
                 raise
@@ -135,7 +151,7 @@ async def _ask_each_machine(view: View) -> dict[str, m.Listing]:
 
     asked = _listers(view)
     # No machine has objects of its own, and each listing costs requests.
-    if all(map(objects.is_url, patterns)):
+    if all(map(objects.is_url, request.patterns)):
         asked = sorted(asked, key=lambda node: node.id not in view.by_id)[:2]
     replies = await every(map(listing, asked))
     return {node.machine: reply for node, reply in zip(asked, replies, strict=True) if reply is not None}

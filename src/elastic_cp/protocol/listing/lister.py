@@ -1,18 +1,17 @@
 """A node's answer to which input files its machine has."""
 
-import os
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
-from msgspec.structs import replace
-
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Host
+from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.listing import messages as m
 from elastic_cp.protocol.listing.reads import WatchedReads, fault_text
-from elastic_cp.tensor.input import access, files, reach, search, whereabouts
+from elastic_cp.protocol.listing.routes import Routes
+from elastic_cp.tensor.input import access, files, search
 from elastic_cp.tensor.source import InputFile
 
 T = TypeVar("T")
@@ -23,11 +22,10 @@ class Lister:
         self._host, self._reads = host, reads
 
     async def list_inputs(self, request: m.ListInputs) -> m.Listing:
-        async with self._host.listing():
-            return await self._listed(request.patterns, partial(self._listing, request))
+        return await self._listed(request.patterns, partial(self._listing, request))
 
     def _listing(self, request: m.ListInputs, on_step: OnStep) -> m.Listing:
-        allowed, latest = self._host.data_folders, ""
+        routes, latest = Routes(self._host, request.briefing), ""
 
         def step(path: str) -> None:
             nonlocal latest
@@ -37,71 +35,37 @@ class Lister:
         for pattern in request.patterns:
             step(pattern)
             root = search.fixed_part(pattern)
-            if not request.only_allowed or access.is_allowed(root, allowed):
+            if not request.only_allowed or routes.is_meant_for_nodes(root):
                 roots[pattern] = root
         outside = tuple(pattern for pattern in request.patterns if pattern not in roots)
-        missed = self._host.unmounted([])
-        at_first = whereabouts.mounts() if missed else {}
+        places = {(pattern, root) for pattern, root in roots.items()}
+        found, manifests, trouble = list[InputFile](), list[search.Manifest](), None
         try:
-            entered, manifests = set[str](), list[search.Manifest]()
-            found = files.list_files(
-                tuple(roots), allowed, step, on_folder=entered.add, on_manifest=manifests.append
-            )
-            paths = [file.path for file in found]
-            folders = [root for root in roots.values() if os.path.isdir(root)]
-            searched = {each: root for each, root in roots.items() if root not in paths}
-            unmounted = self._unmounted(searched, missed, at_first)
-            place = whereabouts.of(paths, folders, step)
-            if not place.disk and (own := whereabouts.own_mounts_of(entered)):  # Others may have files there.
-                place = replace(place, disk=whereabouts.of([], own, step).disk)
-            near = {searched.get(each) or os.path.dirname(root) for each, root in roots.items() if searched}
-            sources = tuple(sorted(self._host.sources(sorted(near))))
-            return m.Listing(
-                tuple(found), place, None, outside, unmounted, self._host.disks(), sources, tuple(manifests)
+            _, found = files.list_share(
+                tuple(roots),
+                routes.allowed,
+                step,
+                slice(request.most_files),
+                on_folder=lambda folder: places.add((latest, folder)),
+                on_manifest=manifests.append,
             )
         except InputError as error:
-            if set(missed).difference(self._host.unmounted([])):  # A broken link may be a folder by now.
-                return self._listing(request, on_step)
             if not (cause := access.unreadable_behind(error, latest)):
                 raise
-            if not cause.is_fault:
-                real = os.path.realpath(cause.path)
-                disks = at_first.keys() - whereabouts.bound_to_themselves()
-                is_above = partial(whereabouts.lies_under, real, mounted=disks)
-                for point in filter(is_above, [*missed, *self._host.unmounted([])]):
-                    return m.Listing(trouble=self._not_mounted(point, cause.path), outside=outside)
-            return m.Listing(trouble=self._trouble(cause, roots.values()), outside=outside)
+            trouble = self._trouble(cause)
+            if trouble.is_broken_link:
+                places.add((latest, cause.path))
+        try:
+            folders = routes.folders(roots, places, [file.path for file in found], on_step)
+        except access.Unreadable as fault:
+            return m.Listing(trouble=trouble or self._trouble(fault), outside=outside)
+        if routes.have_mounts_changed():  # The files may be from under a stamp that came later.
+            return self._listing(request, on_step)
+        return m.Listing(tuple(found), folders, trouble, outside, tuple(manifests))
 
-    def _unmounted(
-        self, roots: Mapping[str, str], missed: Sequence[str], at_first: Mapping[str, str]
-    ) -> tuple[m.Trouble, ...]:
-        """`roots` are by pattern. A disk that was `missed` before the search may have come too late."""
-        points = sorted({*missed, *self._host.unmounted(list(roots.values()))}) if roots else []
-        names: dict[str, str] = {}
-        throughout = at_first.keys() & whereabouts.mounts() if at_first else set()
-        throughout -= whereabouts.bound_to_themselves() if points else set()
-        for pattern in roots if points else ():
-            names = reach.leads_into(pattern, points, self._host.data_folders, throughout) | names
-        return tuple(self._not_mounted(point, names[point]) for point in sorted(names))
-
-    def _not_mounted(self, point: str, reached_as: str) -> m.Trouble:
-        remedy = "put any file in its mount point"
-        if os.path.islink(reached_as) and not os.path.exists(reached_as):
-            remedy += f", and remove the link {reached_as}"
-        text = f"its disk is not mounted (if that is gone for good, {remedy})"
-        trouble = self._trouble(access.Unreadable(point, text, is_fault=True), ())
-        return replace(
-            trouble, path=reached_as.encode(errors="backslashreplace").decode(), point=trouble.path
-        )
-
-    def _trouble(self, cause: access.Unreadable, roots: Iterable[str]) -> m.Trouble:
-        def plain(text: str) -> str:
-            return text.encode(errors="backslashreplace").decode()  # A file's name need not be valid UTF-8.
-
-        if cause.is_fault:
-            return m.Trouble(plain(fault_text(cause, self._host.me.machine)), plain(cause.path))
-        near = whereabouts.nearest(min([cause.path, *filter(partial(access.is_within, cause.path), roots)]))
-        return m.Trouble(plain(str(cause)), plain(cause.path), False, (plain(near), whereabouts.of([near])))
+    def _trouble(self, cause: access.Unreadable) -> m.Trouble:
+        text = fault_text(cause, self._host.me.machine) if cause.is_fault else str(cause)
+        return m.Trouble(encodable(text), cause.is_fault, cause.is_broken_link())
 
     async def list_share(self, request: m.ListShare) -> tuple[int, list[InputFile], list[search.Manifest]]:
         share, manifests = slice(request.first, None, request.step), list[search.Manifest]()

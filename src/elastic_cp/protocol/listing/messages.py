@@ -2,10 +2,11 @@
 
 import msgspec
 
+from elastic_cp.protocol.core.folders import DataFolder, Declaration
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Source
+from elastic_cp.tensor.input.folder_stamps import Stamp
 from elastic_cp.tensor.input.search import Manifest
-from elastic_cp.tensor.input.whereabouts import Whereabouts
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 
 
@@ -13,37 +14,58 @@ class Trouble(msgspec.Struct, frozen=True):
     """Why a machine cannot tell which files it has."""
 
     text: str
-    path: str = ""
-    """That it could not look at, if that is known."""
     is_fault: bool = True
     """Of a disk or a mount, which may pass. Otherwise a permission or a link is in the way."""
-    nearest: tuple[str, Whereabouts] | None = None
-    """For those: the folder that was named, or the deepest above it that the machine could look at."""
+    is_broken_link: bool = False
+    """It may lead into a folder that is not mounted."""
+
+
+class Shown(msgspec.Struct, frozen=True):
+    """A data folder, or a mount below one, to which the patterns lead on one machine."""
+
+    folder: DataFolder
+    stamp: Stamp
+    patterns: tuple[str, ...] = ()
+    files: tuple[int, ...] = ()
+    """Which of the listing's files it accounts for."""
+    links: str = ""
+    """A hash of the links in it that were followed, if there were any."""
+    marker: str = ""
     point: str = ""
-    """The mount point that lacks its disk, if that is the cause."""
+    """For a mount below a data folder, its real path."""
+    is_mounted: bool = False
 
 
 class Listing(msgspec.Struct, frozen=True):
     """A machine's answer: these files, none, or with `trouble`, that it cannot tell."""
 
     files: tuple[InputFile, ...] = ()
-    whereabouts: Whereabouts = Whereabouts()
+    folders: tuple[Shown, ...] = ()
     trouble: Trouble | None = None
     outside: tuple[str, ...] = ()
     """The patterns that were passed over."""
-    unmounted: tuple[Trouble, ...] = ()
-    """Beside the files, the missing disks that may have more."""
-    disks: tuple[tuple[str, str], ...] = ()
-    """As in `Member`, but as they are now."""
-    sources: tuple[str, ...] = ()
-    """The disks and servers in which it has searched."""
     manifests: tuple[Manifest, ...] = ()
+
+
+class Briefing(msgspec.Struct, frozen=True):
+    """What one machine needs from the ledger to look at its data folders."""
+
+    changes: Declaration = Declaration()
+    stamped: tuple[tuple[str, str], ...] = ()
+    """The folders whose ids are recorded, each with the machine or `ALL`. They get no new stamp."""
+    own_points: tuple[str, ...] = ()
+    """Where this machine has had mounts."""
+    points: tuple[str, ...] = ()
+    """Where any machine has."""
 
 
 class ListInputs(Request[Listing], frozen=True):
     patterns: tuple[str, ...]
     only_allowed: bool = False
     """Passes over the patterns outside the data folders, which may be meant for the client's machine."""
+    briefing: Briefing | None = None
+    """Without one, the answer says nothing of folders."""
+    most_files: int | None = None
 
 
 class ListShare(Request[tuple[int, list[InputFile], list[Manifest]]], frozen=True):

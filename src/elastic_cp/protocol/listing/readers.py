@@ -10,7 +10,9 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import Hindrance, Stall, View, some
 from elastic_cp.protocol.listing import hung_reads
 from elastic_cp.protocol.listing import messages as m
+from elastic_cp.protocol.listing.memory import recall
 from elastic_cp.protocol.listing.reads import machine_at_fault
+from elastic_cp.protocol.listing.verdict import Verdict
 from elastic_cp.tensor.source import InputFile
 
 MOST_FALSE_ALARMS = 3
@@ -73,12 +75,13 @@ async def note_blind(view: View, sources: Sequence[Source], refusal: Refused) ->
 
     async def look(node: Member) -> m.Listing:
         try:
-            return await view.call(node, m.ListInputs(view.spec.inputs))
+            return await view.call(node, memory.briefed(m.ListInputs(view.spec.inputs), node.machine))
         except Refused as refusal:
             if refusal.code != "input":
                 raise
             return m.Listing()
 
+    memory = await recall(view)
     asked = [node for node, *_ in placement.by_machine(view.members) if node.machine not in view.hung]
     answers = dict(zip((node.machine for node in asked), await every(map(look, asked)), strict=True))
     seen = {machine: {file.path: file for file in answer.files} for machine, answer in answers.items()}
@@ -90,9 +93,8 @@ async def note_blind(view: View, sources: Sequence[Source], refusal: Refused) ->
     is_everyone = {node.machine for node in view.members} >= {
         node.machine for node in (view.usable if sees_input else members.known()) if node.works
     }
-    for machine, answer in answers.items():
-        if (trouble := answer.trouble or next(iter(answer.unmounted), None)) and trouble.is_fault:
-            blind.faults[machine] = trouble.text
+    troubles = Verdict(answers, answers, memory.record, view.spec.inputs).troubles
+    blind.faults |= {machine: trouble.text for machine, trouble in troubles.items() if trouble.is_fault}
     if faulty := machine_at_fault(refusal):  # A listing reads too little of a file to meet every error.
         blind.faults[faulty] = str(refusal)
     for source in sources:

@@ -1,5 +1,6 @@
 """A node's side of reads of the input that hang, or that meet a fault of a disk."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import TypeVar
@@ -7,6 +8,7 @@ from typing import TypeVar
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Host, Refused
 from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.core.tasks import now
 from elastic_cp.protocol.core.watchdog import OnStep, Overdue, Watchdog
 
 T = TypeVar("T")
@@ -21,6 +23,7 @@ class WatchedReads:
     def __init__(self, host: Host) -> None:
         self._host = host
         self._watchdog = Watchdog(FIRST_PATIENCE_S)
+        self._mounts, self._remounted_at = dict(host.mounts()), -math.inf
 
     @property
     def patience_s(self) -> float:
@@ -29,12 +32,17 @@ class WatchedReads:
     def hung(self) -> tuple[str, ...]:
         """The files and patterns whose reads hang, and are not yet worth another try.
 
-        A read may never end although a new one would work, as after a remount. But each try may cost a thread
-        for good, so the time between them doubles.
+        A read may never end although a new one would work. But each try may cost a thread for good, so the
+        time between them doubles, unless something has been mounted anew.
         """
-        late_s = defaultdict(list)
-        for path, seconds in self._watchdog.overdue():
-            late_s[path].append(seconds)
+        mounts, overdue, late_s = self._host.mounts(), self._watchdog.overdue(), defaultdict(list)
+        if any(self._mounts.get(point, mount) != mount for point, mount in mounts.items()):
+            self._remounted_at = now()
+        # While a read hangs, a mount that has gone is remembered, since it may be about to return.
+        self._mounts = (self._mounts if overdue else {}) | dict(mounts)
+        for path, seconds in overdue:
+            if now() - seconds - FIRST_PATIENCE_S > self._remounted_at - 1.0:  # It began after the remount.
+                late_s[path].append(seconds)
         return tuple(path for path, late in late_s.items() if min(late) < max(FIRST_RETRY_S, max(late) / 2))
 
     async def watched(self, path: str, work: Callable[[OnStep], T], patience_s: float = 0.0) -> T:

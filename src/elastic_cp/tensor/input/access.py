@@ -23,6 +23,10 @@ class Unreadable(InputError):
         super().__init__(f"{path}: {cause}")
         self.path, self.is_fault = path, is_fault
 
+    def is_broken_link(self) -> bool:
+        """It blocks on the disk."""
+        return not self.is_fault and os.path.islink(self.path) and not os.path.exists(self.path)
+
 
 @contextmanager
 def readable(path: str) -> Iterator[None]:

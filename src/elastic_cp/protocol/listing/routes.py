@@ -1,0 +1,175 @@
+"""Through which data folders one machine's search has led, by names, links and mounts. It blocks on the disk.
+
+A path lies in the innermost data folder that holds it once its links are followed. A mount below a data
+folder counts as a folder of the same kind while its mount point exists, so it is missed if it is bare.
+"""
+
+import os
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import cache
+
+import xxhash
+
+from elastic_cp import objects
+from elastic_cp.protocol.core.folders import ALL, DataFolder, Declaration
+from elastic_cp.protocol.core.ports import Host
+from elastic_cp.protocol.core.watchdog import OnStep
+from elastic_cp.protocol.listing.messages import Briefing, Shown
+from elastic_cp.tensor.input import folder_stamps, mounts, search
+from elastic_cp.tensor.input.access import is_allowed, is_within, readable
+
+_MOST_HOPS = 40
+"""As for the system, which takes more links for a loop."""
+
+
+@dataclass(frozen=True)
+class _Home:
+    folder: DataFolder
+    real: str
+    is_a_mount: bool = False
+
+
+@dataclass
+class _Reached:
+    patterns: set[str] = field(default_factory=set)
+    files: list[int] = field(default_factory=list)
+    links: set[tuple[str, str]] = field(default_factory=set)
+
+
+class Routes:
+    """For one listing. Make it before the search."""
+
+    def __init__(self, host: Host, briefing: Briefing | None) -> None:
+        self._host, self._briefing = host, briefing or Briefing()
+        self._declared = host.declared.changed_by(briefing.changes) if briefing else Declaration()
+        self.allowed = host.data_folders and [f for f in host.data_folders if f not in self._declared.removed]
+        self._mounts = self._mounts_before = host.mounts() if self._declared.folders else {}
+        self._reached: dict[_Home, _Reached] = defaultdict(_Reached)
+        self._named = set[DataFolder]()
+        self._real = cache(os.path.realpath)
+        self._homes_of, self._links_to = cache(self._find_homes), cache(self._find_links)
+
+    def is_meant_for_nodes(self, path: str) -> bool:
+        """Also in a folder that is newer than this node's cluster file, of which a client may have a part."""
+        is_declared = any(is_within(path, folder.path) for folder in self._briefing.changes.folders)
+        return is_declared or is_allowed(path, self.allowed)
+
+    def folders(
+        self, roots: Mapping[str, str], places: Iterable[tuple[str, str]], files: Sequence[str], step: OnStep
+    ) -> tuple[Shown, ...]:
+        """`roots` are by pattern, and `places` are patterns with the paths to which they led."""
+        if not self._declared.folders:
+            return ()
+        self._mounts = self._host.mounts()
+        for pattern, root in roots.items():
+            step(pattern)
+            self._named.update(each for each in self._declared.folders if is_within(root, each.path))
+            for folder in self._declared_below(pattern, root):  # Only other machines may have it.
+                self._named.add(folder)
+                self._reached[_Home(folder, self._real(folder.path))].patterns.add(pattern)
+        for pattern, place in sorted(places):
+            step(pattern)
+            for home in self._route(place):
+                self._reached[home].patterns.add(pattern)
+        for index, path in enumerate(files):
+            step(path)
+            if route := self._route(path if os.path.islink(path) else os.path.dirname(path)):
+                # What is reached through a machine's own folder is its own, wherever it is stored.
+                self._reached[next((h for h in reversed(route) if h.folder.on), route[-1])].files.append(
+                    index
+                )
+        shown = []
+        for home, reached in self._reached.items():
+            step(min(reached.patterns or roots))
+            shown.append(self._shown(home, reached))
+        return tuple(shown)
+
+    def have_mounts_changed(self) -> bool:
+        before, after = self._mounts_before, self._mounts
+        return any(mounts.holding(h.real, before) != mounts.holding(h.real, after) for h in self._reached)
+
+    def _declared_below(self, pattern: str, root: str) -> list[DataFolder]:
+        if objects.is_url(pattern) or os.path.isfile(root):
+            return []
+        return [
+            folder
+            for folder in self._declared.folders
+            for top in {root, self._real(root)}
+            if is_within(folder.path, top) and _may_lead_into(top + pattern[len(root) :], folder.path)
+        ]
+
+    def _route(self, path: str) -> tuple[_Home, ...]:
+        """The homes of the links on the way, and last the path's own."""
+        return () if objects.is_url(path) else (*self._links_to(path, 0), *self._homes_of(self._real(path)))
+
+    def _find_links(self, path: str, hops: int) -> tuple[_Home, ...]:
+        above, name = os.path.split(path)
+        if above == path or hops > _MOST_HOPS:
+            return ()
+        route = self._links_to(above, hops)
+        if not os.path.islink(path):
+            return route
+        with readable(path):
+            target, real = os.readlink(path), self._real(above)
+        for home in self._homes_of(real)[-1:]:
+            self._reached[home].links.add((os.path.join(os.path.relpath(real, home.real), name), target))
+        onward = self._links_to(os.path.join(real, target), hops + 1)
+        return tuple(dict.fromkeys((*route, *self._homes_of(real), *onward)))
+
+    def _find_homes(self, real: str) -> tuple[_Home, ...]:
+        """None outside the data folders. A mount below a local folder comes with that folder."""
+        if not (top := self._declared_home(real)):
+            return ()
+        folder, me, homes = top.folder, self._host.me.machine, [top]
+        noted = self._briefing.own_points if folder.on else self._briefing.points
+        above = (each for each in (*self._mounts, *noted) if is_within(real, each) and each.isprintable())
+        point = max((each for each in above if len(each) > len(top.real) and os.path.isdir(each)), default="")
+        if point and (me in folder.on or not folder.on):
+            path = os.path.join(folder.path, os.path.relpath(point, top.real))
+            below = _Home(DataFolder(path, folder.on and (me,), is_assumed=folder.is_assumed), point, True)
+            homes = [top, below] if folder.on else [below]
+        for home in homes:
+            self._reached.setdefault(home, _Reached())
+        return tuple(homes)
+
+    def _declared_home(self, real: str) -> _Home | None:
+        """The folders that the input does not name are looked at last, since their mounts may hang."""
+        folders = self._declared.folders
+        for among in ([f for f in folders if f in self._named or is_within(real, f.path)], folders):
+            if homes := [_Home(f, self._real(f.path)) for f in among if is_within(real, self._real(f.path))]:
+                return max(homes, key=lambda home: (len(home.real), bool(home.folder.on)))
+            if any(is_within(folder.path, real) for folder in self._named):  # A link above a data folder.
+                break
+        return None
+
+    def _shown(self, home: _Home, reached: _Reached) -> Shown:
+        folder, me = home.folder, self._host.me.machine
+        points = self._briefing.own_points if folder.on else self._briefing.points
+        apart = {*self._mounts, *points, *(each.path for each in self._declared.folders)}
+        within = (each for each in self._declared.markers if is_within(each, folder.path))
+        marker = next((each for each in within if _is_directly_in(home, each, apart)), "")
+        is_due = me in folder.on if folder.on else not folder.id
+        may_stamp = is_due and (folder.path, me if folder.on else ALL) not in self._briefing.stamped
+        return Shown(
+            folder,
+            folder_stamps.look(home.real, marker, apart, may_stamp=may_stamp, links_count=bool(folder.on)),
+            tuple(sorted(reached.patterns)),
+            tuple(reached.files),
+            xxhash.xxh3_64_hexdigest(ascii(sorted(reached.links)).encode()) if reached.links else "",
+            marker,
+            home.real if home.is_a_mount else "",
+            home.is_a_mount and home.real in self._mounts,
+        )
+
+
+def _is_directly_in(home: _Home, path: str, apart: Iterable[str]) -> bool:
+    real = os.path.join(home.real, os.path.relpath(path, home.folder.path))
+    return not any(len(each) > len(home.real) and is_within(real, each) for each in apart)
+
+
+def _may_lead_into(pattern: str, folder: str) -> bool:
+    parts = pattern.split(os.sep)[: len(folder.split(os.sep))]
+    parts = parts[: parts.index("**") + 1] if "**" in parts else parts
+    return search.matches(os.sep.join(parts), os.path.join(folder, "any.parquet"))
