@@ -1,7 +1,7 @@
 """Where a fit on one machine spends its time and memory: its phases, and its nodes' spans added up by name.
 
 python benchmarks/spans.py INPUT [--nodes N] [--seed N] [--warm-start RESULT] [--out RESULT]
-    [--cold] [--only-load]
+    [--modes A,B] [--key A,B] [--cold] [--only-load]
 """
 
 import argparse
@@ -75,6 +75,8 @@ def main() -> None:
     parser.add_argument("input", type=Path)
     parser.add_argument("--nodes", type=int, default=resources.cores())
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--modes", type=lambda text: text.split(","))
+    parser.add_argument("--key", type=lambda text: text.split(","))
     parser.add_argument("--warm-start", type=Path)
     parser.add_argument("--out", type=Path, help="keep the result here")
     parser.add_argument("--cold", action="store_true", help="read the input from the disk")
@@ -91,7 +93,8 @@ def main() -> None:
         cluster.wait_for_nodes()
         threading.Thread(target=sample, args=(samples, stop), daemon=True).start()
         called = time.monotonic()
-        job = cluster.submit(args.input, 32, seed=args.seed, warm_start=args.warm_start)
+        options = {name: vars(args)[name] for name in ("modes", "key", "warm_start") if vars(args)[name]}
+        job = cluster.submit(args.input, 32, seed=args.seed, **options)
         began = time.monotonic()
         print(
             f"submit {began - called:.2f}",

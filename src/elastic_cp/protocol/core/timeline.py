@@ -24,7 +24,7 @@ SPANS_OF_OLDER_JOBS = 20_000
 KEPT_SPANS = 1000
 """The latest of each name, so that thousands of exchanges do not push the loading out."""
 
-Details: TypeAlias = dict[str, int | float | str]
+Details: TypeAlias = dict[str, int | float | str | bool]
 
 
 class TimedSpan(msgspec.Struct, frozen=True, array_like=True, gc=False):
