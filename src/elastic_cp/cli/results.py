@@ -55,26 +55,39 @@ def verify(
     from_parts: Annotated[
         bool, Option("--from-parts", help="INPUT is every machine's file from --save-part.")
     ] = False,
+    save_keys: Annotated[
+        Path | None, Option(metavar="FILE", help="Write hashes of this machine's keys to FILE, for --keys.")
+    ] = None,
+    keys: Annotated[
+        list[Path] | None,
+        Option(metavar="PATH", help="For --save-part: a file from --save-keys, or a folder of them."),
+    ] = None,
     as_json: p.Json = False,
 ) -> None:
     """Recompute the loss and the fit in float64, from the exported factors and the input."""
-    if save_part and from_parts:
-        raise InputError("--save-part and --from-parts are separate steps; give one of them")
+    if sum(map(bool, (save_keys, save_part, from_parts))) > 1:
+        raise InputError("--save-keys, --save-part and --from-parts are separate steps; give one of them")
+    if keys and not save_part:
+        raise InputError("--keys is for --save-part")
     with progress_line() as show:
 
         def on_step(step: str, done: float) -> None:
             show(step, f"{step} {done:.0%}")
 
-        if save_part:
-            elastic_cp.save_part(result_dir, inputs, save_part, on_step=on_step)
+        if save_keys:
+            from elastic_cp.client.verify import verification_in_parts
+
+            verification_in_parts.save_keys(result_dir, inputs, save_keys)
+        elif save_part:
+            elastic_cp.save_part(result_dir, inputs, save_part, keys=keys or (), on_step=on_step)
         else:
             check = elastic_cp.verify_parts if from_parts else elastic_cp.verify
             found = check(result_dir, inputs, on_step=on_step)
-    if save_part:
+    if saved := save_keys or save_part:
         if as_json:
-            answer_json({"part": str(save_part)})
+            answer_json({"keys" if save_keys else "part": str(saved)})
         else:
-            answer(str(save_part))
+            answer(str(saved))
         return
     if as_json:
         answer_json(found)

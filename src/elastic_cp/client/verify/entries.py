@@ -2,6 +2,8 @@
 
 import functools
 import math
+import operator
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,18 +17,24 @@ from elastic_cp import objects, resources
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
+from elastic_cp.client.results.summary import Summary
+from elastic_cp.client.verify import keys
 from elastic_cp.client.verify.buckets import Batches, CellBuckets, Packed
+from elastic_cp.client.verify.key_files import KeyFile
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.scoring.recompute import EntrySums
-from elastic_cp.tensor.arrays import is_text
+from elastic_cp.tensor.arrays import as_arrow, is_text
 from elastic_cp.tensor.factor_files import LABEL
 from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.input.reading import Piece, pieces_of, read_schemas, read_whole
+from elastic_cp.tensor.input.reading import pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.input.search import was_taken
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode
 
 _SHARE_OF_MEMORY = 0.25
+_PIECE_SHIFT = 38
+"""A row's position is its piece's number, then its own from 1. At 0 are other machines' rows before it."""
 
 OnStep = Callable[[str, float], None]
 """Is told the step under way, and how much of it is done."""
@@ -35,28 +43,100 @@ OnStep = Callable[[str, float], None]
 class Input:
     """All or some of a result's files, read as its job read them."""
 
-    def __init__(self, result: ResultFolder, files: list[InputFile], pool: ThreadPoolExecutor) -> None:
-        self.pool = pool
+    def __init__(
+        self, result: ResultFolder, files: list[InputFile], pool: ThreadPoolExecutor, *, apart: bool = False
+    ) -> None:
+        """With `apart`, small files are not joined, since other machines' files may come between them."""
+        self.pool, self._job = pool, result.summary.job
         self.loss = loss_named(result.summary.loss_name, result.summary.epsilon)
-        self.pieces = pieces_of(files)
-        self.rows = sum(file.rows for file in files)
         self._options = msgspec.convert(result.summary.options, InputOptions)
+        self.numbers = numbers_in_job(result.summary, files) if self._options.key else {}
+        """Of those files that the job read. Its order decides between rows, wherever the files are now."""
+        is_known = len(self.numbers) == len(files)
+        ordered = sorted(files, key=lambda file: self.numbers[file.path]) if is_known else files
+        self.pieces = (
+            [each for file in ordered for each in pieces_of([file])] if apart else pieces_of(ordered)
+        )
+        self.rows = sum(file.rows for file in files)
+        self.superseded: Array = np.empty(0, np.int64)
         schema = read_schemas(files, self._options, pool, fitted=result.modes, is_refit=True)
         by_name = {mode.name: mode for mode in schema.modes}
-        self.schema = replace(schema, modes=tuple(_as_fitted(by_name[name], result) for name in result.modes))
+        modes = tuple(_as_fitted(by_name[name], result) for name in result.modes)
+        orders = {mode.source.lower(): mode.date_order for mode in modes}
+        key = (
+            replace(each, date_order=each.date_order or orders.get(each.source.lower()))
+            for each in schema.key
+        )
+        self.schema = replace(schema, modes=modes, key=tuple(key))
 
-    def batches(self, piece: Piece) -> Iterator[Batch]:
-        return read_whole(piece, self.schema, self._options, self.loss.first_bad)
+    def settle(self, others: Sequence[KeyFile], memory_bytes: int | None, tell: OnStep) -> None:
+        """From now on `batches` leaves out a row if a later one, here or in `others`, has its key."""
+        if not self.schema.key:
+            return
+        tell("comparing the keys", 0.0)
+        own_files = [self.numbers[piece.file.path] for piece in self.pieces] if others else []
+
+        def foreign(file: KeyFile, group: int) -> Iterator[tuple[Array, Array]]:
+            for digests, numbers in file.group(group):
+                rows = ~np.isin(numbers, own_files)
+                yield digests[rows], np.searchsorted(own_files, numbers[rows]) << _PIECE_SHIFT
+
+        sources = [functools.partial(self.keys, piece) for piece in range(len(self.pieces))]
+        sources += [
+            functools.partial(foreign, file, group) for file in others for group in range(file.groups)
+        ]
+        rows = self.rows + sum(file.rows for file in others)
+        found = keys.superseded(sources, rows, _budget(memory_bytes), self.pool)
+        self.superseded = found[found % (1 << _PIECE_SHIFT) > 0]
+
+    def keys(self, piece: int) -> Iterator[tuple[Array, Array]]:
+        """The digests and the positions of the rows that have a key, whether a filter drops them or not."""
+        for batch, positions in self._all_rows(piece):
+            keyed = positions if batch.keyed_at is None else positions[batch.keyed_at]
+            yield keys.digests(batch.keys, self._job), keyed
+
+    def batches(self, piece: int) -> Iterator[Batch]:
+        """Of the rows that count."""
+        if not len(self.superseded):
+            yield from self._read(piece)
+            return
+        for batch, positions in self._all_rows(piece):
+            if len(kept := positions if batch.kept_at is None else positions[batch.kept_at]):
+                near = self.superseded[slice(*np.searchsorted(self.superseded, [kept[0], kept[-1] + 1]))]
+                rows = np.flatnonzero(~np.isin(kept, near))
+                yield Batch([labels.take(as_arrow(rows)) for labels in batch.labels], batch.values[rows])
+
+    def _all_rows(self, piece: int) -> Iterator[tuple[Batch, Array]]:
+        start = (piece << _PIECE_SHIFT) + 1
+        for batch in self._read(piece):
+            yield batch, np.arange(start, start := start + len(batch.values) + batch.dropped)
+
+    def _read(self, piece: int) -> Iterator[Batch]:
+        return read_whole(self.pieces[piece], self.schema, self._options, self.loss.first_bad)
+
+
+def numbers_in_job(summary: Summary, files: Sequence[InputFile]) -> dict[str, int]:
+    """By path, their places among the job's sorted paths. Of equal files, the name's end tells which."""
+    left = defaultdict(list)
+    for number, fitted in enumerate(sorted(summary.inputs, key=lambda each: each.path)):
+        left[fitted.size, fitted.fingerprint].append((number, fitted.path))
+    numbers = {}
+    for file in files:
+        if alike := left[file.size, file.fingerprint]:
+            shared = [list(map(operator.eq, path[::-1], file.path[::-1])) for _, path in alike]
+            numbers[file.path] = alike.pop(shared.index(max(shared)))[0]
+    return numbers
+
+
+def _budget(memory_bytes: int | None) -> int:
+    return memory_bytes or int(resources.memory_bytes() * _SHARE_OF_MEMORY)
 
 
 def files_of(result: ResultFolder, paths: Sequence[str]) -> list[InputFile]:
     """Listed as the result's job listed them."""
-    options, patterns = (
-        msgspec.convert(result.summary.options, InputOptions),
-        list(map(objects.absolute, paths)),
-    )
-    files = local_files(paths, by_suffix=options.first_edition, uncommitted=options.reader_edition < 5)
-    return [file for file in files if was_taken(options.reader_edition, patterns, file.path)] or files
+    edition = msgspec.convert(result.summary.options, InputOptions).reader_edition
+    files, patterns = local_files(paths, edition=edition), list(map(objects.absolute, paths))
+    return [file for file in files if was_taken(edition, patterns, file.path)] or files
 
 
 def _as_fitted(mode: Mode, result: ResultFolder) -> Mode:
@@ -78,8 +158,12 @@ def comparable(labels: pa.Array, mode: Mode) -> pa.Array:
         raise InputError(f"the input's labels of {mode.name!r} are not of the result's type") from None
 
 
-def unknown_label(place: str, mode: Mode, label: pa.Scalar) -> ElasticError:
-    return ElasticError(
+class UnknownLabel(ElasticError):
+    pass
+
+
+def unknown_label(place: str, mode: Mode, label: pa.Scalar) -> UnknownLabel:
+    return UnknownLabel(
         f"{place} has the {mode.name} {label.as_py()!r}, and the result has no row for it, so the result is "
         "not of this input"
     )
@@ -94,13 +178,13 @@ class Entries:
         self._buckets = CellBuckets(list(map(len, labels)), source.rows, least_buckets=2 * resources.cores())
 
     def add_to(self, sums: EntrySums, memory_bytes: int | None, tell: OnStep) -> None:
-        for wanted in self._passes(memory_bytes or int(resources.memory_bytes() * _SHARE_OF_MEMORY)):
+        for wanted in self._passes(_budget(memory_bytes)):
             self._add(sums, wanted, tell)
 
     def _passes(self, budget_bytes: int) -> list[range]:
         """The buckets that each reading of the input keeps."""
         rows, count = self._input.rows, self._buckets.count
-        sample = self._read(range(count), self._input.pieces[0]) if rows > 10**7 else []
+        sample = self._read(range(count), 0) if rows > 10**7 else []
         needed_bytes = rows * self._buckets.row_bytes(sample)
         step = math.ceil(count / max(1, math.ceil(needed_bytes / budget_bytes)))
         return [range(start, min(start + step, count)) for start in range(0, count, step)]
@@ -108,7 +192,7 @@ class Entries:
     def _add(self, sums: EntrySums, wanted: range, tell: OnStep) -> None:
         pool, pieces = self._input.pool, self._input.pieces
         read: list[Packed] = []
-        for done, packed in enumerate(pool.map(functools.partial(self._read, wanted), pieces)):
+        for done, packed in enumerate(pool.map(functools.partial(self._read, wanted), range(len(pieces)))):
             read += packed
             tell("reading the input", (done + 1) / len(pieces))
         if not read:
@@ -123,7 +207,7 @@ class Entries:
         for bucket in pool.map(add, wanted):
             tell("recomputing", (bucket + 1) / self._buckets.count)
 
-    def _read(self, wanted: range, piece: Piece) -> list[Packed]:
+    def _read(self, wanted: range, piece: int) -> list[Packed]:
         packed = []
         for batch in self._input.batches(piece):
             indices = [
@@ -131,6 +215,6 @@ class Entries:
             ]
             for mode, rows, labels in zip(self._input.schema.modes, indices, batch.labels, strict=True):
                 if rows.min(initial=0) == ABSENT:
-                    raise unknown_label(piece.file.path, mode, labels[int(rows.argmin())])
+                    raise unknown_label(self._input.pieces[piece].file.path, mode, labels[int(rows.argmin())])
             packed.append(self._buckets.pack(indices, batch.values, wanted))
         return packed

@@ -19,7 +19,7 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.tensor.labels import Labels
 
-FORMAT = 2
+FORMAT = 3
 
 
 class Margin(msgspec.Struct, frozen=True, eq=False):
@@ -46,6 +46,9 @@ class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """By mode, unless the files have no entry."""
     anchors: list[list[int]] = []
     """Under a log link, the rows of a few of its cells, around which the absent cells are drawn."""
+    superseded: int = 0
+    lacks_keys: bool = False
+    """A later file, whose keys it was not given, may supersede more of its rows."""
 
     def write(self, path: Path) -> None:
         write_whole(path, packing.pack(self).tobytes(), _is_part, "part")

@@ -60,6 +60,7 @@ def verify(
     with as_paths(data) as paths, resources.thread_pool() as pool:
         tell("reading the factors", 0.0)
         source = Input(result, files_of(result, paths), pool)
+        source.settle((), memory_bytes, tell)
         entries = pool.submit(
             lambda: Entries(source, [result.stored(mode).labels() for mode in result.modes])
         )
@@ -69,7 +70,15 @@ def verify(
             raise InputError("the input has no entries")
         score, baseline = recomputation.result(pool.map)
         other = second_sum(result.summary, recomputation, score, pool)
-    return judge(result.summary, score, baseline.null, baseline.saturated, recomputation.nnz, other)
+    return judge(
+        result.summary,
+        score,
+        baseline.null,
+        baseline.saturated,
+        recomputation.nnz,
+        other,
+        len(source.superseded),
+    )
 
 
 def second_sum(
@@ -102,6 +111,7 @@ def judge(
     saturated: float | None,
     nnz: int | None,
     other: Score | None = None,
+    superseded: int | None = None,
 ) -> Verification:
     """Compares the reported figures with those that were recomputed, which are the ones that are not None.
 
@@ -135,6 +145,7 @@ def judge(
     if summary.sampling == "model" or not 0 <= summary.standard_error < math.inf:
         checks["standard error"] = (summary.standard_error, error, 2 * REDRAWN * error + 1e-12 * scale)
     checks["number of nonzeros"] = (summary.nnz, nnz, 0)
+    checks["number of superseded rows"] = (summary.superseded_rows, superseded, 0)
     disagreements = [
         f"the {name} is reported as {reported:.12g}, but recomputes to {found:.12g}"
         for name, (reported, found, allowed) in checks.items()

@@ -5,7 +5,8 @@ then only what is linear in the values can be checked.
 """
 
 import math
-from collections.abc import Iterable, Sequence
+import sys
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -24,10 +25,13 @@ from elastic_cp.client.verify.entries import (
     Entries,
     Input,
     OnStep,
+    UnknownLabel,
     comparable,
     files_of,
+    numbers_in_job,
     unknown_label,
 )
+from elastic_cp.client.verify.key_files import KeyFile, write_keys
 from elastic_cp.client.verify.part_files import Margin, Part, check_coverage, check_replaceable, digest_of
 from elastic_cp.client.verify.verification import Verification, judge, recomputation_of, second_sum
 from elastic_cp.errors import InputError
@@ -35,8 +39,22 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.scoring.anchors import Anchors
 from elastic_cp.model.scoring.recompute import EntrySums
-from elastic_cp.tensor.input.reading import Piece
-from elastic_cp.tensor.source import Mode
+from elastic_cp.tensor.source import InputFile, Mode
+
+_SHARE_THE_KEYS = (
+    "first run `verify --save-keys` on every machine, and give `--save-part` all of those files with --keys"
+)
+
+
+def save_keys(result: ResultFolder | Location, data: Any, out: Location) -> None:
+    """For a result with a key: writes those of `data`'s rows as hashes, for other machines' `save_part`."""
+    result = result if isinstance(result, ResultFolder) else ResultFolder(result)
+    _require_key(result)
+    with as_paths(data) as paths, resources.thread_pool() as pool:
+        files = files_of(result, paths)
+        numbers = _numbers_of_all(result.summary, files)
+        batches = _keys_of(Input(result, files, pool, apart=True)) if any(file.rows for file in files) else ()
+        write_keys(Path(out), result.summary.job, sorted(numbers.values()), batches)
 
 
 def save_part(
@@ -44,23 +62,42 @@ def save_part(
     data: Any,
     out: Location,
     *,
+    keys: Iterable[Location] | Location = (),
     memory_bytes: int | None = None,
     on_step: OnStep | None = None,
 ) -> None:
     """Writes the sums over `data`, some of the files that were fitted, for `verify_parts`.
 
     Only the factors' rows that these files touch are held in memory. `memory_bytes` is as in `verify`.
+    `keys` are files from `save_keys`, or folders of them, for keys that have rows on several machines.
     """
     result = result if isinstance(result, ResultFolder) else ResultFolder(result)
     tell = on_step or (lambda step, done: None)
     check_replaceable(Path(out))
+    others = _key_files(result, keys)
     with as_paths(data) as paths, resources.thread_pool() as pool:
         files = files_of(result, paths)
         fingerprints = msgspec.convert(files, list[Fingerprint], from_attributes=True)
         job, version = result.summary.identity
         part = Part(job=job, version=version, files=fingerprints, model=digest_of(result))
         if any(file.rows for file in files):
-            part = _with_sums(part, result, Input(result, files, pool), memory_bytes, tell)
+            if others:
+                _numbers_of_all(result.summary, files)
+            source = Input(result, files, pool, apart=bool(others))
+            source.settle(others, memory_bytes, tell)
+            later = range(min(source.numbers.values(), default=sys.maxsize), len(result.summary.inputs))
+            lacks_keys = bool(
+                set(later).difference(source.numbers.values(), *(file.files for file in others))
+            )
+            part = msgspec.structs.replace(part, superseded=len(source.superseded), lacks_keys=lacks_keys)
+            try:
+                part = _with_sums(part, result, source, memory_bytes, tell)
+            except UnknownLabel as error:
+                if lacks_keys:
+                    raise InputError(
+                        f"{error}. If another file corrects that row, {_SHARE_THE_KEYS}"
+                    ) from None
+                raise
     part.write(Path(out))
 
 
@@ -79,6 +116,7 @@ def verify_parts(
         tell("reading the factors", 0.0)
         model, unbound = pool.submit(digest_of, result), False
         recomputation, nonzero_rows = recomputation_of(result, pool), 0
+        superseded, lack_keys = 0, False
         for done, path in enumerate(paths):
             part = Part.read(path, summary)
             if part.model not in (None, model.result()):
@@ -87,10 +125,16 @@ def verify_parts(
                     "two copies of the result is damaged"
                 )
             unbound |= part.model is None
+            superseded, lack_keys = superseded + part.superseded, lack_keys or part.lacks_keys
             margins = [(np.cumsum(margin.gaps, dtype=np.int64), margin.sums) for margin in part.margins]
             recomputation.add_sums(part.nnz, part.terms, margins, part.anchors)
             nonzero_rows += part.nonzero_rows
             tell("adding the parts", (done + 1) / len(paths))
+        if lack_keys and superseded < summary.superseded_rows:
+            raise InputError(
+                f"the parts have {superseded:,} superseded rows and the result reports "
+                f"{summary.superseded_rows:,}, as when a key has rows on several machines; {_SHARE_THE_KEYS}"
+            )
         if not recomputation.nnz:
             raise InputError("the parts have no entries")
         split = _cells_are_split(summary, recomputation.nnz, nonzero_rows)
@@ -103,12 +147,46 @@ def verify_parts(
     unchecked = []
     if unbound:
         unchecked.append("that the parts were summed with these factors, since an earlier release made them")
+    if lack_keys:
+        unchecked.append("that no key has rows in several parts, since they were made without all --keys")
     if null is None:
         unchecked.append("the null loss and the fit, since here they need all entries on one machine")
     if split:
         unchecked.append("the fit and the number of nonzeros, since some cells have rows in several parts")
     saturated, nnz = (None, None) if split else (baseline.saturated, recomputation.nnz)
-    return msgspec.structs.replace(judge(summary, score, null, saturated, nnz, other), unchecked=unchecked)
+    found = judge(summary, score, null, saturated, nnz, other, superseded)
+    return msgspec.structs.replace(found, unchecked=unchecked)
+
+
+def _require_key(result: ResultFolder) -> None:
+    if not result.summary.options.get("key"):
+        raise InputError(f"{result.location} was fitted without --key, so its parts need no keys")
+
+
+def _key_files(result: ResultFolder, keys: Iterable[Location] | Location) -> list[KeyFile]:
+    paths = []
+    for path in map(Path, several(keys)):
+        _require_key(result)
+        paths += sorted(path.glob("[!.]*")) if path.is_dir() else [path]
+    return [KeyFile(path, result.summary.job) for path in paths]
+
+
+def _numbers_of_all(summary: Summary, files: Sequence[InputFile]) -> dict[str, int]:
+    numbers = numbers_in_job(summary, files)
+    for file in files:
+        if file.path not in numbers:
+            raise InputError(f"the job did not read {file.path}, or it has changed since")
+    return numbers
+
+
+def _keys_of(source: Input) -> Iterator[tuple[Array, int]]:
+    """Digests, with the number of their file. A piece for each core is in memory at a time."""
+    pieces, at_once = range(len(source.pieces)), resources.cores()
+    for some in (pieces[first : first + at_once] for first in pieces[::at_once]):
+        for piece, batches in zip(
+            some, source.pool.map(lambda each: list(source.keys(each)), some), strict=True
+        ):
+            yield from ((digests, source.numbers[source.pieces[piece].file.path]) for digests, _ in batches)
 
 
 def _cells_are_split(summary: Summary, nnz: int, nonzero_rows: int) -> bool:
@@ -155,14 +233,14 @@ def _distinct_labels(source: Input, tell: OnStep) -> tuple[list[pa.Array], int]:
     """By mode, and the number of rows that are not zero."""
     modes = source.schema.modes
 
-    def of_piece(piece: Piece) -> list[tuple[list[pa.Array], int]]:
+    def of_piece(piece: int) -> list[tuple[list[pa.Array], int]]:
         return [
             (list(map(comparable, map(pc.unique, batch.labels), modes)), int(np.count_nonzero(batch.values)))
             for batch in source.batches(piece)
         ]
 
     seen, nonzero_rows = [[comparable(pa.nulls(0), mode)] for mode in modes], 0
-    for done, batches in enumerate(source.pool.map(of_piece, source.pieces)):
+    for done, batches in enumerate(source.pool.map(of_piece, range(len(source.pieces)))):
         for labels, rows in batches:
             nonzero_rows += rows
             for arrays, more in zip(seen, labels, strict=True):

@@ -20,7 +20,7 @@ from elastic_cp.tensor.input.access import check_allowed, is_allowed, readable
 from elastic_cp.tensor.input.formats import extent
 from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, codec_of, open_bytes, open_stored
 from elastic_cp.tensor.input.formats.partitioned import partitions_in
-from elastic_cp.tensor.input.search import Manifest, Search, common_root, unmatched
+from elastic_cp.tensor.input.search import LATEST_EDITION, Manifest, Search, common_root, unmatched
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 A = TypeVar("A")
@@ -47,24 +47,16 @@ def list_files(
     allowed: Sequence[str] | None,
     on_step: Callable[[str], None] = _ignore,
     *,
-    by_suffix: bool = False,
-    uncommitted: bool = False,
+    edition: int = LATEST_EDITION,
     on_folder: Callable[[str], None] = _ignore,
     on_manifest: Callable[[Manifest], object] | None = None,
 ) -> list[InputFile]:
-    """The files that the patterns name on this machine. `Search` explains `allowed` and the switches.
+    """The files that the patterns name on this machine. `Search` explains `allowed` and the keywords.
 
     `on_step` is told which pattern or file is waited for next.
     """
     _, found = list_share(
-        patterns,
-        allowed,
-        on_step,
-        slice(None),
-        by_suffix=by_suffix,
-        uncommitted=uncommitted,
-        on_folder=on_folder,
-        on_manifest=on_manifest,
+        patterns, allowed, on_step, slice(None), edition=edition, on_folder=on_folder, on_manifest=on_manifest
     )
     return found
 
@@ -75,18 +67,15 @@ def list_share(
     on_step: Callable[[str], None],
     share: slice,
     *,
-    by_suffix: bool = False,
-    uncommitted: bool = False,
+    edition: int = LATEST_EDITION,
     on_folder: Callable[[str], None] = _ignore,
     on_manifest: Callable[[Manifest], object] | None = None,
 ) -> tuple[int, list[InputFile]]:
     """A hash of the names and stamps of all the files, and some of those files."""
     patterns = list(map(objects.absolute, patterns))
-    search = Search(
-        allowed, by_suffix=by_suffix, uncommitted=uncommitted, on_folder=on_folder, on_manifest=on_manifest
-    )
+    search = Search(allowed, edition=edition, on_folder=on_folder, on_manifest=on_manifest)
     paths, listed = _paths(patterns, search, on_step), []
-    if not by_suffix:
+    if edition > 1:
         lakes.refuse_by_names(paths)
     describe = partial(_describe, root=common_root(patterns), check=allowed_checker(allowed))
     described = _in_threads_if_slow(describe, paths[share])
@@ -129,18 +118,16 @@ def _in_threads_if_slow(read: Callable[[A], B], files: Sequence[A]) -> Generator
             return
 
 
-def local_files(
-    patterns: Sequence[str], *, by_suffix: bool = False, uncommitted: bool = False
-) -> list[InputFile]:
+def local_files(patterns: Sequence[str], *, edition: int = LATEST_EDITION) -> list[InputFile]:
     """For a client: every pattern must name at least one file on this machine."""
-    files = list_files(patterns, None, by_suffix=by_suffix, uncommitted=uncommitted)
+    files = list_files(patterns, None, edition=edition)
     _check_matched(patterns, {file.path for file in files})
     return files
 
 
 def check_present(patterns: Sequence[str]) -> None:
     """As `local_files` does, without opening any file."""
-    _check_matched(patterns, set(_paths(patterns, Search(None, by_suffix=False))))
+    _check_matched(patterns, set(_paths(patterns, Search(None))))
 
 
 def _check_matched(patterns: Sequence[str], paths: set[str]) -> None:

@@ -24,7 +24,9 @@ from elastic_cp.tensor.input.access import (
     readable,
 )
 from elastic_cp.tensor.input.formats import PLAIN_TEXT, TABLE_SUFFIXES, suffix_of
+from elastic_cp.tensor.source import InputOptions
 
+LATEST_EDITION = InputOptions.for_new_job({}).reader_edition
 MANIFEST = "_manifest.json"
 Manifest = tuple[str, bytes]
 """The path and the content of one. manifests.py explains them."""
@@ -45,8 +47,7 @@ _NOT_DATA_IN_SECOND_EDITION = re.compile(
 class Search:
     """One listing. `allowed` holds the folders that may be read.
 
-    With `by_suffix`, it takes only files with a table's suffix, as readers of the first edition did.
-    With `uncommitted`, it takes the parts that Databricks does not count, as those before the fifth did.
+    It refuses only what readers of that `edition` did.
     `on_folder` is told each folder in which it looks for files, by the name that led there.
     `on_manifest` is given each manifest that may speak of those files.
     """
@@ -55,12 +56,11 @@ class Search:
         self,
         allowed: Sequence[str] | None,
         *,
-        by_suffix: bool = False,
-        uncommitted: bool = False,
+        edition: int = LATEST_EDITION,
         on_folder: Callable[[str], object] = str,
         on_manifest: Callable[[Manifest], object] | None = None,
     ) -> None:
-        self._allowed, self._by_suffix, self._uncommitted = allowed, by_suffix, uncommitted
+        self._allowed, self._edition = allowed, edition
         self._plain_folders: set[str] = set()
         self._real = cache(os.path.realpath)
         self._on_folder, self._on_manifest = on_folder, on_manifest
@@ -73,7 +73,7 @@ class Search:
             return
         linked = []
         for path in self._expand(pattern):
-            if not self._by_suffix:
+            if self._edition > 1:
                 if (real := self._refuse_superseded(path)) != path:
                     linked.append(real)
                 yield path
@@ -119,7 +119,7 @@ class Search:
                 self._take_manifest(folder, lambda _: True)
         self._take_manifests_above(root, _is_object, is_file=root in found)
         commits = lakes.Commits(beside, _content)
-        for url in () if self._uncommitted else found:
+        for url in found if self._edition >= 5 else ():
             commits.check(url)
         return found
 
@@ -199,7 +199,7 @@ class Search:
             check_allowed(path, self._allowed)
         self._refuse_lakes(folder)
         self._refuse_lakes(os.path.dirname(real))
-        if not self._uncommitted:
+        if self._edition >= 5:
             self._commits.check(real)
         return real
 
