@@ -57,7 +57,7 @@ def test_the_jobs_order_decides_among_small_files_that_have_moved(cluster, tmp_p
     moved = [tmp_path / f"{99 - number}.csv" for number in range(40)]
     for number, path in enumerate(moved):
         taps = range(10 * number, min(10 * number + 20, 400))
-        rows = (f"{tap},{tap % 13},{tap % 5 if tap // 10 == number else 'wrong'}\n" for tap in taps)
+        rows = (f"{tap},{tap % 35},{tap % 5 if tap // 10 == number else 'wrong'}\n" for tap in taps)
         path.write_text("".join(["tap,card,stop\n", *rows]))
         shutil.copy(path, tmp_path / f"taps/{number:02}.csv")
     result = elastic_cp.fit(tmp_path / "taps", 1, tmp_path / "out", cluster=cluster, key=["tap"])

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input.columns.timestamps import instants
+from elastic_cp.tensor.input.columns.timestamps import instants, local_seconds
 from elastic_cp.tensor.source import InputOptions
 
 from .reading_support import read, write
@@ -38,6 +38,23 @@ def test_a_key_of_one_column_is_no_mode(tmp_path):
 )
 def test_an_instant_is_the_same_in_every_spelling(cells):
     assert instants(pa.array(cells), None, BERLIN).tolist() == [1_741_590_847_250_000_000]
+
+
+@pytest.mark.parametrize(
+    ("cell", "time_format", "second"),
+    [
+        ("13.03.2025 0:14:07", None, 847),
+        ("12:14:07.9 AM", None, 847),
+        ("00:59:60", None, 3599),
+        ("10MAR2025:00:14:07", "%d%b%Y:%H:%M:%S", 847),
+        ("1407", "%H%M%S", 847),
+        ("11407", "%H%M%S", 4447),
+        ("14", "%H%M", 840),
+    ],
+)
+def test_every_spelling_keeps_its_seconds(cell, time_format, second):
+    options = InputOptions.for_new_job({"time_format": time_format})
+    assert local_seconds(pa.array([cell]), "hour", None, options)[0] % 86400 == second
 
 
 def test_the_hour_that_the_clocks_repeat_has_two_instants():

@@ -105,7 +105,8 @@ def inspect(
     answer_table(("MODE", "COLUMN", "TYPE", "SIZE", "TOP LABEL", "TOP 5%", "BUSIEST"), rows)
     answer(f"\n{value_line(found.value)} (from {found.value_range[0]:g} to {found.value_range[1]:g})")
     sampled = "" if found.complete else f", of which {found.rows_read:,} were read"
-    answer(f"rows: {_count(found.rows, found.complete)}{sampled}; {found.dropped:,} dropped")
+    superseded = f", {found.superseded:,} superseded" if found.superseded else ""
+    answer(f"rows: {_count(found.rows, found.complete)}{sampled}; {found.dropped:,} dropped{superseded}")
     answer(
         f"at rank {rank}: about {size(found.memory_bytes)} of memory, {size(found.version_bytes)} a version\n"
     )

@@ -20,6 +20,7 @@ from elastic_cp.tensor.input.columns.timestamps import (
     holds_dates,
     holds_timestamps,
     lacks_dates,
+    lacks_seconds,
     shown_date_order,
 )
 from elastic_cp.tensor.input.formats.delimited import is_unnamed
@@ -167,6 +168,8 @@ def _mode(
         mode = _label_mode(table, name, own, table.ranges().get(own), cells, options)
     else:
         mode = replace(_time_mode(table, name, own, part, cells, options), clock_column=clock)
+        times = samples.filled(sample[table.find(clock)], options) if clock else cells
+        mode = replace(mode, by_minute=lacks_seconds(samples.thinned(times), mode.date_order, options))
     mode = _with_size(
         table, replace(mode, first_index=table.first_index, whole_days=wary and whole_days), size
     )

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.tensor.arrays import as_arrow, is_text
+from elastic_cp.tensor.arrays import is_text
 from elastic_cp.tensor.input.columns import samples
 from elastic_cp.tensor.input.columns.doubts import Sample, holds_clock_times
 from elastic_cp.tensor.input.formats.table import Table
@@ -121,7 +121,7 @@ def _holds_exact_times(cells: pa.Array) -> bool:
     """As opposed to the starts of slots, which are multiples of five minutes."""
     if not holds_clock_times(cells):
         return False
-    some = cells.take(as_arrow(np.arange(0, len(cells), 1 + len(cells) // 100)))
+    some = samples.thinned(cells)
     some = some.view(pa.timestamp(some.type.unit)) if pa.types.is_timestamp(some.type) else some
     return not samples.all_match(some.cast(pa.string()), r"[^:]*(:[0-9][05](:00([.,]0+)?)?([^:.,0-9].*)?)?")
 

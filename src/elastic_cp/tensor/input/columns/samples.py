@@ -47,6 +47,12 @@ def spread_rows(table: Table, column: str) -> Iterator[pa.Array]:
                 break
 
 
+def thinned(cells: pa.Array) -> pa.Array:
+    """Up to a hundred, at uneven steps, since a log's rows may come at even ones."""
+    rows = np.arange(len(cells)) if len(cells) <= 100 else np.arange(100) ** 3 % len(cells)
+    return cells.take(as_arrow(rows))
+
+
 def filled(cells: pa.Array, options: InputOptions) -> pa.Array:
     empty = missing_cells(cells, options, nan_is_empty=True)
     return cells if empty is None else cells.filter(as_arrow(~empty))

@@ -16,6 +16,7 @@ NUMBER_FORMATS = (*UNIX_TICKS_A_SECOND, "excel")
 ORDERS: tuple[DateOrder, ...] = get_args(DateOrder)
 NUMERIC_DAY = r"([0-9]{1,2})([-/.])([0-9]{1,2})[-/.]([0-9]{4}|[0-9]{2})"
 """A date that may need an order."""
+CLOCK_GROUPS = ("hour", "minute", "second", "half", "zone")
 MIDNIGHT = r"[ T](0?0:00(:00(\.0+)?)?Z?|12:00(:00)? AM)$"
 """What a database adds to its dates."""
 
@@ -23,7 +24,7 @@ _HOUR = "4[0-7]|[0-3]?[0-9]"
 """Timetables count the hours of a service day on past midnight."""
 _OFFSET = "Z|UTC|GMT|[-+][01][0-9](?::?[0-5][0-9])?"
 _CLOCK = (
-    rf"(?P<hour>{_HOUR}):(?P<minute>[0-5][0-9])(?::(?:[0-5][0-9]|60)(?:[.,][0-9]+)?)?"
+    rf"(?P<hour>{_HOUR}):(?P<minute>[0-5][0-9])(?::(?P<second>[0-5][0-9]|60)(?:[.,][0-9]+)?)?"
     rf"[ \x{{202f}}]*(?P<half>[AP]M)? *(?P<zone>{_OFFSET})?"
 )
 _DAY_FORMATS = (
@@ -41,12 +42,12 @@ _OTHER_DIRECTIVES = {
     "M": "(?P<minute>[0-5]?[0-9])",
     "p": "(?P<half>[AP]M)",
     **dict.fromkeys("zZ", f"(?P<zone>{_OFFSET}|[a-z_]+/[-+a-z0-9_/]+)"),
-    **{"S": "(?:[0-5]?[0-9]|60)", "f": "[0-9]+", "a": "[a-z]{3}", "A": "[a-z]+", "%": "%"},
+    **{"S": "(?P<second>[0-5]?[0-9]|60)", "f": "[0-9]+", "a": "[a-z]{3}", "A": "[a-z]+", "%": "%"},
 }
 _IN_FULL = {
     **{"Y": "[0-9]{4}", "y": "[0-9]{2}", "m": "[0-9]{2}", "d": "[0-9]{2}", "j": "[0-9]{3}", "f": "[0-9]+"},
     **{"H": "(?P<hour>4[0-7]|[0-3][0-9])", "I": "(?P<hour>1[0-2]|0[1-9])"},
-    **{"M": "(?P<minute>[0-5][0-9])", "S": "(?:[0-5][0-9]|60)"},
+    **{"M": "(?P<minute>[0-5][0-9])", "S": "(?P<second>[0-5][0-9]|60)"},
 }
 """Where numbers touch, only the first may lack its leading zero, or none could tell where they part."""
 _BEFORE_ONE = {"%H%M": "[1-5]?[0-9]", "%H%M%S": "(?:[1-5]?[0-9][0-5][0-9]|[1-5]?[0-9])"}
@@ -57,12 +58,12 @@ _BEFORE_AN_OFFSET = r":(%[MS]|[0-9]{2})|%M%S|%[fp]|\.0+|\s|UTC|GMT"
 
 class Spelling(NamedTuple):
     pattern: str
-    """For Arrow. Beside those of the day, it has the groups hour, minute, half and zone."""
+    """For Arrow. Beside those of the day, it has the CLOCK_GROUPS."""
     day_groups: tuple[str, ...] = ()
     day_format: str | None = None
     """For `strptime`, of the day's groups joined by spaces."""
-    hour_may_lack: bool = False
-    """The clock is a whole number, such as 5 for 00:05."""
+    whole_clock: str = ""
+    """The directives of a clock that is a whole number. The group `early` then takes one like 5 for 00:05."""
     zone: str = ""
     """One that the format spells out."""
 
@@ -77,7 +78,7 @@ def spelling_of(time_format: str, *, wary: bool = True) -> Spelling:
 
     Readers before the fifth edition were not `wary` of numbers that touch, or of a zone in plain letters.
     """
-    where, pattern, used, hour_may_lack = f"--time-format {time_format!r}", "", "", False
+    where, pattern, used, whole_clock = f"--time-format {time_format!r}", "", "", ""
     for run, text in re.findall(f"((?:%[{''.join(_IN_FULL)}])+|%.?)|(\\s+|.)", time_format):
         if text:
             pattern += r"[\s\p{Zs}]+" if text.isspace() else rf"\x{{{ord(text):x}}}"
@@ -92,9 +93,9 @@ def spelling_of(time_format: str, *, wary: bool = True) -> Spelling:
             fields += f"(?P<day{len(used)}>{spelled})" if directive in _DAY_DIRECTIVES else spelled
             used += directive * (directive in _DAY_DIRECTIVES)
         if wary and run in _BEFORE_ONE and not re.search("%[zZ]", time_format):
-            fields, hour_may_lack = f"(?:{fields}|{_BEFORE_ONE[run]})", True
+            fields, whole_clock = f"(?:{fields}|(?P<early>{_BEFORE_ONE[run]}))", run
         pattern += fields
-    clock = {name: pattern.count(f"<{name}>") for name in ("hour", "minute", "half", "zone")}
+    clock = {name: pattern.count(f"<{name}>") for name in CLOCK_GROUPS}
     whole_day = re.fullmatch("[Yy]j|[BYbmy]{2}d", "".join(sorted(used, key=lambda name: name in "dj")))
     has_year = len(set(used) & set("Yy")) == 1 and len(set(used)) == len(used)
     if max(clock.values()) > 1 or not ((whole_day and has_year) if used else clock["hour"]):
@@ -108,7 +109,7 @@ def spelling_of(time_format: str, *, wary: bool = True) -> Spelling:
     groups = tuple(f"day{number}" for number in range(len(used)))
     day_format = " ".join(f"%{name}" for name in used) or None
     spelled_out = _zone_at_end(time_format) if wary and used and clock["hour"] and not clock["zone"] else ""
-    return Spelling(f"(?i)^{pattern}{absent}$", groups, day_format, hour_may_lack, spelled_out)
+    return Spelling(f"(?i)^{pattern}{absent}$", groups, day_format, whole_clock, spelled_out)
 
 
 def _zone_at_end(time_format: str) -> str:

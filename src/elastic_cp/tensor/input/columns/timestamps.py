@@ -13,7 +13,6 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
-from elastic_cp.tensor.calendar import Day, DayHours, joined_hours
 from elastic_cp.tensor.input.columns import time_spellings as spellings
 from elastic_cp.tensor.input.columns.cells import BadCell, bad_cell, refuse, values
 from elastic_cp.tensor.input.columns.time_spellings import (
@@ -35,10 +34,11 @@ _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _EPOCH_WEEKDAY = 3
 _DAYS_ALLOWED = range((date(2, 1, 1) - _EPOCH.date()).days, (date(9999, 1, 1) - _EPOCH.date()).days)
 
+_FEWEST_TIMES = 10
 _EXCEL_EPOCH_DAYS = 25569
 _EARLIEST_UNIX_S = 10**8
 """In 1973. Seconds that are read as milliseconds fall before it."""
-_AFTER_THE_MINUTE = r"^[^:]*(?::[0-9]+:(?P<second>[0-9]{1,2})(?:[.,:](?P<fraction>[0-9]{1,9}))?)?"
+_FRACTION = r"^[^:]*(?::[0-9]+:[0-9]{1,2}(?:[.,:](?P<fraction>[0-9]{1,9}))?)?"
 _SAY_HOW = "write it like 2024-01-31 08:15, or say how it is written with --time-format"
 _NOT_A_TIME = f"is not a date and time; {_SAY_HOW}"
 
@@ -89,10 +89,9 @@ def instants(column: pa.Array, order: DateOrder | None, options: InputOptions) -
     if pa.types.is_timestamp(column.type):
         ticks = _TICKS_A_SECOND[column.type.unit]
         return np.asarray(seconds * 10**9 + as_numpy(column.view(pa.int64())) % ticks * (10**9 // ticks))
-    found = pc.extract_regex(column.cast(pa.string()), _AFTER_THE_MINUTE)
-    second = pc.utf8_lpad(found.field("second"), 2, "0").cast(pa.int64())
+    found = pc.extract_regex(column.cast(pa.string()), _FRACTION)
     fraction = pc.utf8_rpad(found.field("fraction"), 9, "0").cast(pa.int64())
-    return np.asarray((seconds // 60 * 60 + as_numpy(second)) * 10**9 + as_numpy(fraction))
+    return np.asarray(seconds * 10**9 + as_numpy(fraction))
 
 
 def _checked_seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> _Seconds:
@@ -104,18 +103,6 @@ def _checked_seconds(column: pa.Array, part: str, order: DateOrder | None, optio
     if zoned and options.timezone is None:
         raise BadCell(0, "the timestamps carry a zone; name the local one, as in --timezone Europe/London")
     return seconds, zoned
-
-
-def hours_in(seconds: np.ndarray, amounts: np.ndarray | None) -> DayHours:
-    """Without `amounts`, each row counts 1."""
-    coded = as_arrow(seconds // _HOUR_S).dictionary_encode()
-    rows = sums = np.bincount(codes := as_numpy(coded.indices))
-    if amounts is not None:
-        sums = np.bincount(codes, np.abs(amounts, dtype=np.float64))
-    found = zip(coded.dictionary.to_pylist(), rows.tolist(), sums.tolist(), strict=True)
-    return joined_hours(
-        (hour // 24, Day(1 << hour % 24, count, float(amount))) for hour, count, amount in found
-    )
 
 
 def time_labels(seconds: np.ndarray, part: str) -> pa.Array:
@@ -164,6 +151,16 @@ def lacks_dates(cells: pa.Array, options: InputOptions) -> bool:
             return _matches(cells[:1].cast(pa.string()), spelling.pattern)
     clock = pa.types.is_time(cells.type) or pa.types.is_duration(cells.type)
     return bool(clock) or (len(cells) > 0 and _matches(cells, TIME_OF_DAY.pattern))
+
+
+def lacks_seconds(cells: pa.Array, order: DateOrder | None, options: InputOptions) -> bool:
+    """Whether there are several times, all on whole minutes, as after a spreadsheet has saved them."""
+    with suppress(BadCell, pa.ArrowInvalid, pa.ArrowNotImplementedError):
+        return (
+            len(cells) >= _FEWEST_TIMES
+            and not (_seconds(cells, "hour", order or "dmy", options)[0] % 60).any()
+        )
+    return False
 
 
 def shown_date_order(
@@ -240,7 +237,7 @@ def _text_seconds(texts: pa.Array, part: str, order: DateOrder | None, options: 
     if not spelling.day_groups and part != "hour":
         raise bad_cell(texts, 0, f"has no date; {_join(part)}")
     orders = [order] if order else _orders(options)
-    needs_time = part in ("hour", "hour-of-week") and not spelling.hour_may_lack
+    needs_time = part in ("hour", "hour-of-week") and not spelling.whole_clock
     is_stated = options.date_order_is_stated
     seconds, zoned = _spelled_seconds(texts, spelling, orders, needs_time, complaint, is_stated=is_stated)
     return (seconds - (_zone_seconds(spelling.zone) or 0), True) if spelling.zone else (seconds, zoned)
@@ -269,7 +266,7 @@ def _spelled_seconds(
     codes = as_numpy(coded.indices)
     found = pc.extract_regex(coded.dictionary, spelling.pattern)
     refuse(texts, as_numpy(found.is_null())[codes], complaint)
-    fields = {name: found.field(name).dictionary_encode() for name in ("hour", "minute", "half", "zone")}
+    fields = {name: found.field(name).dictionary_encode() for name in spellings.CLOCK_GROUPS}
 
     def read(name: str, meaning: Callable[[str], int | None], complaint: str = complaint) -> np.ndarray:
         meanings = np.array([meaning(text) for text in fields[name].dictionary.to_pylist()], np.float64)
@@ -283,6 +280,11 @@ def _spelled_seconds(
     refuse(texts, (half > 0) & (hours > 12), complaint)
     hours = np.where(half > 0, hours % 12 + 12 * (half - 1), hours)
     seconds = hours * _HOUR_S + read("minute", lambda minute: int(minute or 0)) * 60
+    seconds += read("second", lambda second: min(int(second or 0), 59))  # A leap second stays in its minute.
+    if spelling.whole_clock:
+        fields["early"] = found.field("early").dictionary_encode()
+        early = read("early", lambda digits: int(digits or 0))
+        seconds += early // 100 * 60 + early % 100 if "%S" in spelling.whole_clock else early * 60
     if spelling.day_groups:
         fields["day"] = _joined([found.field(name) for name in spelling.day_groups]).dictionary_encode()
         if not spelling.day_format and len(orders) > 1:
