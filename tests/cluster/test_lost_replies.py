@@ -52,7 +52,7 @@ def test_a_path_that_loses_the_handshakes_large_packets_fails_the_call(peer, mon
     monkeypatch.setattr(connection, "HANDSHAKE_S", 1000)
 
     async def scenario():
-        lose_large_packets(peer.network._open(peer.address, False)._socket, over=400)
+        lose_large_packets(peer.network._open(peer.address, "ordinary")._socket, over=400)
         with pytest.raises(Unreachable):
             await peer.call(Act(""))
 
@@ -65,7 +65,7 @@ def test_a_caller_that_does_not_read_for_a_while_keeps_its_connection(peer):
         (line,) = peer.network._lines.values()
         line._stream.pause_reading()
         call = asyncio.create_task(peer.call(Echo(np.zeros(3_000_000))))
-        await asyncio.sleep(0.2 * 2**server.MOST_REPEATS + 4 * server.LOOK_EVERY_S)
+        await asyncio.sleep(server.REPLY_SILENCE_S + 4 * server.LOOK_EVERY_S)
         line._stream.resume_reading()
         assert len(await call) == 3_000_000 and not line.closed
 

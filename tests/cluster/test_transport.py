@@ -34,6 +34,8 @@ class UrgentAct(Request[int], frozen=True):
 class Peer:
     """A server, and a network that calls it."""
 
+    host = "127.0.0.1"
+
     def __init__(self, key, caller_tls=None, server_tls=None):
         self.key, self.caller_tls, self.server_tls = key, caller_tls, server_tls
         self.started, self.release, self.finished = asyncio.Event(), asyncio.Event(), asyncio.Event()
@@ -72,7 +74,7 @@ class Peer:
 
     def run(self, scenario, run=uvloop.run):
         async def main():
-            listener = sockets.listen("127.0.0.1", 0)
+            listener = sockets.listen(self.host, 0)
             self.address = sockets.join_address(*listener.getsockname())
             self.network = TcpNetwork(self.key, self.caller_tls)
             async with contextlib.AsyncExitStack() as self.serving:

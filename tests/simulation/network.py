@@ -49,6 +49,8 @@ class Wires:
         self.latency_s = 0.001
         self.delays = []
         """Functions that give the seconds by which to hold up a flight's request, if any."""
+        self.links = None
+        """Without any, bandwidth has no limit."""
         self.by_address = {}
         self.flights = {}
         self._cuts = []
@@ -86,7 +88,20 @@ class Wires:
             self._break(flight)
             if self._random.random() < 0.5:
                 return
-        self._after(delay_s, self._arrive, flight, self._world.now)
+        self._carry(flight, None, lambda: self._after(delay_s, self._arrive, flight, self._world.now))
+
+    def _carry(self, flight, reply, on_arrival):
+        if self.links is None:
+            on_arrival()
+            return
+        self.links.carry(
+            flight,
+            len(reply) if isinstance(reply, bytes) else len(flight.body),
+            is_reply=reply is not None,
+            is_cut=lambda urgent: self._blocks(flight, is_reply=reply is not None, urgent=urgent),
+            on_arrival=on_arrival,
+            on_failure=lambda: self._fail(flight, "timed out"),
+        )
 
     def _arrive(self, flight, sent_at):
         if self._blocks(flight, is_reply=False):
@@ -120,7 +135,11 @@ class Wires:
         if self._happens("lost"):
             self._break(flight)
         else:
-            self._after(self._latency(), self._return, flight, self._world.now, reply)
+            self._carry(
+                flight,
+                reply,
+                lambda: self._after(self._latency(), self._return, flight, self._world.now, reply),
+            )
 
     def _return(self, flight, sent_at, reply):
         if self._blocks(flight, is_reply=True):
@@ -148,7 +167,7 @@ class Wires:
     def _is_broken(self, flight):
         return self._blocks(flight, is_reply=False) or self._blocks(flight, is_reply=True)
 
-    def _blocks(self, flight, *, is_reply):
+    def _blocks(self, flight, *, is_reply, urgent=True):
         caller, callee = flight.caller.place, flight.callee
         sender, receiver = (callee, caller) if is_reply else (caller, callee)
         if not (sender.powered and receiver.powered):
@@ -157,7 +176,7 @@ class Wires:
             sender in senders
             and receiver in receivers
             and not (is_reply and replies_pass)
-            and not (flight.request.urgent and urgent_pass)
+            and not (urgent and flight.request.urgent and urgent_pass)
             for senders, receivers, replies_pass, urgent_pass in self._cuts
         )
 

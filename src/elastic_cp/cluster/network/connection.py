@@ -2,18 +2,23 @@
 
 import asyncio
 import logging
+import math
 import ssl
+import weakref
 from collections.abc import Sequence
 from typing import cast
 
-from elastic_cp.cluster.network import frames
+from elastic_cp.cluster.network import frames, sockets
 from elastic_cp.cluster.network.frames import Kind, Message
 from elastic_cp.cluster.network.handshake import Handshake
 from elastic_cp.cluster.network.tls import Tls
+from elastic_cp.protocol.core.budget import SMALL_BYTES, Backlog, Budget
 
 HANDSHAKE_S = 60.0
 """Long, because a machine packed with nodes may not run one for many seconds."""
 
+_budgets: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, Budget] = weakref.WeakKeyDictionary()
+"""A process's requests and replies draw on the same one."""
 log = logging.getLogger(__name__)
 
 
@@ -31,6 +36,11 @@ class Connection(asyncio.Protocol):
         self._turn = asyncio.Lock()
         self._room: asyncio.Future[None] | None = None
         """Pending while nothing may be written: before the handshake ends, and when the peer lags."""
+        self._budget: Budget | None = None
+        """Only if the peer is on another machine."""
+        self._packet_bytes = self._written_bytes = self._acknowledged_bytes = 0
+        self._wants_padding = False
+        self._padded_from: int | None = None
         self.closed = False
         self.pause_writing()
 
@@ -41,15 +51,22 @@ class Connection(asyncio.Protocol):
     def on_close(self, reason: BaseException) -> None:
         raise NotImplementedError
 
-    async def send(self, call: int, kind: Kind, method: bytes, body: Sequence[memoryview]) -> None:
+    async def send(
+        self, call: int, kind: Kind, method: bytes, body: Sequence[memoryview], *, prompt: bool = False
+    ) -> None:
         """Returns when all is handed over or the connection has closed. Safe to cancel."""
+        if self._room is not None:  # It may not know yet where the peer is.
+            await self._wait_for_room()
+        budget = self._budget if self._budget and sum(map(len, body)) > SMALL_BYTES else None
         has_begun = False
         try:
-            for frame in frames.split(call, kind, method, body):
+            for frame in frames.split(call, kind, method, body, self._frame_bytes if budget else None):
                 if has_begun:
                     await asyncio.sleep(0)
                 if self._room is not None or self._turn.locked():
                     await self._wait_for_room()
+                if budget and not self.closed:
+                    await budget.spend(self, len(frame), prompt=prompt)
                 if self.closed:
                     return
                 self._write(frame)
@@ -58,6 +75,33 @@ class Connection(asyncio.Protocol):
             if has_begun:
                 self._write(*frames.split(call, Kind.ABANDON, b"", ()))
             raise
+
+    def backlog(self) -> Backlog:
+        """A last packet by itself does not count, since its acknowledgement may be delayed."""
+        state = self._state()
+        left_bytes = state.unacknowledged_bytes if state.unacknowledged_bytes > state.packet_bytes else 0
+        return Backlog(left_bytes, state.least_round_trip_s, state.is_unread)
+
+    def pad(self) -> None:
+        """Tries the path with a full packet, now or after the handshake, unless one is on its way."""
+        self._wants_padding = self._stream is None or self._handshake is not None
+        if not self._wants_padding and self._padded_from is None:
+            self._padded_from = self._written_bytes
+            self._write(
+                *frames.split(
+                    frames.NO_CALL, Kind.PADDING, b"", [memoryview(bytes(self._state().packet_bytes))]
+                )
+            )
+
+    def take_proof(self) -> bool:
+        """True once for each padding, when its first packet has arrived."""
+        if self._padded_from is None or self._stream is None or self._stream.is_closing():
+            return False
+        left_bytes = self._state().unacknowledged_bytes
+        has_moved = self._written_bytes - left_bytes > self._padded_from
+        if has_moved:
+            self._padded_from = None
+        return has_moved
 
     def close(self, reason: BaseException) -> None:
         if self.closed:
@@ -75,6 +119,8 @@ class Connection(asyncio.Protocol):
         if self.closed:
             self._stream.abort()
             return
+        if self._tls is not None and self._host("sockname") != self._host("peername"):
+            self._budget = _budgets.setdefault(asyncio.get_running_loop(), Budget())
         self._handshake = Handshake(self._key, self._channel(transport), is_caller=self._is_caller)
         self._deadline = asyncio.get_running_loop().call_later(
             HANDSHAKE_S, self.close, TimeoutError("the handshake took too long")
@@ -92,7 +138,8 @@ class Connection(asyncio.Protocol):
                 data = self._shake_hands(self._handshake, data)
             if not self.closed:
                 for message in self._assembler.feed(data):
-                    self.on_message(message)
+                    if message.kind is not Kind.PADDING:
+                        self.on_message(message)
         except (ValueError, ssl.SSLError) as error:
             log.warning("dropped a connection: %s", error)
             self.close(error)
@@ -109,6 +156,36 @@ class Connection(asyncio.Protocol):
             self._room.set_result(None)
             self._room = None
 
+    def _host(self, end: str) -> str:
+        address = self._stream and self._stream.get_extra_info(end)
+        return str(address[0]) if address else ""
+
+    def _frame_bytes(self) -> int:
+        assert self._budget is not None
+        return min(max(self._budget.frame_bytes(), 2 * self._packet_bytes), frames.MAX_FRAME_BYTES)
+
+    def _state(self) -> sockets.TcpState:
+        """With the bytes that the loop has yet to give to the kernel."""
+        if self._stream is None or self._stream.is_closing():
+            return sockets.TcpState()
+        state = sockets.state(sock := self._stream.get_extra_info("socket"))
+        if state.suits_reno and state.unacknowledged_bytes:
+            sockets.leave_bbr(sock)
+        self._packet_bytes = state.packet_bytes
+        if kept_bytes := self._stream.get_write_buffer_size():
+            return state._replace(unacknowledged_bytes=state.unacknowledged_bytes + kept_bytes)
+        return state
+
+    def _moved_s_ago(self, state: sockets.TcpState) -> float:
+        """Infinite if bytes are on their way, and none has arrived since it was last asked."""
+        before, self._acknowledged_bytes = (
+            self._acknowledged_bytes,
+            self._written_bytes - state.unacknowledged_bytes,
+        )
+        if not state.unacknowledged_bytes:
+            return 0.0
+        return state.quiet_s if self._acknowledged_bytes > before else math.inf
+
     async def _wait_for_room(self) -> None:
         # The lock is first come, first served, so a small message waits for one frame of each large one.
         async with self._turn:
@@ -118,6 +195,8 @@ class Connection(asyncio.Protocol):
     def _decrypt(self, tls: Tls, data: bytes) -> bytes:
         was_established = tls.is_established
         data = tls.decrypt(data)
+        if tls.has_ended:
+            raise ssl.SSLEOFError("the peer ended the session")
         self._write_raw(tls.output())
         if tls.is_established and not was_established and self._handshake is not None:
             self._write(self._handshake.opening())
@@ -129,6 +208,7 @@ class Connection(asyncio.Protocol):
 
     def _write_raw(self, data: bytes) -> None:
         if data and self._stream is not None and not self._stream.is_closing():
+            self._written_bytes += len(data)
             self._stream.write(data)
 
     def _shake_hands(self, handshake: Handshake, data: bytes) -> bytes:
@@ -139,6 +219,8 @@ class Connection(asyncio.Protocol):
             self._deadline.cancel()
             self._handshake = self._deadline = None
             self.resume_writing()
+            if self._wants_padding:
+                self.pad()
         return rest
 
     def _channel(self, transport: asyncio.BaseTransport) -> bytes:

@@ -5,7 +5,7 @@ A message is cut into frames so that the messages of different calls can take tu
 
 import enum
 import struct
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +13,7 @@ import numpy as np
 MAX_FRAME_BYTES = 256 << 10
 MAX_MESSAGE_BYTES = 1 << 40
 """A block or a shard travels as one message, and may take much of a machine's memory."""
+NO_CALL = 2**64 - 1
 
 HEADER = struct.Struct("<QHHQI")
 """The call's number, the kind, the method's length, the whole message's length, this frame's length."""
@@ -24,6 +25,8 @@ class Kind(enum.IntEnum):
     REFUSAL = 3
     ABANDON = 4
     """The rest of this call's message will never come."""
+    PADDING = 5
+    """Means nothing. Its acknowledgement shows that large packets get through."""
 
 
 class Message(NamedTuple):
@@ -34,25 +37,33 @@ class Message(NamedTuple):
     body: memoryview
 
 
-def split(call: int, kind: Kind, method: bytes, body: Sequence[memoryview]) -> Iterable[bytes]:
+def split(
+    call: int,
+    kind: Kind,
+    method: bytes,
+    body: Sequence[memoryview],
+    frame_bytes: Callable[[], int] | None = None,
+) -> Iterable[bytes]:
     """Copies one frame at a time out of `body`, whose parts must be flat views of bytes."""
     total_bytes = sum(map(len, body)) + len(method)
     if total_bytes > MAX_MESSAGE_BYTES:
         raise ValueError(f"a message of {total_bytes:,} bytes is over the limit of {MAX_MESSAGE_BYTES:,}")
-    if total_bytes <= MAX_FRAME_BYTES:
+    if total_bytes <= (first_bytes := frame_bytes() if frame_bytes else MAX_FRAME_BYTES):
         return [b"".join((HEADER.pack(call, kind, len(method), total_bytes, total_bytes), *body, method))]
 
     def frames() -> Iterator[bytes]:
         pieces: list[memoryview] = []
-        room = MAX_FRAME_BYTES
+        room = size = first_bytes
         for part in (*body, memoryview(method)):
             while len(part) > room:
-                header = HEADER.pack(call, kind, len(method), total_bytes, MAX_FRAME_BYTES)
-                yield b"".join((header, *pieces, part[:room]))
-                pieces, part, room = [], part[room:], MAX_FRAME_BYTES
+                yield b"".join(
+                    (HEADER.pack(call, kind, len(method), total_bytes, size), *pieces, part[:room])
+                )
+                pieces, part = [], part[room:]
+                room = size = frame_bytes() if frame_bytes else size
             pieces.append(part)
             room -= len(part)
-        yield b"".join((HEADER.pack(call, kind, len(method), total_bytes, MAX_FRAME_BYTES - room), *pieces))
+        yield b"".join((HEADER.pack(call, kind, len(method), total_bytes, size - room), *pieces))
 
     return frames()
 

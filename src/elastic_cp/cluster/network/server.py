@@ -13,15 +13,16 @@ from elastic_cp.cluster.network.frames import Kind, Message
 from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.refusals import refusal_of
+from elastic_cp.protocol.core.starvation import LOOK_EVERY_S, Standstill, Verdict
+from elastic_cp.protocol.core.tasks import now
 
 Handler = Callable[[Request[Any]], Awaitable[Any]]
 
 CALLER_SILENCE_S = 240.0
 """Callers judge silence. A server only has to free, some day, the connections of those that vanished."""
-MOST_REPEATS = 4
-"""Of a packet of a reply, which take 3 s or more. Its caller cannot judge that: a path that loses only large
-packets still answers its probes."""
-LOOK_EVERY_S = 0.5
+REPLY_SILENCE_S = 3.0
+"""How long a reply may be stuck. Its caller cannot judge that: a path that loses only large packets still
+answers its probes."""
 
 
 @contextlib.asynccontextmanager
@@ -31,7 +32,7 @@ async def serve(
     callers: set[_Caller] = set()
     tasks: set[asyncio.Task[None]] = set()
     if tls is not None:
-        sockets.watch(listener, CALLER_SILENCE_S)  # Accepted sockets inherit these options.
+        sockets.watch(listener, CALLER_SILENCE_S, CALLER_SILENCE_S)  # Accepted sockets inherit these options.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     server = await asyncio.get_running_loop().create_server(
         lambda: _Caller(key, tls, handler, callers, tasks),
@@ -64,6 +65,8 @@ class _Caller(Connection):
         self._tasks = tasks
         self._is_watched = tls is None  # Loopback loses nothing.
         self._replying = 0
+        self._is_ordinary = False
+        self._standstill = Standstill(now())
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._callers.add(self)
@@ -83,8 +86,10 @@ class _Caller(Connection):
     async def _answer(self, message: Message) -> None:
         method = message.method.decode(errors="replace")
         try:
-            reply = await self._handler(codec.loads(message.body, Request.kinds[method]))
-            await self._reply(message.call, Kind.REPLY, reply)
+            request = codec.loads(message.body, Request.kinds[method])
+            self._is_ordinary = not request.urgent
+            reply = await self._handler(request)
+            await self._reply(message.call, Kind.REPLY, reply, prompt=request.urgent or request.prompt)
             return
         except (Exception, asyncio.CancelledError) as error:
             # A handler that awaited something cancelled must still answer, or its caller waits for ever.
@@ -93,28 +98,49 @@ class _Caller(Connection):
             refusal = refusal_of(error, method)
         await self._reply(message.call, Kind.REFUSAL, (refusal.code, str(refusal)))
 
-    async def _reply(self, call: int, kind: Kind, value: object) -> None:
+    async def _reply(self, call: int, kind: Kind, value: object, *, prompt: bool = False) -> None:
         self._watch()
         self._replying += 1
         try:
-            await self.send(call, kind, b"", codec.buffers(value))
+            await self.send(call, kind, b"", codec.buffers(value), prompt=prompt)
         finally:
             self._replying -= 1
 
     def _watch(self) -> None:
         if not self._is_watched:
-            self._is_watched = True
+            self._is_watched, self._standstill = True, Standstill(now())
             asyncio.get_running_loop().call_later(LOOK_EVERY_S, self._look)
 
     def _look(self) -> None:
-        """Resets a connection whose replies do not get through, so that its calls fail."""
-        self._is_watched = False
+        """Resets a connection whose replies cannot get through, so that its calls fail."""
         if self.closed or self._stream is None or self._stream.is_closing():
             return
-        sock = self._stream.get_extra_info("socket")
-        is_sending, repeats = sockets.sending(sock)
-        if repeats >= MOST_REPEATS:
-            sockets.reset_on_close(sock)
+        state = self._state()
+        if self.take_proof():
+            for other in self._neighbours():
+                other._standstill.prove_path()
+        # A caller that is paused keeps its connection.
+        moved_s_ago = 0.0 if state.is_unread else self._moved_s_ago(state)
+        verdict = self._standstill.judge(now(), moved_s_ago, REPLY_SILENCE_S)
+        if verdict is Verdict.DOUBTED:
+            self._try_path()
+        if verdict is Verdict.CUT:
+            sockets.reset_on_close(self._stream.get_extra_info("socket"))
             self.close(TimeoutError("a reply does not get through"))
-        elif is_sending or self._replying or self._handshake is not None:
-            self._watch()
+        elif state.unacknowledged_bytes or self._replying or self._handshake or self._padded_from:
+            asyncio.get_running_loop().call_later(LOOK_EVERY_S, self._look)
+        else:
+            self._is_watched = False
+
+    def _neighbours(self) -> list["_Caller"]:
+        """The connections from the same machine that carry no heartbeats, which padding must not hold up."""
+        host = self._host("peername")
+        return [other for other in self._callers if other._is_ordinary and other._host("peername") == host]
+
+    def _try_path(self) -> None:
+        """A server cannot call back, so it pads an idle connection."""
+        neighbours = self._neighbours()
+        idle = (other for other in neighbours if not other._state().unacknowledged_bytes)
+        if not any(other._padded_from for other in neighbours) and (trial := next(idle, None)):
+            trial.pad()
+            trial._watch()

@@ -1,15 +1,34 @@
-"""Addresses, and the socket options that make the kernel notice a silent peer."""
+"""Addresses, socket options, and what the kernel knows of a connection."""
 
+import contextlib
+import fcntl
 import socket
 import struct
 import sys
+import termios
+from typing import NamedTuple
 
 from elastic_cp.errors import InputError
 
 BACKLOG = 4096
 """Every node of a large cluster may connect at the same moment."""
-_TCP_INFO = struct.Struct("2xB21xI116xI")
-"""`tcpi_retransmits`, `tcpi_unacked` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`."""
+_TCP_INFO = struct.Struct("=xB14xI32xII8xI32xQ36xI76xI")
+"""Of `tcp_info`: ca_state, snd_mss, last_data_recv, last_ack_recv, rtt, pacing_rate, min_rtt, snd_wnd."""
+_UNKNOWN = 0xFFFFFFFF
+_NEAR_US = 1000
+
+
+class TcpState(NamedTuple):
+    unacknowledged_bytes: int = 0
+    """Sent or not."""
+    packet_bytes: int = 0
+    quiet_s: float = 0.0
+    """Since any data or acknowledgement came."""
+    least_round_trip_s: float = 0.0
+    is_unread: bool = False
+    """The peer has no room for another packet."""
+    suits_reno: bool = False
+    """It is losing packets on a short path, or is paced at less than a packet in a round trip."""
 
 
 def join_address(host: str, port: int) -> str:
@@ -31,13 +50,13 @@ def listen(host: str, port: int) -> socket.socket:
     return socket.create_server((host, port), family=family_of(host), backlog=BACKLOG)
 
 
-def watch(sock: socket.socket, silence_s: float) -> None:
-    """Fails the socket once the peer's kernel has acknowledged nothing for `silence_s`."""
+def watch(sock: socket.socket, silence_s: float, limit_s: float) -> None:
+    """Probes the peer's kernel a few times in `silence_s`. Fails after `limit_s` without an answer."""
     if sys.platform == "linux":
         probe_gap_s = max(1, int(silence_s / 4))
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, probe_gap_s)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, probe_gap_s)
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * silence_s))
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * limit_s))
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
 
 
@@ -45,16 +64,31 @@ def stop_probing(sock: socket.socket) -> None:
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
 
 
-def sending(sock: socket.socket) -> tuple[bool, int]:
-    """Whether data has yet to be acknowledged, and how often in a row the oldest has been sent again.
-
-    A peer that merely does not read is no cause of repeats.
-    """
+def state(sock: socket.socket) -> TcpState:
     if sys.platform != "linux":
-        return False, 0
-    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    repeats, unacknowledged, unsent = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
-    return bool(unacknowledged or unsent), repeats
+        return TcpState()
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size).ljust(_TCP_INFO.size, b"\xff")
+    is_losing, packet_bytes, data_ms, ack_ms, usual_us, bytes_per_s, least_us, room_bytes = _TCP_INFO.unpack(
+        info
+    )
+    return TcpState(
+        int.from_bytes(fcntl.ioctl(sock.fileno(), termios.TIOCOUTQ, bytes(4)), sys.byteorder),
+        packet_bytes,
+        min(data_ms, ack_ms) / 1e3,
+        0.0 if least_us == _UNKNOWN else least_us / 1e6,
+        room_bytes < packet_bytes,
+        (is_losing and least_us < _NEAR_US) or bytes_per_s * usual_us / 1e6 < packet_bytes,
+    )
+
+
+def leave_bbr(sock: socket.socket) -> None:
+    """BBR overruns a short queue, takes the losses for a policer's, and then keeps to as little as 50 kbit/s.
+
+    Reno does neither, and every kernel lets every user choose it.
+    """
+    with contextlib.suppress(OSError):
+        if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 def reset_on_close(sock: socket.socket) -> None:

@@ -15,15 +15,15 @@ LONGEST_RECORD_BYTES = RECORD_BYTES + 5 + 256
 class Tls:
     """Methods raise ssl.SSLError at a stranger or at damaged data."""
 
-    def __init__(self, context: ssl.SSLContext, *, is_caller: bool) -> None:
+    def __init__(self, context: ssl.SSLContext, *, is_caller: bool, host: str | None = None) -> None:
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
-        self._session = context.wrap_bio(self._incoming, self._outgoing, server_side=not is_caller)
-        self.is_established = False
+        self._session = context.wrap_bio(self._incoming, self._outgoing, not is_caller, host)
+        self.is_established = self.has_ended = False
 
     def decrypt(self, data: bytes) -> bytes:
         """Also advances the handshake, which a caller begins by passing nothing. Send `output()` after."""
-        pieces = []
+        pieces: list[bytes] = []
         view = memoryview(data)
         for start in range(0, max(len(view), 1), RECORD_BYTES):
             self._incoming.write(view[start : start + RECORD_BYTES])
@@ -36,7 +36,8 @@ class Tls:
                 while self._incoming.pending > kept_bytes:
                     piece = self._session.read(RECORD_BYTES)
                     if not piece:
-                        raise ssl.SSLEOFError("the peer ended the session")
+                        self.has_ended = True
+                        return b"".join(pieces)
                     pieces.append(piece)
         return b"".join(pieces)
 

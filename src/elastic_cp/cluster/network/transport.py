@@ -1,14 +1,18 @@
-"""Calls over TCP: the calling side. Each peer gets one connection, and a second for urgent requests."""
+"""Calls over TCP: the calling side. Each peer gets one connection, and a second for urgent requests.
+
+A third is opened to try the path while the first stands still.
+"""
 
 import asyncio
 import contextlib
 import itertools
+import math
 import resource
 import socket
 import ssl
 import time
 from collections.abc import Callable
-from typing import TypeVar, cast
+from typing import Literal, TypeVar, cast
 
 from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.connection import Connection
@@ -16,6 +20,8 @@ from elastic_cp.cluster.network.frames import Kind, Message
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core.ports import Refused, Request, Unreachable
+from elastic_cp.protocol.core.starvation import LOOK_EVERY_S, STARVED_SILENCES, Standstill, Verdict
+from elastic_cp.protocol.core.tasks import now
 
 T = TypeVar("T")
 
@@ -26,6 +32,8 @@ PROMPT_RESET_S = 2.5
 SPARE_FILES = 256
 """Of the limit on open files, connections leave this many, or half. 1,024 is too few for two to 512 nodes."""
 
+_Lane = Literal["ordinary", "urgent", "trial"]
+
 
 class TcpNetwork:
     """A Network. Without `tls` it is for loopback, which cannot fall silent and so is not watched."""
@@ -34,19 +42,20 @@ class TcpNetwork:
         self.silence_s = 4.0
         self._key = key
         self._tls = tls
-        self._lines: dict[tuple[str, bool], _Line] = {}
+        self._lines: dict[tuple[str, _Lane], _Line] = {}
+        self._next_look: asyncio.TimerHandle | None = None
         self._next_sweep: asyncio.TimerHandle | None = None
         most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._most_lines = max(most_files - SPARE_FILES, most_files // 2)
 
     async def call(self, address: str, request: Request[T]) -> T:
-        body = codec.buffers(request)
-        was_open, began = (address, request.urgent) in self._lines, time.monotonic()
-        line, reply = await self._attempt(address, request, body)
+        body, lane = codec.buffers(request), self._urgent_lane(address) if request.urgent else "ordinary"
+        was_open, began = (address, lane) in self._lines, time.monotonic()
+        line, reply = await self._attempt(address, lane, request, body)
         was_reset = reply is None and isinstance(line.failure, ConnectionResetError | BrokenPipeError)
         if was_reset and was_open and time.monotonic() - began < PROMPT_RESET_S:
             # The connection was to the machine's earlier life, which says nothing of the present one.
-            line, reply = await self._attempt(address, request, body)
+            line, reply = await self._attempt(address, lane, request, body)
         if reply is None:
             gone = isinstance(line.failure, ConnectionRefusedError)
             raise Unreachable(f"{address} is unreachable: {line.failure}", gone=gone)
@@ -58,48 +67,80 @@ class TcpNetwork:
             raise Refused("internal", f"the reply to {type(request).__name__}: {error}") from error
 
     async def close(self) -> None:
-        if self._next_sweep is not None:
-            self._next_sweep.cancel()
-            self._next_sweep = None
+        for pending in (self._next_sweep, self._next_look):
+            if pending is not None:
+                pending.cancel()
+        self._next_sweep = self._next_look = None
         lines = list(self._lines.values())
         for line in lines:
             line.close(ConnectionError("the network was closed"))
         await asyncio.gather(*(line.connecting for line in lines), asyncio.sleep(0), return_exceptions=True)
 
+    def _urgent_lane(self, address: str) -> _Lane:
+        """Heartbeats go round their own connection while it is starved and other bytes still arrive."""
+        own, other = self._lines.get((address, "urgent")), self._lines.get((address, "ordinary"))
+        goes_round = own and other and own.stuck_looks > 1 and not other.stuck_looks
+        return "ordinary" if goes_round else "urgent"
+
     async def _attempt(
-        self, address: str, request: Request[T], body: list[memoryview]
+        self, address: str, lane: _Lane, request: Request[T], body: list[memoryview]
     ) -> tuple["_Line", Message | None]:
-        while (address, request.urgent) not in self._lines and 0 < self._most_lines <= len(self._lines):
+        while (address, lane) not in self._lines and 0 < self._most_lines <= len(self._lines):
             await self._make_room()
-        line = self._lines.get((address, request.urgent)) or self._open(address, request.urgent)
-        if self._tls is not None:
+        line = self._lines.get((address, lane)) or self._open(address, lane)
+        if self._tls is not None and not line.is_watched:
             line.watch(self.silence_s)
-        return line, await line.call(type(request).__name__.encode(), body)
+            self._look_soon()
+        prompt = request.urgent or request.prompt
+        return line, await line.call(type(request).__name__.encode(), body, prompt=prompt)
 
     async def _make_room(self) -> None:
         if idle := [line for line in self._lines.values() if not line.waiting]:
             min(idle, key=lambda line: line.last_used).close(ConnectionError("too many connections"))
         await asyncio.sleep(0 if idle else 0.01)  # The loop closes a socket in its next turn.
 
-    def _open(self, address: str, urgent: bool) -> "_Line":
+    def _open(self, address: str, lane: _Lane) -> "_Line":
         try:
-            line = _Line(self._key, self._tls, address, forget=lambda: self._lines.pop((address, urgent)))
+            line = _Line(self._key, self._tls, address, forget=lambda: self._lines.pop((address, lane)))
         except (OSError, InputError) as error:
             raise Unreachable(f"{address} is unreachable: {error}") from error
-        self._lines[address, urgent] = line
+        self._lines[address, lane] = line
         if self._next_sweep is None:
             self._next_sweep = asyncio.get_running_loop().call_later(SWEEP_S, self._sweep)
         return line
 
+    def _look_soon(self) -> None:
+        if self._next_look is None:
+            self._next_look = asyncio.get_running_loop().call_later(LOOK_EVERY_S, self._look)
+
+    def _look(self) -> None:
+        self._next_look = None
+        watched = [each for each in self._lines.items() if each[1].is_watched]
+        for (address, lane), line in reversed(watched):  # A trial is younger than the line that it is for.
+            line.watch(self.silence_s)
+            if line.take_proof() and (doubted := self._lines.get((address, "ordinary"))):
+                doubted.standstill.prove_path()
+            verdict = line.judge(self.silence_s)
+            if verdict is Verdict.CUT:
+                line.close(TimeoutError("timed out"))
+            elif verdict is Verdict.DOUBTED and lane == "ordinary":
+                self._try_path(address)
+            self._look_soon()
+
+    def _try_path(self, address: str) -> None:
+        if (address, "trial") in self._lines or len(self._lines) < self._most_lines:
+            with contextlib.suppress(Unreachable):
+                trial = self._lines.get((address, "trial")) or self._open(address, "trial")
+                trial.last_used = now()
+                trial.watch(self.silence_s)
+                trial.pad()
+
     def _sweep(self) -> None:
         loop = asyncio.get_running_loop()
         for line in list(self._lines.values()):
-            if line.waiting:
-                if self._tls is not None:
-                    line.watch(self.silence_s)
-            elif loop.time() - line.last_used > IDLE_S:
+            if not line.waiting and loop.time() - line.last_used > IDLE_S:
                 line.close(ConnectionError("the connection was idle"))
-            else:
+            elif not line.waiting:
                 line.stop_watching()
         self._next_sweep = loop.call_later(SWEEP_S, self._sweep) if self._lines else None
 
@@ -117,6 +158,8 @@ class _Line(Connection):
         self._loop = asyncio.get_running_loop()
         self._numbers = itertools.count()
         self._silence_s: float | None = None
+        self.standstill = Standstill(now())
+        self.is_watched, self.stuck_looks = False, 0
         self.waiting: dict[int, asyncio.Future[Message | None]] = {}
         self.last_used = self._loop.time()
         self.failure: BaseException | None = None
@@ -124,13 +167,13 @@ class _Line(Connection):
         self.connecting.add_done_callback(self._close_unused_socket)
         self._loop_owns_socket = False
 
-    async def call(self, method: bytes, body: list[memoryview]) -> Message | None:
+    async def call(self, method: bytes, body: list[memoryview], *, prompt: bool) -> Message | None:
         """The answer, or None if the connection ended first."""
         number = next(self._numbers)
         answer: asyncio.Future[Message | None] = self._loop.create_future()
         self.waiting[number] = answer
         try:
-            await self.send(number, Kind.REQUEST, method, body)
+            await self.send(number, Kind.REQUEST, method, body, prompt=prompt)
             return await answer
         finally:
             del self.waiting[number]
@@ -138,14 +181,24 @@ class _Line(Connection):
 
     def watch(self, silence_s: float) -> None:
         if silence_s != self._silence_s:
+            if not self.is_watched:
+                self.is_watched, self.standstill = True, Standstill(now())
             self._silence_s = silence_s
             with contextlib.suppress(OSError):  # The loop has closed it, and is about to say so.
-                sockets.watch(self._socket, silence_s)
+                sockets.watch(self._socket, silence_s, STARVED_SILENCES * silence_s)
+
+    def judge(self, silence_s: float) -> Verdict:
+        """It stands still while its bytes are stuck, and while the peer's kernel answers no probe."""
+        state = self._state()
+        moved_s_ago = max(self._moved_s_ago(state), state.quiet_s) if self._loop_owns_socket else math.inf
+        self.stuck_looks = self.stuck_looks + 1 if moved_s_ago == math.inf else 0
+        return self.standstill.judge(now(), moved_s_ago, silence_s)
 
     def stop_watching(self) -> None:
         """Probing idle connections would cost a large cluster 100,000 packets a second."""
-        if self._silence_s is not None:
-            self._silence_s = None
+        is_settled = self.is_watched and self._stream and not (self._handshake or self._padded_from)
+        if is_settled and not self._state().unacknowledged_bytes:
+            self._silence_s, self.is_watched, self.stuck_looks = None, False, 0
             with contextlib.suppress(OSError):
                 sockets.stop_probing(self._socket)
 

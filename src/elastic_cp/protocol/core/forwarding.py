@@ -44,6 +44,7 @@ class Forward(Request[np.ndarray], frozen=True):
     Both ways are packed: what the calls of one phase have in common then travels once.
     """
 
+    prompt = True
     calls: np.ndarray
     """The distinct requests; and for each call the way on from the callee, and its request's position."""
     adding: bool
@@ -52,6 +53,7 @@ class Forward(Request[np.ndarray], frozen=True):
 
 
 class Replied(Request[None], frozen=True):
+    prompt = True
     name: str
     replies: np.ndarray
 

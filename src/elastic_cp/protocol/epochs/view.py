@@ -8,7 +8,7 @@ import logging
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -17,7 +17,7 @@ from elastic_cp.protocol.core.forwarding import Downward, Forwarder
 from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers, ask
-from elastic_cp.protocol.core.ports import Epoch, Host, Member, Request
+from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Event, Folder, JobRecord, Phase, Spec, State, Stored
 from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.registry import Registry, follows
@@ -33,6 +33,8 @@ from elastic_cp.protocol.storage.messages import Keeper, ListFolders
 from elastic_cp.tensor.grid import Sharding
 
 T = TypeVar("T")
+
+REPEATED_ANSWER_S = 1.0
 
 QUEUE_PHASE = "queue"
 """Time spent in it is not the job's."""
@@ -226,7 +228,7 @@ class View:
         self.mesh = arrange(cluster.members.known(), self.workers)
         self.by_id = {member.id: member for member in self.members}
         self.topology = Topology(self.usable)
-        self.keepers = refuges.keepers(share.keepers, cluster.members.known(), share.refuges)
+        self.keepers = refuges.keepers(share.keepers, cluster.members.known(), share.refuges, self.topology)
         self.blind, self.hung = blind, blind.hung
         self.opened: dict[Member, m.Opened] = {}
         self.inventory = Inventory({})
@@ -239,6 +241,7 @@ class View:
         self.obstacle: str | None = writer.record.reason
         """What keeps the job from going on although all its nodes answer."""
         self.changed = Signal()
+        self._under_way: dict[object, Sequence[tuple[Member, Request[Any]]]] = {}
 
     async def open(self) -> None:
         record, me = self.writer.record, self.cluster.host.me
@@ -289,7 +292,7 @@ class View:
         """Gives the next epoch keepers that have room. False if no node would get a new one to try."""
         chosen = refuges.choose(room, self.workers, self.share.refuges)
         wider = self.share.with_refuges(chosen)
-        then = refuges.keepers(wider.keepers, self.cluster.members.known(), chosen)
+        then = refuges.keepers(wider.keepers, self.cluster.members.known(), chosen, self.topology)
         roomy = {node.machine for node in chosen}
         for node, tried in self.keepers.items():
             if roomy.intersection(each.machine for each in then[node]) - {each.machine for each in tried}:
@@ -319,8 +322,31 @@ class View:
 
     async def calls(self, calls: Sequence[tuple[Member, Request[T]]], *, adding: bool = False) -> list[T]:
         """The replies, in order."""
-        with span(f"call {type(calls[0][1]).__name__}" if calls else "call", calls=len(calls)):
-            return await self.down.all([(node.address, request) for node, request in calls], adding=adding)
+        self._under_way[key := object()] = calls
+        try:
+            with span(f"call {type(calls[0][1]).__name__}" if calls else "call", calls=len(calls)):
+                return await self.down.all([(node.address, each) for node, each in calls], adding=adding)
+        finally:
+            del self._under_way[key]
+
+    async def laggards(self, kinds: tuple[type, ...]) -> list[str]:
+        """The machines that hold up `calls` of these kinds, which must cost a node nothing to repeat.
+
+        Replies come up the tree together, so each node is asked again by itself. One phase may be waiting
+        for another, so the answer is that of the phase which waits for the fewest.
+        """
+
+        async def machine_if_late(node: Member, request: Request[Any]) -> str | None:
+            try:
+                with contextlib.suppress(Refused):
+                    await asyncio.wait_for(self.cluster.peers.call(node.address, request), REPEATED_ANSWER_S)
+            except (TimeoutError, Unreachable):
+                return node.machine
+            return None
+
+        phases = [calls for calls in self._under_way.values() if calls and isinstance(calls[0][1], kinds)]
+        found = await every(every(machine_if_late(*call) for call in calls) for calls in phases)
+        return min((sorted(set(filter(None, late))) for late in found if any(late)), key=len, default=[])
 
     async def total(self, calls: Sequence[tuple[Member, Request[T]]]) -> T:
         """The sum of the replies to requests of one kind. It is added up along the tree."""

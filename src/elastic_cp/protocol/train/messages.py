@@ -201,6 +201,7 @@ class FitAfresh(Request[HeldOut], frozen=True):
 
 
 class Stage(Request[None], frozen=True):
+    prompt = True
     epoch: Epoch
     shard: int
     block: int
@@ -212,6 +213,7 @@ class Stage(Request[None], frozen=True):
 class Collect(Request[dict[int, list[Proposal]]], frozen=True):
     """From an owner to a relay. By mode, the parts of these exchanges, added up as far as they can be."""
 
+    prompt = True
     epoch: Epoch
     shard: int
     owner: str
@@ -262,6 +264,7 @@ class Announce(Request[Sealed], frozen=True):
 class Read(Request[dict[int, np.ndarray]], frozen=True):
     """A shard's rows by mode, as of the step that names the exchange. Waits for that step."""
 
+    prompt = True
     epoch: Epoch
     shard: int
     block: int
@@ -271,6 +274,7 @@ class Read(Request[dict[int, np.ndarray]], frozen=True):
 class StageAndRead(Request[dict[int, np.ndarray]], frozen=True):
     """A Stage and then its Read in one round trip, for when nothing waits for the acknowledgement."""
 
+    prompt = True
     stage: Stage
 
 
@@ -283,6 +287,7 @@ class ReadPinned(Request[dict[int, np.ndarray]], frozen=True):
 class RelayFirst(Request[dict[int, np.ndarray]], frozen=True):
     """To a relay, for the rows that the epoch starts from. It asks the owner once for its whole row."""
 
+    prompt = True
     epoch: Epoch
     read: Read
     owner: str

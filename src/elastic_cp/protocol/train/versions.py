@@ -13,6 +13,7 @@ A rank's fit never ends on a version whose objective is above an earlier one's:
 import asyncio
 import itertools
 import math
+from typing import Never
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,7 +24,8 @@ from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
-from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.epochs.messages import Confirm
+from elastic_cp.protocol.epochs.view import View, some
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import predicting, ranks
@@ -40,7 +42,8 @@ EXPECTED_SAVE_BYTES_PER_S = 50e6
 """Of a host, for all copies, until a save has been timed."""
 LONGEST_GAP_S = 120.0
 SAVE_AGAIN_S = 1.0
-SLOWEST_SAVE_BYTES_PER_S = 10e6
+SLOWEST_SAVE_BYTES_PER_S = 0.25e6
+"""Of a host's rows. They cross its link twice, which other jobs may be filling."""
 SLOWEST_SAVE_BASE_S = 20.0
 SAME_REST = 0.005
 """Objectives within this part of the gain on the null model belong to one optimum. "Converged" allows 1%."""
@@ -66,6 +69,7 @@ class Versions:
         self._layout = layout
         self._steps = steps
         self._pin: Pin | None = None
+        self._overdue: str | None = None
         self._pinned = Signal()
         self._pinned_at = now()
         expected_s = placement.copy_count(view.members) * self._bytes_a_host() / EXPECTED_SAVE_BYTES_PER_S
@@ -87,10 +91,19 @@ class Versions:
 
     def overdue(self) -> str | None:
         """Why saves seem to have stopped, if they do."""
-        allowed_s = SLOWEST_SAVE_BASE_S + self._bytes_a_host() / SLOWEST_SAVE_BYTES_PER_S
-        if self._pin and now() - self._pinned_at > allowed_s:
-            return "saving a version is taking too long: a disk or a link is very slow"
-        return None
+        return self._overdue
+
+    async def _name_what_is_slow(self) -> Never:
+        await asyncio.sleep(SLOWEST_SAVE_BASE_S + self._bytes_a_host() / SLOWEST_SAVE_BYTES_PER_S)
+        while True:
+            slow = await self._view.laggards(
+                (m.SaveShards, m.ScoreBlock, m.CrossValidate, m.FitAfresh, Confirm)
+            )
+            if slow or not self._overdue:
+                self._overdue = "saving a version is taking too long" + f": waiting for {some(slow)}" * bool(
+                    slow
+                )
+            await asyncio.sleep(SLOWEST_SAVE_BASE_S)
 
     async def run(self) -> None:
         """Returns when the final version is committed."""
@@ -126,11 +139,13 @@ class Versions:
             await self._pinned.until(lambda: self._pin is not pin)
 
         try:
-            return await first(replaced(), self._write(pin))
+            return await first(replaced(), self._write(pin), self._name_what_is_slow())
         except Refused:
             if self._pin is pin:
                 raise
             return None
+        finally:
+            self._overdue = None
 
     async def _write(self, pin: Pin) -> Manifest:
         view, layout = self._view, self._layout

@@ -1,0 +1,153 @@
+"""The budget for large messages on their way to other machines, which keeps the links' queues short.
+
+It is a time. A process may have as many bytes unacknowledged as it gets through in `QUEUE_S` and two round
+trips, plus `LEAST_BYTES`. The rates of a machine's processes add up to at most its link's, so together they
+queue `QUEUE_S` of that link, though they share no memory and nobody knows its speed. The same holds for all
+who send to one machine. This is FAST TCP's rule, for all of a process's connections together.
+
+The peer's kernel frees the budget, not its reply. So a handler may send while its caller waits.
+"""
+
+import asyncio
+from collections import defaultdict, deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol
+
+from elastic_cp.protocol.core.tasks import now
+
+SMALL_BYTES = 16 << 10
+"""A message up to this size does not wait. No frame of a larger one is cut smaller."""
+LEAST_BYTES = 16 << 10
+QUEUE_S = 0.05
+"""More than the 40 ms by which Linux may delay an acknowledgement, or that would pass for a full link."""
+MOST_GROWTH = 3.0
+FRAMES = 8
+"""That the budget is cut into."""
+HEAD_START_S = 0.5
+"""Of a prompt message's frames. It is finite, so that one job's exchanges cannot starve another's loading."""
+LATE_S = 1.0
+"""A connection whose bytes take longer gets no more until they have arrived, and holds up no other."""
+SOONEST_LOOK_S, LATEST_LOOK_S = 0.001, 0.008
+
+
+class Backlog(NamedTuple):
+    unacknowledged_bytes: int = 0
+    round_trip_s: float = 0.0
+    """With empty queues."""
+    is_unread: bool = False
+    """The receiver has no room, so the bytes are not on the link."""
+
+
+class Flow(Protocol):
+    """One direction of a connection."""
+
+    def backlog(self) -> Backlog:
+        """Empty once it has closed."""
+
+
+@dataclass
+class _Account:
+    frames: deque[tuple[float, int]] = field(default_factory=deque)
+    """When each was written, and how much of it is still on its way."""
+    sent_bytes: int = 0
+    is_held_up: bool = False
+
+    def take_arrived(self, left_bytes: int) -> Iterator[tuple[float, int]]:
+        while self.sent_bytes > left_bytes:
+            written_at, size = self.frames.popleft()
+            if (arrived_bytes := min(size, self.sent_bytes - left_bytes)) < size:
+                self.frames.appendleft((written_at, size - arrived_bytes))
+            self.sent_bytes -= arrived_bytes
+            yield written_at, arrived_bytes
+
+
+class _Waiter(NamedTuple):
+    due_at: float
+    flow: Flow
+    size: int
+    turn: asyncio.Future[None]
+
+
+class Budget:
+    def __init__(self) -> None:
+        self._earned_bytes = 0.0
+        self._used_bytes = 0
+        self._granted_bytes = 0
+        """To waiters that have yet to wake."""
+        self._accounts: dict[Flow, _Account] = defaultdict(_Account)
+        self._waiters: list[_Waiter] = []
+        self._counted_at = 0.0
+
+    def frame_bytes(self) -> int:
+        return max(SMALL_BYTES, int(self._earned_bytes / FRAMES))
+
+    async def spend(self, flow: Flow, size: int, *, prompt: bool) -> None:
+        """Returns when so many bytes may be written, which must be done at once. Safe to cancel."""
+        if not self._waiters and not self._admits(flow):
+            self._count()
+        if not self._admits(flow):
+            loop = asyncio.get_running_loop()
+            if not self._waiters:
+                loop.call_later(SOONEST_LOOK_S, self._look, SOONEST_LOOK_S)
+            turn = loop.create_future()
+            self._waiters.append(_Waiter(now() - prompt * HEAD_START_S, flow, size, turn))
+            try:
+                await turn
+            finally:
+                if turn.done() and not turn.cancelled():
+                    self._granted_bytes -= size
+        account = self._accounts[flow]
+        account.frames.append((now(), size))
+        account.sent_bytes += size
+        self._used_bytes += size
+
+    def _admits(self, flow: Flow) -> bool:
+        has_room = self._used_bytes + self._granted_bytes < LEAST_BYTES + self._earned_bytes
+        return has_room and not (flow in self._accounts and self._accounts[flow].is_held_up)
+
+    def _look(self, gap_s: float) -> None:
+        """Runs while anything waits, since the kernel does not announce acknowledgements."""
+        self._count()
+        waiters, self._waiters = sorted(self._waiters, key=lambda waiter: waiter.due_at), []
+        for waiter in waiters:
+            if waiter.turn.done():
+                continue
+            if self._admits(waiter.flow):
+                self._granted_bytes += waiter.size
+                waiter.turn.set_result(None)
+            else:
+                self._waiters.append(waiter)
+        if self._waiters:
+            has_run_dry = self._granted_bytes and not self._used_bytes
+            gap_s = SOONEST_LOOK_S if has_run_dry else min(2 * gap_s, LATEST_LOOK_S)
+            asyncio.get_running_loop().call_later(gap_s, self._look, gap_s)
+
+    def _count(self) -> None:
+        began = time = now()
+        total_bytes = self._used_bytes = 0
+        for flow, account in list(self._accounts.items()):
+            left_bytes, round_trip_s, is_unread = flow.backlog()
+            for written_at, size in account.take_arrived(left_bytes):
+                # It may have arrived just after the last count. A busy process must not blame its link.
+                self._earn(size, self._counted_at - written_at, QUEUE_S + 2 * round_trip_s)
+                began, total_bytes = min(began, written_at), total_bytes + size
+            if not account.frames:
+                del self._accounts[flow]
+                continue
+            account.is_held_up = is_unread or time - account.frames[0][0] > LATE_S + 2 * round_trip_s
+            self._used_bytes += 0 if account.is_held_up else account.sent_bytes
+        self._counted_at = time
+        if not self._waiters:
+            proven_bytes = total_bytes * _scale(time - began, QUEUE_S)
+            self._earned_bytes = max(self._earned_bytes, proven_bytes)
+
+    def _earn(self, size: int, took_s: float, allowed_s: float) -> None:
+        """Once a whole budget has arrived, it has been scaled to take the allowed time."""
+        change = size * (_scale(took_s, allowed_s) - self._earned_bytes / (LEAST_BYTES + self._earned_bytes))
+        if change < 0 or self._waiters:  # A budget that is not used up says nothing of a larger one.
+            self._earned_bytes = max(0.0, self._earned_bytes + change)
+
+
+def _scale(took_s: float, allowed_s: float) -> float:
+    return allowed_s / max(took_s, allowed_s / MOST_GROWTH)

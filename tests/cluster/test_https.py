@@ -1,0 +1,72 @@
+"""The ledger's client, against a server that echoes."""
+
+import asyncio
+import contextlib
+import time
+
+import pytest
+import uvloop
+
+from elastic_cp.cluster.ledger.https import NotSent, Poster
+from elastic_cp.cluster.network import sockets
+from elastic_cp.cluster.setup import init
+
+
+async def echo_once(reader, writer):
+    with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.IncompleteReadError):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\n" + await reader.readexactly(4))
+
+
+def run(tmp_path, scenario, keys_of="cluster.json"):
+    """Returns what the client's loop would have logged."""
+    config, logged = init(tmp_path / "cluster.json", ["127.0.0.1"], []), []
+    own = config if keys_of == "cluster.json" else init(tmp_path / keys_of, ["127.0.0.1"], [])
+
+    async def client(address):
+        asyncio.get_running_loop().set_exception_handler(lambda _, context: logged.append(context["message"]))
+        with contextlib.closing(Poster(own.caller_tls)) as poster:
+            await scenario(poster, address)
+
+    async def main():
+        async with await asyncio.start_server(echo_once, "127.0.0.1", 0, ssl=config.server_tls) as server:
+            address = sockets.join_address(*server.sockets[0].getsockname())
+            await asyncio.to_thread(uvloop.run, client(address))
+
+    asyncio.run(main())
+    return logged
+
+
+def test_a_post_that_is_given_up_at_any_point_logs_nothing(tmp_path):
+    async def scenario(poster, address):
+        loop = asyncio.get_running_loop()
+        for turns in range(12):
+            post = asyncio.create_task(poster.post(address, "/", b"ping"))
+            for _ in range(turns):
+                await asyncio.sleep(0)
+                loop.call_soon(time.sleep, 0.01)  # So that each turn ends with the server's answer waiting.
+            post.cancel()
+            await asyncio.gather(post, return_exceptions=True)
+            poster.close()
+        assert await poster.post(address, "/", b"ping") == (200, b"ping")
+
+    assert run(tmp_path, scenario) == []
+
+
+def test_a_connection_that_the_server_has_closed_is_not_used_again(tmp_path):
+    async def scenario(poster, address):
+        await poster.post(address, "/", b"ping")
+        for line in poster._idle[address]:
+            with contextlib.suppress(OSError):
+                await line.reader.read()
+        assert await poster.post(address, "/", b"pong") == (200, b"pong")
+
+    run(tmp_path, scenario)
+
+
+def test_nothing_is_sent_to_a_server_with_other_keys(tmp_path):
+    async def scenario(poster, address):
+        with pytest.raises(NotSent, match="certificate"):
+            await poster.post(address, "/", b"ping")
+
+    run(tmp_path, scenario, keys_of="other.json")

@@ -1,0 +1,144 @@
+"""A connection that stands still on a sound path keeps its calls, and large messages wait for the budget."""
+
+import asyncio
+import socket
+import time
+
+import numpy as np
+import pytest
+
+from elastic_cp.cluster.network import server, sockets
+from elastic_cp.cluster.network.transport import TcpNetwork
+from elastic_cp.cluster.setup import init
+from elastic_cp.protocol.core.ports import Unreachable
+from tests.cluster.echo import Echo
+from tests.cluster.test_lost_replies import lose_large_packets
+from tests.cluster.test_transport import Act, Peer, UrgentAct
+
+SO_DETACH_FILTER = 27
+SILENCE_S = 1.5
+
+
+class FarPeer(Peer):
+    """Its caller has another address, as if on another machine."""
+
+    host = "127.0.0.2"
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.accepted = []
+
+    async def connect(self):
+        """Returns the caller's socket and the server's."""
+        self.network.silence_s = SILENCE_S
+        await self.call(Act(""))
+        (line,) = self.network._lines.values()
+        return line._socket, self.accepted[0]._stream.get_extra_info("socket")
+
+    async def echo_while_starved(self, receiving):
+        lose_large_packets(receiving)
+        before, call = self.handled, asyncio.create_task(self.call(Echo(np.arange(10_000))))
+        await asyncio.sleep(SILENCE_S + 1)
+        assert not call.done()
+        receiving.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        np.testing.assert_array_equal(await call, np.arange(10_000))
+        assert self.handled == before + 1
+
+
+@pytest.fixture
+def peer(tmp_path, monkeypatch):
+    config = init(tmp_path / "cluster.json", ["127.0.0.1"], [])
+    peer, made = FarPeer(config.key, config.caller_tls, config.server_tls), server._Caller.connection_made
+
+    def note(caller, stream):
+        peer.accepted.append(caller)
+        made(caller, stream)
+
+    monkeypatch.setattr(server._Caller, "connection_made", note)
+    monkeypatch.setattr(server, "REPLY_SILENCE_S", SILENCE_S)
+    return peer
+
+
+def test_a_starved_request_is_not_sent_again(peer):
+    async def scenario():
+        _, servers = await peer.connect()
+        await peer.echo_while_starved(servers)
+
+    peer.run(scenario)
+
+
+def test_a_starved_reply_is_kept_while_large_packets_reach_the_callers_machine(peer):
+    async def scenario():
+        callers, _ = await peer.connect()
+        neighbour = TcpNetwork(peer.key, peer.caller_tls)
+        await neighbour.call(peer.address, Act(""))
+        await peer.echo_while_starved(callers)
+        await neighbour.close()
+
+    peer.run(scenario)
+
+
+def test_a_heartbeat_goes_round_its_starved_connection(peer):
+    async def scenario():
+        await peer.connect()
+        await peer.call(UrgentAct())
+        peer.network.silence_s = 30
+        lose_large_packets(peer.accepted[1]._stream.get_extra_info("socket"), over=0)
+        stuck = asyncio.create_task(peer.call(UrgentAct()))
+        while peer.network._lines[peer.address, "urgent"].stuck_looks < 2:
+            await asyncio.sleep(0.05)
+        assert await peer.call(UrgentAct()) == 1 and not stuck.done()
+        stuck.cancel()
+
+    peer.run(scenario)
+
+
+def test_a_connection_that_never_moves_again_fails_though_its_path_is_sound(peer, monkeypatch):
+    monkeypatch.setattr("elastic_cp.protocol.core.starvation.STARVED_SILENCES", 1.5)
+
+    async def scenario():
+        _, servers = await peer.connect()
+        lose_large_packets(servers)
+        with pytest.raises(Unreachable, match="unreachable: timed out"):
+            await peer.call(Echo(np.arange(10_000)))
+        assert (peer.address, "trial") in peer.network._lines
+
+    peer.run(scenario)
+
+
+def test_a_caller_that_was_paused_as_it_connected_blames_nobody(peer):
+    async def scenario():
+        peer.network.silence_s = SILENCE_S
+        call = asyncio.create_task(peer.call(Act("")))
+        await asyncio.sleep(0)
+        asyncio.get_running_loop().call_soon(time.sleep, SILENCE_S + 0.1)
+        assert await call == 1
+
+    peer.run(scenario)
+
+
+def test_handlers_that_forward_large_requests_share_their_callers_budget(peer):
+    async def forward(request):
+        rest = request.rows[100_000:]
+        return await peer.call(Echo(rest)) if len(rest) else request.rows
+
+    async def scenario():
+        for rows in await asyncio.gather(*(peer.call(Echo(np.arange(400_000))) for _ in range(10))):
+            np.testing.assert_array_equal(rows, np.arange(300_000, 400_000))
+        line = peer.network._lines[peer.address, "ordinary"]
+        assert line._budget is peer.accepted[0]._budget is not None
+
+    peer.handle = forward
+    peer.run(scenario)
+
+
+def test_little_of_a_large_request_is_written_while_none_of_it_arrives(peer):
+    async def scenario():
+        callers, servers = await peer.connect()
+        lose_large_packets(servers)
+        call = asyncio.create_task(peer.call(Echo(np.arange(1_000_000))))
+        await asyncio.sleep(0.3)
+        assert sockets.state(callers).unacknowledged_bytes < 200_000
+        call.cancel()
+
+    peer.run(scenario)

@@ -1,0 +1,86 @@
+"""A full link costs time and stalls no job, and hides no fault."""
+
+import math
+
+import pytest
+
+from elastic_cp.protocol.core import budget, starvation
+from tests.simulation import users
+from tests.simulation.links import Links
+from tests.simulation.scenarios import finished, followers, play, stalled, written
+from tests.simulation.world import World
+
+BYTES_PER_S = 1e6
+QUEUES_S = (0.05, 3.0)
+EXTRA_BYTES = {
+    "Deliver": (300_000, 0),
+    "Put": (300_000, 0),
+    "Get": (0, 300_000),
+    "Stage": (20_000, 0),
+    "Read": (0, 20_000),
+    "StageAndRead": (20_000, 20_000),
+}
+
+
+def thin_world(queue_s, seed=0):
+    world = World(seed, machines=4, nodes_a_machine=4)
+    world.wires.links = Links(world, BYTES_PER_S, queue_s, EXTRA_BYTES)
+    return world
+
+
+async def fit_without_a_stall(world):
+    stall = world.when(written(lambda record: record.state == "stalled"))
+    job = await users.submit(world, exchanges=2, grid=(8, 1, 1))
+    await users.until(world, lambda: stall.done() or world.records[job].ended, 300)
+    assert not stall.done(), f"stalled: {stall.result().detail.reason}"
+    assert world.records[job].epoch == 1
+
+
+@pytest.mark.parametrize("queue_s", QUEUES_S)
+def test_a_job_on_full_links_never_stalls(queue_s):
+    play(fit_without_a_stall, world := thin_world(queue_s))
+    assert max(world.wires.links.busy_s.values()) > 10 and world.wires.links.longest_wait_s < 0.5
+
+
+@pytest.mark.parametrize("queue_s", QUEUES_S)
+def test_it_does_without_the_budget_and_the_trial_of_a_path(queue_s):
+    world = thin_world(queue_s)
+    world.limits += [(budget, "LEAST_BYTES", math.inf), (starvation, "DOUBTED_SHARE", math.inf)]
+    with pytest.raises(AssertionError, match="stalled: "):
+        play(fit_without_a_stall, world)
+
+
+def test_a_job_beside_the_repair_of_a_lost_machines_copies_never_stalls():
+    async def story(world):
+        await fit_without_a_stall(world)
+        for place in (lost := others_machine(world)):
+            place.kill()
+        await world.when(lambda seen: seen.name == "Copy" and len(world.roster.absent) == len(lost))
+        await fit_without_a_stall(world)
+        for place in lost:
+            place.start()
+
+    play(story, thin_world(0.05))
+
+
+def others_machine(world):
+    return world.on(next(each for each in followers(world) if each.machine != world.leader.machine).machine)
+
+
+@pytest.mark.parametrize("fault", ["cut", "large packets", "pause"])
+def test_a_fault_shows_within_five_seconds_while_the_links_are_full(fault):
+    async def story(world):
+        job, faulty = await users.submit(world, exchanges=2, grid=(8, 1, 1)), others_machine(world)
+        await users.until(world, lambda: max(world.wires.links.busy_s.values()) > 2)
+        others = [place for place in world.places if place not in faulty]
+        if fault == "pause":
+            mends = [place.pause() for place in faulty]
+        else:
+            mends = [world.wires.cut(others, faulty, urgent_pass=fault == "large packets")]
+        await stalled(world, job, faulty[0].machine, within_s=5)
+        world.wires.links = None
+        for mend in mends:
+            mend()
+        await finished(world, job, within_s=300)
+
+    play(story, thin_world(0.05))
