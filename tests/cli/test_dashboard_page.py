@@ -1,10 +1,18 @@
 """What the dashboard says. Its token gives no access to data, and a file may be named after a card."""
 
+import asyncio
+import base64
+import hashlib
+import html
+import re
+
+from aiohttp.test_utils import TestClient, TestServer
 from msgspec.structs import replace
 
-from elastic_cp.client.monitor.dashboard import Detail, take_snapshot
+from elastic_cp.client.monitor.dashboard import Detail, application, take_snapshot, token_for
 from elastic_cp.client.pages.rendering import render
 from elastic_cp.client.results.summary import Event
+from tests.cli.running import ENDLESS
 from tests.cli.test_later_input import week
 from tests.tensor.reading_support import write
 
@@ -37,3 +45,48 @@ def test_a_job_that_is_deleted_meanwhile_is_no_trouble(cluster, tmp_path, monkey
     monkeypatch.setattr(cluster, "jobs", lambda: listed)
     now = take_snapshot(cluster)
     assert now.trouble is None and len(now.nodes) == 3
+
+
+def text_of(cluster):
+    return re.sub("<.*?>", "", render("dashboard.html", now=take_snapshot(cluster), refresh_s=1))
+
+
+def test_a_list_that_stops_says_how_much_it_leaves_out(cluster, tmp_path, monkeypatch):
+    job = cluster.submit(write(tmp_path / "a.csv", week()), 1)
+    ended = job.wait()
+    monkeypatch.setattr(cluster, "jobs", lambda: [ended, *[replace(ended, state="queued", ended=False)] * 53])
+    monkeypatch.setattr(type(job), "logs", lambda _: [Event(0.0, "failure", "lost")] * 10)
+    assert re.findall(r"And (\d+) more", text_of(cluster)) == ["33", "2", "4"]
+
+
+def test_the_job_that_ended_last_has_a_card_however_early_it_began(cluster, tmp_path):
+    path = write(tmp_path / "a.csv", week())
+    long = cluster.submit(path, 1, **ENDLESS)
+    long.cancel()
+    for _ in range(3):
+        cluster.submit(path, 1).wait()
+    long.restart()
+    long.cancel()
+    assert take_snapshot(cluster).details[0].status.job == long.id
+
+
+def test_what_is_down_has_a_banner_and_nodes_are_in_the_order_of_their_numbers(cluster, monkeypatch):
+    node, down = cluster.nodes()[0], ("m10-0", "m10-1", "m9-0", "m9-1", "m2-1")
+    ids = [f"m{machine}-{number}" for machine in (1, 10, 100, 2, 9) for number in range(2)]
+    nodes = [replace(node, id=id, machine=id[:-2], alive=id not in down) for id in ids]
+    monkeypatch.setattr(cluster, "nodes", lambda: nodes)
+    text = text_of(cluster)
+    assert "2 machines are down: m9, m10." in text and "1 node is down: m2-1." in text
+    assert re.findall(r"(m\d+)-0", text.split("Roles")[1]) == ["m9", "m10", "m1", "m2", "m100"]
+
+
+def test_the_policy_admits_the_script_that_renews_the_page_and_no_other(cluster):
+    async def served():
+        async with TestClient(TestServer(application(cluster))) as client:
+            answer = await client.get("/", params={"token": token_for(cluster.config)})
+            return answer.headers["Content-Security-Policy"], await answer.text()
+
+    policy, page = asyncio.run(served())
+    (script,) = re.findall("(?s)<script.*?>(.*?)</script>", page)
+    source = f"script-src 'sha256-{base64.b64encode(hashlib.sha256(script.encode()).digest()).decode()}';"
+    assert source in policy and source in html.unescape(page)

@@ -12,7 +12,7 @@ from elastic_cp.client.results import factor
 from elastic_cp.client.results.comparison import with_similarities
 from elastic_cp.client.results.summary import Change, Event, Fingerprint, Origin
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
-from tests.client.handmade import random_matrices, write_result
+from tests.client.handmade import even_matrices, random_matrices, write_result
 
 
 class Page(HTMLParser):
@@ -251,7 +251,7 @@ def test_signed_components_are_shown_positive_and_one_that_subtracts_says_so(tmp
     page = write_result(tmp_path, LABELS, factors, WEIGHTS, loss="gaussian").report()
     text = Page(page).text
     assert '<rect class="negative"' not in page.read_text() and not re.search(r"Stop \d+ ?-", text)
-    assert text.count("is subtracted") == 1 and re.search(r"c1 +is subtracted", text)
+    assert text.count("is subtracted") == 1 and re.search(r"c1 .* is subtracted", text)
 
 
 @pytest.mark.parametrize(
@@ -267,3 +267,35 @@ def test_similarities_do_not_read_the_long_mode_which_an_export_may_still_be_wri
     result = warm_result(tmp_path, *(labels, random_matrices(labels, 2), WEIGHTS) * 2)
     result.files("card")[1].unlink()
     assert with_similarities(result).similarities == [1, 1]
+
+
+def headings(result, **options):
+    found = re.findall(r"<h3>.*?</span>(.*?)</h3>", result.report(**options).read_text())
+    return [re.sub("<.*?>", "", each).strip() for each in found]
+
+
+def test_components_of_the_same_hours_get_different_names(tmp_path):
+    labels = {"station": ["Hub", "Mill", "Zoo"], "hour-of-week": list(range(168))}
+    stations = np.array([[0.6, 0.6, 0.6], [0.4, 0, 0.2], [0, 0.4, 0.2]])
+    result = write_result(tmp_path, labels, [stations, np.eye(168)[:, [8, 8, 17]]], [3.0, 2.0, 1.0])
+    assert headings(result) == ["Weekday mornings: Mill", "Weekday mornings: Zoo", "Weekday evenings"]
+
+
+def test_an_origin_and_a_destination_are_told_apart(tmp_path):
+    labels = dict.fromkeys(["origin", "destination"], numbered("S{}", 12))
+    result = write_result(
+        tmp_path, labels, [np.eye(12, 2), np.eye(12, 2)[:, ::-1]], WEIGHTS, public=list(labels)
+    )
+    assert "origin S0 100.0% · destination S1 100.0%" in Page(result.report()).text
+
+
+def test_a_component_that_many_share_is_not_said_to_have_no_bikes(tmp_path):
+    labels = {"bike": list(range(500)), "station": ["a", "b", "c"]}
+    text = Page(write_result(tmp_path, labels, even_matrices(labels, 2), WEIGHTS).report()).text
+    assert "; 500 bikes" in text and "; shared by about 500 bikes" in text and " 0 bikes" not in text
+
+
+def test_a_long_index_is_printed_too(tmp_path):
+    labels = {"station": list(range(1200)), "fare": ["a", "b", "c"]}
+    page = write_result(tmp_path, labels, random_matrices(labels, 2), WEIGHTS).report().read_text()
+    assert re.search(r'<section id="index-1">\s*<h2>.*</h2>\s*<details [^>]* open>', page)

@@ -1,6 +1,7 @@
 """Quantities as people read them."""
 
 import datetime
+import re
 
 
 def duration(seconds: float) -> str:
@@ -18,6 +19,11 @@ def size(count_bytes: float) -> str:
             return f"{count_bytes:.3g} {unit}"
         count_bytes /= 1000
     return f"{count_bytes:,.1f} TB"
+
+
+def in_natural_order(name: str) -> list[tuple[str, int]]:
+    """A key that sorts `node-2` before `node-10`."""
+    return [(text, int(digits or 0)) for text, digits in re.findall(r"(\D*)(\d*)", name)]
 
 
 def moment(unix_s: float) -> str:

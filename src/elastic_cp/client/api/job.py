@@ -282,6 +282,7 @@ async def status_of(
         fit=saved.fit if saved else None,
         epoch=record.epoch,
         submitted_at=record.submitted_at,
+        ended_at=record.events[-1].time if record.ended and record.events else None,
         name=record.spec.name,
         submitter=record.spec.submitter,
         machines=record.machines if record.state in ACTIVE else (),

@@ -1,7 +1,9 @@
 """The live status page and the Prometheus metrics. Read-only, and only for holders of the token."""
 
 import asyncio
+import base64
 import contextlib
+import hashlib
 import hmac
 import ipaddress
 import socket
@@ -19,6 +21,7 @@ from elastic_cp.client.monitor.metrics import exposition
 from elastic_cp.client.pages.rendering import CONTENT_POLICY, Curve, fit_curve, render
 from elastic_cp.client.results.summary import Event, without_paths
 from elastic_cp.client.status import Node, Status
+from elastic_cp.client.wording import in_natural_order
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.records import SUCCEEDED
@@ -27,12 +30,14 @@ REFRESH_S = 2
 ANSWER_WITHIN_S = 9.0
 """Prometheus gives a scrape up after 10 s, long before a client gives up the ledger."""
 _ENDED_JOBS_SHOWN = 3
-_FAILURES_SHOWN = 8
 _BAD_INPUT = "bad input; `elastic-cp status JOB` says where"
 """The real reason may quote a person's label, and the token must not give access to data."""
+_SCRIPT_HASH = base64.b64encode(hashlib.sha256(render("renew.js").encode()).digest()).decode()
+_POLICY = f"{CONTENT_POLICY}; script-src 'sha256-{_SCRIPT_HASH}'; connect-src 'self'"
+"""Only the script that renews the page may run. Reloading it instead would clear the reader's selection."""
 _HEADERS = {
     "Cache-Control": "no-store",
-    "Content-Security-Policy": f"{CONTENT_POLICY}; frame-ancestors 'none'",
+    "Content-Security-Policy": f"{_POLICY}; frame-ancestors 'none'",
     "Referrer-Policy": "no-referrer",
     "X-Content-Type-Options": "nosniff",
 }
@@ -64,6 +69,18 @@ class Snapshot:
         return self.trouble is None and not any(node.alive for node in self.nodes)
 
     @property
+    def machines_down(self) -> list[str]:
+        """Those with no running node."""
+        up = {node.machine for node in self.nodes if node.alive}
+        return sorted({node.machine for node in self.nodes} - up, key=in_natural_order)
+
+    @property
+    def nodes_down(self) -> list[str]:
+        """On the other machines."""
+        whole = set(self.machines_down)
+        return [node.id for node in self.nodes if not node.alive and node.machine not in whole]
+
+    @property
     def queue(self) -> list[Status]:
         queued = [job for job in self.jobs if job.state == "queued"]
         return sorted(queued, key=lambda job: job.queue_place or len(queued))
@@ -79,12 +96,12 @@ def take_snapshot(cluster: Cluster) -> Snapshot:
     details, nodes, trouble = [], [], None
     try:
         jobs = list(map(_without_input, cluster.jobs()))
-        ended = [status for status in jobs if status.ended][-_ENDED_JOBS_SHOWN:]
+        ended = sorted((job for job in jobs if job.ended), key=lambda job: job.ended_at or 0)
         active = [status for status in jobs if not status.ended and status.state != "queued"]
-        for status in [*active, *reversed(ended)]:
+        for status in [*active, *reversed(ended[-_ENDED_JOBS_SHOWN:])]:
             with contextlib.suppress(InputError):  # It has been deleted since it was listed.
                 details.append(_detail(cluster, status))
-        nodes = cluster.nodes()
+        nodes = sorted(cluster.nodes(), key=lambda node: (node.alive, in_natural_order(node.id)))
     except ElasticError as error:
         trouble = str(error)
     return Snapshot(time.time(), jobs, details, nodes, trouble)
@@ -94,7 +111,7 @@ def _detail(cluster: Cluster, status: Status) -> Detail:
     job = cluster.job(status.job)
     curve = fit_curve([(saved.version, saved.seconds, saved.fit) for saved in job.versions()])
     failures = [replace(e, text=without_paths(e.text)) for e in job.logs() if e.kind == "failure"]
-    return Detail(status, curve, failures[-_FAILURES_SHOWN:])
+    return Detail(status, curve, failures)
 
 
 def _without_input(job: Status) -> Status:
@@ -134,7 +151,7 @@ def application(cluster: Cluster) -> web.Application:
         return response
 
     async def page(_: web.Request) -> web.Response:
-        text = render("dashboard.html", now=await snapshot(), refresh_s=REFRESH_S)
+        text = render("dashboard.html", _POLICY, now=await snapshot(), refresh_s=REFRESH_S)
         return web.Response(text=text, content_type="text/html")
 
     async def metrics(_: web.Request) -> web.Response:

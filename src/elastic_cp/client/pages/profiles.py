@@ -1,5 +1,6 @@
 """What each component looks like in one mode, reduced to what a page can show."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -7,12 +8,13 @@ import pyarrow.compute as pc
 
 from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import DAYS, Kind, kind_of, label_text, time_of
+from elastic_cp.client.results.modes import Kind, kind_of, label_text, time_of
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
+from elastic_cp.tensor.calendar import HOURS_A_WEEK, named_weekdays
 
 TOP_LABELS = 6
 MOVERS = 3
+_PANEL_ORDER = ("top", "week", "series", "mix")
 
 
 @dataclass(frozen=True)
@@ -27,6 +29,23 @@ class Profile:
     """The cosine with the same component of the warm start."""
     movers: tuple[tuple[str, float], ...] = ()
     """The labels whose values changed most since the warm start, and by how much."""
+
+
+def signs_of(result: ResultFolder, mode: str) -> Array:
+    """What turns each column's large entries positive. A fit leaves pairs of signs to chance."""
+    if result.nonnegative:
+        return np.ones(result.rank)
+    leanings = result.map_parts(mode, lambda rows: (rows * np.abs(rows)).sum(axis=0, dtype=np.float64))
+    return np.where(np.sum(leanings, axis=0) < 0, -1.0, 1.0)
+
+
+def profiles_by_component(
+    result: ResultFolder, signs: Mapping[str, Array], compared: Mapping[str, Comparison]
+) -> list[list[Profile]]:
+    """Each one's profiles in the modes that `signs` has, in the order of a page's panels."""
+    by_mode = [profiles(result, mode, own, compared.get(mode)) for mode, own in signs.items()]
+    by_mode.sort(key=lambda columns: _PANEL_ORDER.index(columns[0].kind))
+    return [[columns[number] for columns in by_mode] for number in range(result.rank)]
 
 
 def profiles(result: ResultFolder, mode: str, signs: Array, compared: Comparison | None) -> list[Profile]:
@@ -90,28 +109,3 @@ def _change(
         for row in _peaks(now - before, MOVERS)
     )
     return float(cosines[component]), movers
-
-
-def describe_week(values: list[float]) -> str:
-    """A few words for a non-negative profile over the hours of the week, such as "Weekday mornings"."""
-    week = np.reshape(values, (len(DAYS), HOURS_A_DAY))
-    if week.sum() <= 0:
-        return "Empty"
-    week = week / week.sum()
-    weekday, weekend_day = week[:5].sum() / 5, week[5:].sum() / 2
-    days = "All-week"
-    if max(weekday, weekend_day) > 1.5 * min(weekday, weekend_day):
-        days = "Weekday" if weekday > weekend_day else "Weekend"
-    by_hour = week.sum(axis=0)
-    spans = {
-        "mornings": by_hour[5:10].sum(),
-        "middays": by_hour[10:16].sum(),
-        "evenings": by_hour[16:20].sum(),
-        "nights": by_hour[20:].sum() + by_hour[:5].sum(),
-    }
-    first, second, *_ = sorted(spans, key=lambda span: -spans[span])
-    if spans[first] >= 0.6:
-        return f"{days} {first}"
-    if spans[first] + spans[second] >= 0.7:
-        return f"{days} " + " and ".join(span for span in spans if span in (first, second))
-    return f"{days}, all hours"

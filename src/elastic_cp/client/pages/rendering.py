@@ -1,4 +1,4 @@
-"""Renders HTML pages. Every value is escaped, and no page has a script or loads anything."""
+"""Renders HTML pages. Every value is escaped, and by default a page may run and load nothing."""
 
 import os
 from collections.abc import Sequence
@@ -40,8 +40,8 @@ def fit_curve(versions: Sequence[tuple[int, float, float]]) -> Curve | None:
     )
 
 
-def render(template: str, **values: Any) -> str:
-    return _environment.get_template(template).render(policy=CONTENT_POLICY, **values)
+def render(template: str, policy: str = CONTENT_POLICY, **values: Any) -> str:
+    return _environment.get_template(template).render(policy=policy, **values)
 
 
 _environment = jinja2.Environment(

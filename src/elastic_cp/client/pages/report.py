@@ -8,8 +8,9 @@ import numpy as np
 from elastic_cp.client.pages.changes import changes
 from elastic_cp.client.pages.coverage import coverage
 from elastic_cp.client.pages.index import LEAST_SHARE, index
-from elastic_cp.client.pages.profiles import Profile, describe_week, profiles
+from elastic_cp.client.pages.profiles import Profile, profiles_by_component, signs_of
 from elastic_cp.client.pages.rendering import fit_curve, render
+from elastic_cp.client.pages.titles import leaders_of, names_of
 from elastic_cp.client.results import modes
 from elastic_cp.client.results.comparison import compare, with_similarities
 from elastic_cp.client.results.folder import ResultFolder
@@ -17,13 +18,12 @@ from elastic_cp.client.results.people import HANDFUL, maybe_people
 from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.summary import LEAST_PREDICTIVE_FIT, Spread
-from elastic_cp.model.block import Array
 from elastic_cp.model.search.samples import COUNTED
+from elastic_cp.protocol.core.records import MOST_EVENTS
 
 LEAST_STABILITY = 0.8
 LEAST_ENTRIES = 4
 """Of a label of the long mode. With three, the loss itself prefers wrong patterns."""
-_PANEL_ORDER = ("top", "week", "series", "mix")
 
 
 @dataclass(frozen=True)
@@ -41,25 +41,22 @@ class Component:
     few: str
     """Says that a handful of people make the component."""
     title: str
+    mark: str
+    """A label that tells it from other components with the same title."""
+    leaders: list[tuple[str, float]]
+    """The largest label of each mode with its value, without which 6% would pass for most."""
     similarity: float | None
     has_changed: bool
     stability: float | None
 
     @property
+    def is_shared(self) -> bool:
+        """Many take part in it and hardly any mainly, so a count of members would make it look small."""
+        return self.members is not None and self.members < HANDFUL <= (self.effective or 0)
+
+    @property
     def is_unstable(self) -> bool:
         return self.stability is not None and self.stability < LEAST_STABILITY
-
-    @property
-    def leaders(self) -> list[tuple[str, float]]:
-        """The largest label of each mode with its value, without which 6% would pass for most."""
-        rows = [(each, int(np.abs(each.values).argmax())) for each in self.profiles]
-        return [(modes.named(each.labels[row], each.mode), each.values[row]) for each, row in rows]
-
-    @property
-    def places(self) -> list[str]:
-        """Enough to tell it from other components with the same title."""
-        first = [each for each in self.profiles if each.kind == "top"][:1]
-        return [modes.named(label, each.mode) for each in first for label in each.labels[:2]]
 
 
 def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
@@ -67,9 +64,8 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
     result.summary = result.summary.without_dates_of(hidden)
     summary, shown = with_similarities(result), [mode for mode in result.modes if mode not in hidden]
     compared = {mode: found for mode in shown if (found := compare(result, mode))}
-    signs = {mode: _signs(result, mode) for mode in result.exported_modes}
-    by_mode = [profiles(result, mode, signs[mode], compared.get(mode)) for mode in shown]
-    by_mode.sort(key=lambda columns: _PANEL_ORDER.index(columns[0].kind))
+    signs = {mode: signs_of(result, mode) for mode in result.exported_modes}
+    by_component = profiles_by_component(result, {mode: signs[mode] for mode in shown}, compared)
     nouns = {mode: modes.plural(result, mode) for mode in result.modes}
     private = maybe_people(result)
     people = private[0] if private and result.nonnegative else None
@@ -78,10 +74,10 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
 
     dated = whole.summary.dated_by if whole.summary.dates else None
     shares, changed = _shares(summary.weights), changes(whole, result.summary, list(compared.values()))
+    names = names_of(by_component, are_shares=result.nonnegative)
     components = []
     for number, name in enumerate(result.components):
-        own = [columns[number] for columns in by_mode]
-        weeks = [profile for profile in own if profile.kind == "week" and result.nonnegative]
+        own = by_component[number]
         sign = np.prod([each[number] for each in signs.values()]) * np.sign(summary.weights[number])
         component = Component(
             name=name,
@@ -96,7 +92,9 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
             similarity=summary.similarities[number] if summary.similarities else None,
             has_changed=number in summary.changed_components,
             stability=summary.stability[number] if summary.stability else None,
-            title=describe_week(weeks[0].values) if weeks else "",
+            title=names[number][0],
+            mark=names[number][1],
+            leaders=leaders_of(own),
         )
         components.append(component)
 
@@ -112,7 +110,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         changes=changed,
         is_sampled=summary.nnz > COUNTED,
         coverage=coverage(result, shown, whole.summary.dates),
-        indexes=[index(result, columns[0].mode) for columns in by_mode if columns[0].kind == "top"],
+        indexes=[index(result, each.mode) for each in by_component[0] if each.kind == "top"],
         least_predictive_fit=LEAST_PREDICTIVE_FIT,
         least_stability=LEAST_STABILITY,
         least_share=LEAST_SHARE,
@@ -124,6 +122,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         long_noun=nouns[result.modes[int(np.argmax(result.shape))]],
         curve=fit_curve([(saved.version, saved.seconds, saved.fit) for saved in summary.history]),
         failures=[event for event in summary.events_without_paths() if event.kind == "failure"],
+        most_events=MOST_EVENTS,
         days=modes.DAYS,
     )
 
@@ -134,14 +133,6 @@ def _few(spread: Spread, number: int, noun: str) -> str | None:
         return f"{share:.0%} of it is {count} of the {noun}"
     is_few = 0 < spread.effective[number] < HANDFUL
     return f"as concentrated as {spread.effective[number]:.0f} of the {noun}" if is_few else None
-
-
-def _signs(result: ResultFolder, mode: str) -> Array:
-    """What turns each column's large entries positive. A fit leaves pairs of signs to chance."""
-    if result.nonnegative:
-        return np.ones(result.rank)
-    leanings = result.map_parts(mode, lambda rows: (rows * np.abs(rows)).sum(axis=0, dtype=np.float64))
-    return np.where(np.sum(leanings, axis=0) < 0, -1.0, 1.0)
 
 
 def _shares(weights: list[float]) -> list[float]:
