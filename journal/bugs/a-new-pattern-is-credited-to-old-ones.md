@@ -1,6 +1,6 @@
 # `changes` credits a new pattern's counts to the earlier components
 
-Status: open in part. Cases: none; from the project's records.
+Status: fixed by [free components](../new-patterns.md), as far as a pattern stands out from chance and from an ordinary period's drift. The withholding that is told below has been deleted. Cases: none; from the project's records.
 
 **Found by** the work on [changes between weeks](../changes-between-weeks.md). 6,000 night taps of new cards raise one earlier component's `after` from 13,163 to 17,396, though none of its cards has changed.
 

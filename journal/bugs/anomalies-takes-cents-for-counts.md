@@ -1,6 +1,6 @@
 # `anomalies` takes each cent for an event
 
-Status: open.
+Status: fixed.
 Cases: none.
 
 **Found by** independent testing of the clients (model-run), as a lead.
@@ -35,4 +35,23 @@ The wrong guess was that most labels cannot have a closure at once. A strike doe
 
 **Not built.** Dividing always by the measured lumps would count the variation of large true counts twice, and lower every score of a busy network. Summing rows beside values tells nothing, since a row of a table of counts is many events.
 
-**Tests.** In tests/cli/test_hidden_closures.py, `an_ordinary_week_in_cents...` is expected to fail. `outages_in_daily_counts...` fails with the patch.
+## The user says it once
+
+The bytes cannot tell 250 taps from 250 cents, so `--value-is` does. A result records it, a warm start inherits it with the column, and `anomalies` refuses any value but `count` until it is known.
+For an amount the margin also sums the squares, and each label is scored in its own unit, Σv²/Σv over the input and the earlier inputs that can be read. A sum of random fares varies as a Poisson count of such units does.
+
+Nine pairs of real weeks of bike trips got four random fares, nine times as high at a quarter of the stations. Each later week had four outages of a station's day planted in turn.
+
+| Against | Cells listed in the weeks as they were, by hour / by weekday | Outages found of 36 |
+|---|---|---|
+| The earlier input, before | 5,130 / 433 | 34 |
+| The earlier input, now | 0 / 0 | 36 |
+| The model alone, before | 3,643 / 400 | 34 |
+| The model alone, now | 0 / 0 | 35 |
+
+**Rows that are sums.** In a table of each station's daily takings, Σv²/Σv is a whole day, so an outage would be one missing event, and pass in silence. There the cells vary far less than their rows imply.
+Where they have under half of that variance, the unit is the dispersion that is measured on the cells, from their rises alone.
+
+**Tests.** tests/cli/test_anomalies_in_amounts.py. `an_ordinary_week_in_cents...` now says that its value is an amount.
+
+**Cost.** A column of counts under another name, such as `taps`, needs `--value-is count` once. An amount in a column that is called `count` is still taken for a count unless the user says otherwise.

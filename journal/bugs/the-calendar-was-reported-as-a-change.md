@@ -1,6 +1,6 @@
 # A month with one Monday fewer was reported as "Monday has 18% fewer taps"
 
-Status: open in part. Cases: pages-3.
+Status: fixed, by [naming the period](../named-periods.md). The choosing between holidays and stray rows that is told below has been deleted. Cases: pages-3.
 
 **Found by** independent testing of the pages (model-run), on planted months and on real bike trips. Each Monday was 3.5% busier.
 

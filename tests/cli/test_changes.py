@@ -42,9 +42,10 @@ def test_the_same_input_shows_no_change(earlier, cluster):
 
 
 @pytest.mark.parametrize("grid", [None, [1, 2, 2]])
-def test_new_taps_are_counted_in_the_earlier_patterns_on_any_grid(earlier, cluster, grid):
-    taps = week(1, shares=(2, 1, 0.3, 1))
-    taps["station"] = taps["station"].replace({3: 99, 14: 15})
+def test_new_taps_are_counted_in_the_earlier_patterns_on_any_grid(cluster, grid):
+    """Growth, a renamed station and a closed one are no new patterns."""
+    earlier, taps = fit(week(0), 4, cluster=cluster), week(1, shares=(2, 1, 0.3, 1))
+    taps = taps[taps["station"] != 14].replace({"station": {3: 99}})
     warm = fit(taps, warm_start=earlier, cluster=cluster, grid=grid)
     assert [each.after for each in warm.summary.changes] == pytest.approx(counted(earlier, taps), rel=0.005)
 

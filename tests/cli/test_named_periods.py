@@ -3,7 +3,7 @@
 import pandas as pd
 import pytest
 
-from elastic_cp import DaysLeftOut, InputError, anomalies, fit, inspect
+from elastic_cp import DaysLeftOut, InputError, anomalies, assign, fit, inspect
 from tests.cli.travellers import BY_HOUR, MONDAY, later, taps, text_of
 
 pytestmark = pytest.mark.filterwarnings("error::elastic_cp.DaysLeftOut")
@@ -23,12 +23,16 @@ def test_a_date_without_its_file_is_refused_until_it_is_closed(cluster, tmp_path
         lambda **named: inspect(files, modes=BY_HOUR, **named),
         lambda **named: anomalies(earlier, files, BY, **named),
         lambda **named: anomalies(earlier, files, BY, cluster=cluster, **named),
+        lambda **named: assign(earlier, files, out=tmp_path / "cards", cluster=cluster, **named),
     ]
     for command in commands:
         with pytest.raises(InputError, match=f"say --closed 2025-03-{day}$"):
             command(**WEEK)
-    result, inspection, here, there, *_ = (command(**WEEK, closed=[f"2025-03-{day}"]) for command in commands)
+    result, inspection, here, there, cards = (
+        command(**WEEK, closed=[f"2025-03-{day}"]) for command in commands
+    )
     assert result.summary.total == inspection.rows == (rows["time"].dt.day != day).sum()
+    assert pd.read_parquet(cards)["count"].sum() == pytest.approx(inspection.rows)
     assert here == there == [] and "Missing day" not in text_of(result)
 
 

@@ -150,8 +150,7 @@ def test_sundays_of_short_service_are_days(cluster):
 def test_dates_that_are_kept_back_leave_the_calendar_and_a_gap_known(cluster, tmp_path):
     march = taps("2025-03-01", 31, seed=1)
     months = taps("2025-02-01", 28), march[march["time"].dt.day != 12]
-    months = (rows.rename(columns={"time": "card_tap_time"}) for rows in months)
-    result = warm(cluster, *months, ["card", "station", "card_tap_time:hour-of-week"])
+    result = warm(cluster, *months, ["card", "station", "time:weekday"])
     stripped = result.strip(tmp_path / "stripped")
     opening = what_changed(stripped)
     assert "3 Wednesdays after 4" in opening and "None of these changed" in opening

@@ -19,7 +19,10 @@ DATES = {
 
 
 def warm(cluster, before, after, modes=BY_HOUR, rank=3):
-    return fit(after, warm_start=fit(before, rank, modes=modes, cluster=cluster), cluster=cluster)
+    public = [mode.rpartition(":")[2] for mode in modes if mode != "card"]
+    return fit(
+        after, warm_start=fit(before, rank, modes=modes, public=public, cluster=cluster), cluster=cluster
+    )
 
 
 def assert_no_change(result):
@@ -63,8 +66,24 @@ def test_a_start_and_an_end_station_are_named_apart(cluster):
     rows = taps().rename(columns={"station": "start_station"})
     rows["end_station"] = np.random.default_rng(0).integers(900, size=len(rows))
     modes = ["start_station", "end_station", "time:hour-of-week"]
-    clear, rest = what_changed(warm(cluster, rows, later(rows), modes, 2)).split("not compared")
+    earlier = fit(rows, 2, modes=modes, public=["start_station"], cluster=cluster)
+    clear, rest = what_changed(fit(later(rows), warm_start=earlier, cluster=cluster)).split("not compared")
     assert "start stations" in clear and "for end stations." in rest
+
+
+def test_a_closed_station_is_named_where_stations_are_the_longest_mode(cluster, tmp_path):
+    before, now = (rows.assign(station=rows["card"]) for rows in (taps(), later(taps(seed=1))))
+    hub = before["station"].mode()[0]
+    result = warm(cluster, before, now[now["station"] != hub], BY_HOUR[1:])
+    assert result.summary.slice_mode == 0
+    for opening in map(what_changed, (result, result.strip(tmp_path / "stripped"))):
+        assert f"station {hub} has no taps" in opening and "not compared" not in opening
+
+
+def test_a_missing_day_is_named_by_its_weekday_where_the_dates_are_hidden(cluster):
+    rows = taps(scale=0.2)
+    text = text_of(fit(rows[rows["time"].dt.day != 5], 2, modes=["station", "time:date"], cluster=cluster))
+    assert "nothing on a Wednesday." in text and "2025-0" not in text
 
 
 @pytest.mark.parametrize("time", ["time:hour-of-week", "time:weekday", "time:date"])
@@ -148,7 +167,6 @@ def test_cards_are_assigned_by_the_weekdays_of_new_dates_and_lose_no_count(clust
 
 
 def test_a_new_patterns_taps_are_not_credited_to_an_earlier_one(cluster):
-    """The nodes' counts add up to the input's, so some pattern has taken them, whatever the fits are."""
     rows = later(taps())
     nights = rows["time"].min().normalize() + pd.to_timedelta(np.arange(6000) % 7 * 24 + 2, "h")
     new = rows[:6000].assign(card=1000 + np.arange(6000) % 100, station="Stop 00", time=nights)
@@ -159,10 +177,8 @@ def test_a_new_patterns_taps_are_not_credited_to_an_earlier_one(cluster):
         return json.loads((result.path / "result.json").read_text())
 
     found = written(rows, new)
-    told = [each for each in found["changes"] if each["after"] is not None]
-    assert len(told) < len(found["changes"]) and found["unexplained"] == pytest.approx(6000, rel=0.05)
-    assert all(each["after"] == pytest.approx(each["before"], rel=0.05) for each in told)
-    # Withholding everything would not do: without the new pattern, or beside a small one, all are given.
+    assert found["unexplained"] == pytest.approx(6000, rel=0.05)
+    assert [each["after"] for each in found["changes"]] == pytest.approx(list(earlier.weights), rel=0.02)
     for parts, times in (([rows], 1), ([rows, rows, new[:700]], 2)):
         counts = [each["after"] for each in written(*parts)["changes"]]
         assert counts == pytest.approx(list(times * earlier.weights), rel=0.05)
@@ -188,11 +204,9 @@ def test_another_calendar_moves_no_taps_between_the_earlier_patterns(cluster, tm
 
 
 def test_the_calendar_is_allowed_for_where_the_dates_are_kept_back(cluster):
-    months = (
-        rows.rename(columns={"time": "card_time"})
-        for rows in (taps("2014-09-01", 30), taps("2014-10-01", 31))
-    )
-    opening = what_changed(warm(cluster, *months, ["card", "station", "card_time:hour-of-week"]))
+    months = taps("2014-09-01", 30), taps("2014-10-01", 31)
+    earlier = fit(months[0], 3, modes=["card", "station", "time:weekday"], cluster=cluster)
+    opening = what_changed(fit(months[1], warm_start=earlier, cluster=cluster))
     assert "None of these changed" in opening and "2014" not in opening
 
 
@@ -223,11 +237,48 @@ def test_the_starts_of_months_are_not_compared_by_weekday(cluster, mode):
         anomalies(result, halves[0], ["station", mode.rpartition(":")[2]])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no label has a quarter more than is explained")
-def test_a_new_pattern_that_is_spread_thinly_is_not_credited_either(cluster):
-    """New cards add 15% to every label. The counts add up to the input's, so some pattern has 15% more."""
+@pytest.mark.parametrize("grid", [None, [3, 1, 1, 1]])
+def test_a_new_pattern_that_is_spread_thinly_is_not_credited_either(cluster, grid):
+    """New cards add 15% to every label."""
     rows = later(taps())
     shuffled = {name: rows[name].sample(frac=1, random_state=n).to_numpy() for n, name in enumerate(rows)}
     new = pd.DataFrame(shuffled)[: int(0.15 * len(rows))].assign(card=lambda own: 1000 + own["card"])
-    changes = warm(cluster, taps(), pd.concat([rows, new])).summary.changes
-    assert all(each.after is None or each.after < 1.05 * each.before for each in changes)
+    earlier = fit(taps(), 3, modes=BY_HOUR, cluster=cluster)
+    changes = fit(pd.concat([rows, new]), warm_start=earlier, cluster=cluster, grid=grid).summary.changes
+    assert [each.after for each in changes] == pytest.approx([each.before for each in changes], rel=0.05)
+
+
+def test_two_new_patterns_are_set_apart_beside_a_holiday_and_a_real_fall(cluster):
+    rows, earlier = later(taps(seed=1)), fit(taps(), 3, modes=BY_HOUR, cluster=cluster)
+    rows = rows[(rows["time"].dt.day_of_week > 0) | (rows.index % 3 == 0)]
+    new = [
+        rows[:1500].assign(
+            card=1000 * hour + np.arange(1500) % 50,
+            station=station,
+            time=MONDAY + pd.to_timedelta(168 + np.arange(1500) % 7 * 24 + hour, "h"),
+        )
+        for station, hour in (("Stop 00", 2), ("New stop", 8))
+    ]
+    plain, result = (
+        fit(each, warm_start=earlier, cluster=cluster) for each in (rows, pd.concat([rows, *new]))
+    )
+    truth = [each.after for each in plain.summary.changes]
+    assert plain.summary.unexplained == 0 and min(truth / earlier.weights) < 0.9
+    assert [each.after for each in result.summary.changes] == pytest.approx(truth, rel=0.02)
+    assert re.search(r"About (2,9|3,0)\d\d taps fit none", what_changed(result))
+
+
+@pytest.mark.parametrize("weeks", [[1, 2], [0, 1, 2], [2, 3]])
+def test_a_new_week_in_a_mode_of_weeks_is_no_new_pattern(cluster, weeks):
+    def window(numbers):
+        return pd.concat([later(taps(seed=n, scale=0.5), n).assign(week=n % 3) for n in numbers])
+
+    summary = warm(cluster, window([0, 1]), window(weeks), [*BY_HOUR, "week"]).summary
+    assert summary.unexplained == 0
+    assert all(each.after == pytest.approx(each.expected, rel=0.04) for each in summary.changes)
+
+
+def test_a_result_of_hours_alone_allows_for_whole_weeks(cluster):
+    modes = ["card", "station", "time:hour"]
+    opening = what_changed(warm(cluster, taps(days=21), later(taps(seed=1), 3), modes))
+    assert "1 Monday after 3" in opening and "Stop" not in opening

@@ -1,6 +1,4 @@
-"""A warm report gives no figure that a new pattern, the calendar or scaled noise may have made."""
-
-import json
+"""A warm report gives no figure that the calendar or scaled noise may have made."""
 
 import numpy as np
 import pyarrow as pa
@@ -9,7 +7,7 @@ import pytest
 
 from elastic_cp import Result
 from elastic_cp.client.results.summary import Change, Origin
-from tests.cli.travellers import text_of, what_changed
+from tests.cli.travellers import what_changed
 from tests.client.handmade import write_result
 
 HOURS = np.arange(168)
@@ -19,12 +17,12 @@ TIMES = np.stack([np.isin(HOURS % 24, range(6, 10)), np.isin(HOURS % 24, range(1
 BEFORE = np.array([20_000.0, 20_000.0])
 
 
-def warm(folder, after, stations=STATIONS, times=TIMES, weekdays=(1,) * 7, weights=None, place="station"):
+def warm(folder, after, stations=STATIONS, times=TIMES, weekdays=(1,) * 7, weights=None):
     """The nodes counted `after` in the earlier patterns, which were of one week."""
     origin = Origin("", "a", 1, BEFORE.tolist(), total=40_000.0, weekdays=[1] * 7)
     write_result(
         folder,
-        {place if mode == "station" else mode: labels for mode, labels in LABELS.items()},
+        LABELS,
         [np.full((4, 2), 0.25), stations, times / times.sum(axis=0)],
         list(map(float, weights or after)),
         warm_start=origin,
@@ -33,20 +31,10 @@ def warm(folder, after, stations=STATIONS, times=TIMES, weekdays=(1,) * 7, weigh
         changes=[Change(number, 20_000.0, float(count)) for number, count in enumerate(after)],
     )
     (folder / "previous").mkdir()
-    for mode, rows in ((place, STATIONS), ("hour-of-week", TIMES / TIMES.sum(axis=0))):
-        table = pa.table({"label": LABELS.get(mode, LABELS["station"]), "c0": rows[:, 0], "c1": rows[:, 1]})
+    for mode, rows in (("station", STATIONS), ("hour-of-week", TIMES / TIMES.sum(axis=0))):
+        table = pa.table({"label": LABELS[mode], "c0": rows[:, 0], "c1": rows[:, 1]})
         pq.write_table(table, folder / "previous" / f"{mode}.parquet")
     return Result(folder)
-
-
-def test_a_new_patterns_counts_are_not_shown_as_an_earlier_ones_rise(tmp_path):
-    times = TIMES / TIMES.sum(axis=0) * BEFORE
-    times[HOURS % 24 == 2, 0] = 6000 / 7
-    result = warm(tmp_path, [26_000, 20_000], times=times)
-    opening = what_changed(result)
-    assert "The change of c0 cannot be told. At least 6,000 taps fit none" in opening
-    assert "earlier pattern, has" not in opening and "as it was has" not in opening
-    assert "+6,000" not in text_of(result)
 
 
 @pytest.mark.parametrize("after", [26_000, 14_000])
@@ -61,6 +49,7 @@ def test_what_another_calendar_moves_between_patterns_is_no_change(tmp_path):
     result = warm(tmp_path, [usual + 3000, usual - 3000], times=times, weekdays=weekdays, weights=[usual] * 2)
     opening = what_changed(result)
     assert "c0, c1 cannot be told" in opening and "than the calendar gives" not in opening
+    assert [change.after for change in result.summary.changes] == [None, None]
 
 
 @pytest.mark.parametrize(("share", "is_listed"), [(0.0115, False), (0.014, True)])
@@ -71,59 +60,9 @@ def test_an_earlier_counts_noise_is_scaled_with_it(tmp_path, share, is_listed):
     assert ("Zoo has" in opening) == is_listed
 
 
-@pytest.mark.parametrize(("place", "hide"), [("vehicle", []), ("station", ["station"])])
-def test_a_new_pattern_is_noticed_in_a_mode_that_is_hidden(tmp_path, place, hide):
-    stations = STATIONS * BEFORE + [[0, 0], [0, 0], [6000, 0]]
-    text = text_of(warm(tmp_path, [26_000, 20_000], stations / stations.sum(axis=0), place=place), hide=hide)
-    assert "The change of c0 cannot be told" in text and "Zoo" not in text
-
-
-@pytest.mark.parametrize("hide", [[], ["vehicle"]])
-def test_hidden_labels_that_take_turns_are_no_new_pattern(tmp_path, hide):
-    text = text_of(warm(tmp_path, [26_000, 20_000], STATIONS[::-1], place="vehicle"), hide=hide)
-    assert "has 6,000 more counts (+30%)" in text and "fit none" not in text
-
-
-def test_hiding_stations_gives_no_figure_that_showing_them_withholds(tmp_path):
-    """Stations do not take turns, and the page has the figures of `changes`, whatever it shows."""
-    result = warm(tmp_path, [26_000, 20_000], STATIONS[::-1])
-    shown, hidden = text_of(result), text_of(result, hide=["station"])
-    for text in (shown, hidden):
-        assert "The change of c0" in text and "fit none" in text
-        assert "in its earlier pattern, has" not in text and "as it was has" not in text
-    assert "Zoo" in shown and "Zoo" not in hidden and result.summary.changes[0].after is None
-
-
-def test_nor_is_a_fall_shown_that_a_new_pattern_may_have_made(tmp_path):
-    times = TIMES / TIMES.sum(axis=0) * BEFORE
-    times[HOURS % 24 == 2, 0] = 6000 / 7
-    result = warm(tmp_path, [29_000, 17_000], times=times, weights=[26_000, 20_000])
-    assert "The change of c0, c1 cannot be told" in what_changed(result)
-
-
-def with_night_taps(folder, after, weights):
-    times = TIMES / TIMES.sum(axis=0) * BEFORE
-    times[HOURS % 24 == 2, 0] = 6000 / 7
-    return warm(folder, after, times=times, weights=weights)
-
-
-def test_a_program_gets_no_figure_of_a_stored_result_that_the_page_withholds(tmp_path):
-    result = with_night_taps(tmp_path / "stored", [26_000, 20_000], None)
-    for each in (result, result.strip(tmp_path / "stripped", omit=["hour-of-week"])):
-        assert [change.after for change in each.summary.changes] == [None, 20_000]
-        assert "The change of c0 cannot be told. At least 6,000" in what_changed(each)
-    assert json.loads((tmp_path / "stripped" / "result.json").read_text())["changes"][0]["after"] is None
-
-
-def test_a_pattern_is_not_called_unchanged_where_another_took_its_new_counts(tmp_path):
-    """As after a holiday, whose earlier commuters have no Monday."""
-    result = with_night_taps(tmp_path, [20_000, 26_000], [26_000, 20_000])
-    assert [change.after for change in result.summary.changes] == [None, None]
-
-
 def test_a_stored_result_with_a_damaged_factor_opens_and_has_no_figures(tmp_path):
     warm(tmp_path, [26_000, 20_000])
-    (tmp_path / "previous" / "station.parquet").write_bytes(b"")
+    (tmp_path / "previous" / "hour-of-week.parquet").write_bytes(b"")
     assert [change.after for change in Result(tmp_path).summary.changes] == [None, None]
 
 

@@ -20,7 +20,7 @@ def test_a_sampled_count_is_as_far_off_as_its_standard_error_says(monkeypatch):
         (cuts,) = samples.counting_cuts(problem, False, [0])
         some = sample(tensor, problem, False, cuts)
         term = continuing.counted(problem, earlier, some, [truth[order] for order in orders], patterns)
-        return np.array(continuing.judge(problem, earlier, [term])[:2])
+        return np.array(continuing.judge(problem, earlier, [term])[:2])[:, :-1]
 
     counts, errors = count()
     assert np.allclose(counts, truth, rtol=1e-3) and not errors.any()

@@ -80,4 +80,4 @@ def test_a_warm_start_counts_the_patterns_of_a_faint_table(rounding):
     term = continuing.counted(problem, earlier, some, job.tensor.block_margins(0)[1:], shared)
     counts, _, has_changed = continuing.judge(problem, earlier, [term])
     assert term.gain / term.counts.sum() == pytest.approx(gain, rel=0.01) and not has_changed
-    assert np.allclose(counts, weights, rtol=0.01)
+    assert np.allclose(counts, [*weights, 0], rtol=0.01)

@@ -50,6 +50,15 @@ class Group:
     is_scaled: bool = False
     """`before` is what the earlier period would have had on this one's days."""
 
+    @property
+    def listed(self) -> list[Change]:
+        return self.changes[:MOST_OF_A_KIND]
+
+    @property
+    def named(self) -> list[Change]:
+        """The next, which get a name and a percentage."""
+        return self.changes[MOST_OF_A_KIND:][:MOST_NAMES]
+
 
 @dataclass(frozen=True)
 class Turnover:
@@ -69,9 +78,7 @@ class Changes:
     periods: Periods
     by_component: dict[str, float]
     doubtful: list[str]
-    """The components whose change may come of a new pattern, or of the calendar. They have no figure."""
-    unexplained: float
-    """The counts that fit no earlier pattern, at the least."""
+    """The components whose change may come of the calendar. They have no figure."""
     groups: list[Group]
     """The one with the largest change first."""
     turnover: list[Turnover]
@@ -159,7 +166,6 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
         days,
         {each.name: each.by for each in counted},
         doubtful,
-        summary.unexplained or 0.0,
         sorted((each for each in groups if each.changes), key=lambda each: -abs(each.changes[0].by)),
         turnover,
         [each.heading[0].lower() + each.heading[1:] for each in groups],
@@ -175,7 +181,7 @@ def _capital(noun: str) -> str:
 
 def _by_label(mode: Comparison, now: Array, before: Array, unscaled: Array) -> list[Change]:
     rows = np.flatnonzero(matters(now, before, _ratios(before, unscaled)))
-    rows = rows[np.argsort(-np.abs(now - before)[rows])[:MOST_OF_A_KIND]]
+    rows = rows[np.argsort(-np.abs(now - before)[rows])]
     return [Change(named(mode.name(row), mode.mode), now[row], before[row]) for row in rows.tolist()]
 
 
@@ -206,7 +212,7 @@ def _ratios(scaled: Array, unscaled: Array) -> Array:
 
 
 def _largest(found: list[Change]) -> list[Change]:
-    return sorted((each for each in found if each.matters), key=lambda each: -abs(each.by))[:MOST_OF_A_KIND]
+    return sorted((each for each in found if each.matters), key=lambda each: -abs(each.by))
 
 
 def _turnover(mode: Comparison, noun: str, weights: Array, old_weights: Array) -> Iterator[Turnover]:
@@ -215,6 +221,7 @@ def _turnover(mode: Comparison, noun: str, weights: Array, old_weights: Array) -
     now, before = np.abs(mode.now) @ weights, np.abs(mode.before) @ old_weights
     for word, there, absent in (("New", now, before), ("Vanished", before, now)):
         rows = np.flatnonzero((there > 0) & (absent == 0))
-        names = [mode.name(row) for row in rows[np.argsort(-there[rows])][:MOST_NAMES].tolist()]
+        busiest = rows[np.argsort(-there[rows])][:MOST_NAMES]
+        names = [named(mode.name(row), mode.mode) for row in busiest.tolist()]
         if names:
             yield Turnover(f"{word} {noun}", names, len(rows) - len(names))

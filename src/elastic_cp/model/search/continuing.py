@@ -1,14 +1,16 @@
 """What an earlier result's patterns, held fixed, make of new data, and whether that has changed."""
 
 from collections.abc import Sequence
+from itertools import zip_longest
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.model.block import Array
+from elastic_cp.model.block import Array, Block
 from elastic_cp.model.kernel import Kernel
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.search.new_patterns import with_new_patterns
 from elastic_cp.model.search.samples import COUNTED, Sample
 from elastic_cp.model.search.tournament import RENAMING_GAIN
 from elastic_cp.model.solvers import faint
@@ -38,7 +40,7 @@ class Counted(msgspec.Struct, frozen=True, eq=False):
 
     counts: np.ndarray
     variances: np.ndarray
-    """By component. The second come of the choice of slices."""
+    """By earlier component, and last for all new patterns. The second come of the choice of slices."""
     gain: float
     distance: float
     """The largest between a mode's margins and those of the earlier result. The same for every sample."""
@@ -58,15 +60,30 @@ def counted(
     """
     unit, rank = problem.totals.absolute / problem.totals.nnz, problem.settings.rank
     block, shared = sample.weighed(), [np.fmax(each, np.float32(UNKNOWN)) for each in rows]
-    totals, shares = slice_totals(block), np.array(earlier.weights) / sum(earlier.weights)
+    shares = np.array(earlier.weights) / sum(earlier.weights)
     overlaps = [
         np.sqrt((each @ shares) * (m / m.sum())).sum() for each, m in zip(shared, margins, strict=True)
     ]
     distance = float(np.sqrt(max(0.0, 1 - min(overlaps))))
     if not len(block.values):
-        return Counted(np.zeros(rank), np.zeros(rank), 0.0, distance)
-    for mode, each in enumerate(by_days):
-        shared[mode] = shared[mode] if each is None else np.fmax(each, np.float32(UNKNOWN))
+        return Counted(np.zeros(rank + 1), np.zeros(rank + 1), 0.0, distance)
+    rows = [own if dated is None else dated for own, dated in zip_longest(rows, by_days)]
+    own, gain = _divided(problem, block, margins, [np.fmax(each, np.float32(UNKNOWN)) for each in rows])
+    if _has_changed(earlier, gain * unit / own.sum(dtype=np.float64), distance) and (
+        more := with_new_patterns(block, unit, rows, margins, np.array(earlier.weights), problem.threads)
+    ):
+        own = np.add.reduceat(_divided(problem, block, margins, more)[0], np.arange(rank + 1), axis=1)
+    chances = np.minimum(min(1, COUNTED / problem.totals.nnz) / sample.scales, 1)
+    sums = own.sum(axis=0, dtype=np.float64) / unit, (1 - chances) @ np.square(own / unit, dtype=np.float64)
+    counts, variances = (np.pad(each, (0, rank + 1 - len(each))) for each in sums)
+    return Counted(counts, variances, gain, distance)
+
+
+def _divided(
+    problem: Problem, block: Block, margins: list[Array], shared: list[Array]
+) -> tuple[Array, float]:
+    """Each slice's counts in the `shared` patterns, and their gain over the null model."""
+    unit, rank, totals = problem.totals.absolute / problem.totals.nnz, shared[0].shape[1], slice_totals(block)
     # One more row stands for the labels that have gone, as in an assignment.
     gone = [1 - each.sum(axis=0) for each in shared]
     shared = [np.vstack([each, part * (part > ROUNDED)]) for each, part in zip(shared, gone, strict=True)]
@@ -85,25 +102,30 @@ def counted(
         loss = kernel.gauge(len(own)).sum()
         all_margins = [*margins[: block.slice_mode], totals, *margins[block.slice_mode :]]
         null = poisson_null_losses(block, all_margins, len(own), margins[0].sum(), unit).sum()
-    chances = np.minimum(min(1, COUNTED / problem.totals.nnz) / sample.scales, 1)
-    variances = (1 - chances) @ np.square(own / unit, dtype=np.float64)
-    return Counted(own.sum(axis=0, dtype=np.float64) / unit, variances, float(null - loss), distance)
+    return own, float(null - loss)
+
+
+def _has_changed(earlier: Earlier, gain: float, distance: float) -> bool:
+    return bool(distance > SAME_MARGINS or gain < (1 - RENAMING_GAIN) * earlier.gain)
 
 
 def judge(
     problem: Problem, earlier: Earlier, terms: Sequence[Counted]
 ) -> tuple[tuple[float, ...], tuple[float, ...], bool]:
-    """The tensor's counts in each pattern, their standard errors, and whether a search could pay."""
+    """The tensor's counts in each earlier pattern and last in new ones, their standard errors, and
+    whether a search could pay.
+    """
     counts = np.sum([term.counts for term in terms], axis=0)
     gain = sum(term.gain for term in terms) / counts.sum()
-    has_changed = terms[0].distance > SAME_MARGINS or gain < (1 - RENAMING_GAIN) * earlier.gain
+    has_changed = _has_changed(earlier, gain, terms[0].distance)
     scale, errors = problem.totals.total / counts.sum(), np.sqrt(sum(term.variances for term in terms))
-    return tuple((counts * scale).tolist()), tuple((errors * scale).tolist()), bool(has_changed)
+    return tuple((counts * scale).tolist()), tuple((errors * scale).tolist()), has_changed
 
 
 def score_to_beat(score: float, earlier: Earlier | None, counts: Sequence[float]) -> float:
     """The earlier rows' score, less their head start if a pattern has lost half of its share."""
     if earlier is None or not counts:
         return score
-    has_lost = (2 * np.divide(counts, sum(counts)) < np.divide(earlier.weights, sum(earlier.weights))).any()
+    shares = np.divide(counts[: len(earlier.weights)], sum(counts))
+    has_lost = (2 * shares < np.divide(earlier.weights, sum(earlier.weights))).any()
     return score - RENAMING_GAIN / 2 * abs(score) * bool(has_lost)

@@ -110,7 +110,8 @@ async def _continue(view: View, layout: Layout, searchers: list[int]) -> Found:
     """Counts the earlier patterns. That is the end, unless a search may find better ones."""
     warm, earlier, problem = view.writer.record.warm_start, view.spec.earlier, layout.problem
     assert warm is not None
-    rows, searchers = view.inventory.locate(warm.rows, 0), searchers if earlier else searchers[:1]
+    rows = view.inventory.locate(warm.rows, 0)
+    searchers = searchers[: max(1, problem.totals.nnz // samples.LEAST_COUNTED) if earlier else 1]
     rescaling = layout.rescaling(earlier)
     calls = [
         view.call(

@@ -1,0 +1,40 @@
+# Free components beside the earlier patterns
+
+**The problem.** `changes` divides the new input among the earlier patterns, so [a new pattern's counts went to old ones](bugs/a-new-pattern-is-credited-to-old-ones.md). The client then withheld every figure that an excess at some label could have made.
+That missed thin patterns, took a new label of a mode of weeks for a pattern, and withheld components with 91% of the trips between two real half-years.
+
+**The method** is `benchmarks/new_patterns.py` on the bike trips of 2014: single weeks at rank 4, and four weeks at rank 10. Planted patterns have a tenth of the trips. Rules were tuned on the periods from week 0, and on generated weeks of 20,000 riders.
+
+| Step | Real next periods with a "new pattern", of 9 weeks and 8 of four | What it showed |
+|---|---|---|
+| One nat a parameter, in the likelihood and in the match of what is left (`experiments/free_component_without_levels.py`) | 9 and 8, with up to 46% of the trips | The same input never had one. But a holiday took up to 63%. |
+| Each label gets a level in all fixed patterns, and half a count in each | 4 and 3 | Most of those were weekend visitors, who ride in parties. They gained 1.1 to 3.1 nats a parameter in the match, and 3 to 8 in likelihood, so that alone tells nothing on real trips. |
+| Count in the patterns as they were, without those levels | The same | The error for night trips of new cards in four weeks fell from 0.2–4.9% to 0–0.7%. |
+| Two nats, and half a count on both sides of the match | 3 and 0 | |
+| Charge for the noise that any counts take along | 2 and 0 | These two follow New Year's week and the last of March. |
+| Add the measured dispersion to that price | 2 and 0 | It ended a false 0.4% in a generated week, and missed a new fare of 10%. So the price is the larger of the two, and a pattern needs 0.5% of the counts. |
+| A second start, from the labels' totals | 2 and 0 | It found night trips of 2% among 3,000 stations, where the first start followed noise. |
+| 0.25 nats for each count | 2 and 0 | Missed half of the patterns at noon. 0.1 missed none of them, and is meant to keep drift out of large samples. |
+
+A level may rise to 1.25. At 1, closures and holidays made patterns in two of eight periods; at 2, more planted ones were missed.
+
+**Thin patterns.** New cards that add 15% to every label mended 65 nats against a price of 321, so no free component finds them. The margins themselves have no parameters, and mend 47 to 79% of the misfit, against 8% in a fresh draw.
+They are admitted from a third. The planted error fell from 15% to 2% or less. With *today's* margins a real week lost 33% of its trips, so they are the earlier ones.
+We guessed that the margins would need a discount, lest they take a part of every rider. Without one the counts were as good, and it was dropped.
+
+**Each searcher decides alone,** on 300,000 entries, so no message was added. Three searchers with 13,000 entries each missed what one finds, so a small tensor is now counted by one.
+
+## On other periods
+
+From week 3, which nothing was tuned on. A pattern is set apart if the error is under 7% of the trips; it is 10 to 12% without free components.
+
+| | Single weeks | Four weeks |
+|---|---|---|
+| The same input, the next period, a closed hub or a holiday had a new pattern | 0 of 32 | 1 of 28, with 1% |
+| At night | 16 of 16 | 14 of 14 |
+| At noon | 14 of 16 | 14 of 14 |
+| In the morning peak | 7 of 16 | 13 of 14 |
+| New cards that follow the margins | 0 of 8 | 0 of 7 |
+
+**Limits.** Those misses are counted as growth of the earlier patterns. Among real trips a thin pattern mends too little of an ordinary period's misfit.
+A part of a merged component that grows alone can be taken for a new pattern. In a large tensor, one near the threshold may be admitted by only some searchers, and is then set apart in part.
