@@ -54,6 +54,8 @@ def test_an_empty_folder_is_waited_for_until_the_operator_vouches_for_it(estate,
     if was_stamped:
         estate.find()
     estate.unmount(estate["m3"])
+    for name in ("README", "elastic-cp/nodes/0/node.log"):
+        write(estate["m3"] / name)
     assert estate.waits() == ["m3"]
     estate.obey("m3")
     assert estate.names() == list(MACHINES[:3])

@@ -47,7 +47,7 @@ class Mounts:
     def table(self, machine):
         return {inputs.top(): str(self.remounts[machine])}
 
-    def look(self, *_, may_stamp, links_count):
+    def look(self, *_, may_stamp, is_vouched_for):
         machine, holders = self._running().machine, self._world.input_holders
         if machine in self._world.unmounted:
             return Stamp(is_empty=True)

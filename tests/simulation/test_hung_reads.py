@@ -252,6 +252,16 @@ def test_any_read_that_hangs_below_a_relay_is_waited_for_once(kind):
     play(story, world)
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_a_listing_that_is_sent_again_just_before_it_is_overdue_is_waited_for_once(seed):
+    async def story(world):
+        mend = world.mounts.hang(machines(world.places))
+        await stalled(world, await users.submit(world), "hangs on", within_s=NOTICED_S)
+        mend()
+
+    play(story, World(seed, 4, 1, width=2))
+
+
 @pytest.mark.parametrize("hung_s", [100, 115, 135])
 def test_a_listing_that_no_longer_hangs_ends_the_stall_at_once(hung_s):
     async def story(world):

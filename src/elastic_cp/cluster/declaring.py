@@ -59,12 +59,12 @@ def require_folders_of(markers: Iterable[str], declared: Declaration) -> None:
 
 
 def stamped(said: Declaration) -> Declaration:
-    """Stamps the folders in which this machine sees files. A local one's id is learned from its machine."""
+    """Stamps the folders in which this machine sees tables. A local one's id is learned from its machine."""
     apart, folders = {*mounts.table(), *(each.path for each in said.folders)}, []
     for folder in said.folders:
         may_stamp = not any(is_within(each, folder.path) for each in said.markers)
         real = os.path.realpath(folder.path)
-        stamp = folder_stamps.look(real, "", apart, may_stamp=may_stamp, links_count=bool(folder.on))
+        stamp = folder_stamps.look(real, "", apart, may_stamp=may_stamp)
         folders.append(folder if folder.on else replace(folder, id=stamp.id))
     return replace(said, folders=tuple(folders))
 

@@ -158,5 +158,5 @@ class Comparison:
 
 def _is_seen_here(shared: Shown) -> bool:
     """Whether this machine shows the folder that the nodes cannot list, as for a permission."""
-    here = folder_stamps.look(shared.folder.path, shared.marker, (), may_stamp=False, links_count=False)
+    here = folder_stamps.look(shared.folder.path, shared.marker, (), may_stamp=False)
     return shared.stamp.id in ("", here.id) and not here.is_empty

@@ -42,6 +42,8 @@ class Finding(msgspec.Struct, frozen=True):
     """The machines that had files in another folder under a shared one's name, when they last answered."""
     is_proven: bool = False
     """Whether the machines have shown that they share it."""
+    had_input: bool = False
+    """So that a shared folder without a stamp is missed too, if all machines show it empty."""
 
 
 class FolderRecord(msgspec.Struct, frozen=True):

@@ -2,11 +2,12 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import Never, TypeVar
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.ports import Host
+from elastic_cp.protocol.core.ports import Host, Refused
 from elastic_cp.protocol.core.refusals import encodable
+from elastic_cp.protocol.core.tasks import Signal, first
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.listing import messages as m
 from elastic_cp.protocol.listing.reads import WatchedReads, fault_text
@@ -19,7 +20,7 @@ T = TypeVar("T")
 
 class Lister:
     def __init__(self, host: Host, reads: WatchedReads) -> None:
-        self._host, self._reads = host, reads
+        self._host, self._reads, self._one_hung = host, reads, Signal()
 
     async def list_inputs(self, request: m.ListInputs) -> m.Listing:
         return await self._listed(request.patterns, partial(self._listing, request))
@@ -54,7 +55,7 @@ class Lister:
                 raise
             trouble = self._trouble(cause)
             if trouble.is_broken_link:
-                places.add((latest, cause.path))
+                places.add((encodable(latest), cause.path))
         try:
             folders = routes.folders(roots, places, [file.path for file in found], on_step)
         except access.Unreadable as fault:
@@ -79,7 +80,20 @@ class Lister:
         return *await self._listed(request.patterns, listing), manifests
 
     async def _listed(self, patterns: Sequence[str], listing: Callable[[OnStep], T]) -> T:
-        """Refuses at once where a read still hangs, or a request that is sent again would wait twice."""
-        if hung := search.matching(patterns, self._reads.hung()):
-            raise self._reads.hangs(hung[0])
-        return await self._reads.watched("the input", listing)
+        """Refuses as soon as another read hangs there, or a request that is sent again would wait twice."""
+
+        def refuse_if_hung() -> None:
+            for path in search.matching(patterns, self._reads.hung()):
+                raise self._reads.hangs(path)
+
+        async def until_another_hangs() -> Never:
+            while True:
+                await self._one_hung.wait()
+                refuse_if_hung()
+
+        refuse_if_hung()
+        try:
+            return await first(self._reads.watched("the input", listing), until_another_hangs())
+        except Refused:
+            self._one_hung.notify()
+            raise

@@ -152,9 +152,14 @@ class Routes:
         marker = next((each for each in within if _is_directly_in(home, each, apart)), "")
         is_due = me in folder.on if folder.on else not folder.id
         may_stamp = is_due and (folder.path, me if folder.on else ALL) not in self._briefing.stamped
+        # The machines' own copies of a folder of links or mount points serve as well as a shared one.
+        leads_on = bool(reached.links) or any(
+            each != home.real and is_within(each, home.real) for each in self._mounts
+        )
+        leads_to_input = bool(reached.files) or (bool(folder.on) and leads_on)
         return Shown(
             folder,
-            folder_stamps.look(home.real, marker, apart, may_stamp=may_stamp, links_count=bool(folder.on)),
+            folder_stamps.look(home.real, marker, apart, may_stamp=may_stamp, is_vouched_for=leads_to_input),
             tuple(sorted(reached.patterns)),
             tuple(reached.files),
             xxhash.xxh3_64_hexdigest(ascii(sorted(reached.links)).encode()) if reached.links else "",

@@ -131,7 +131,8 @@ class Verdict:
             self.refusals.append(advice.different(path, self._machines - share.empty, odd))
             self.awaited |= self._machines - self._listed
             return replace(finding, strangers=tuple(sorted({*finding.strangers, *odd})))
-        self._require_seen(path, share, shown)
+        finding = replace(finding, had_input=finding.had_input or bool(share.having))
+        self._require_seen(path, share, shown, had_input=finding.had_input)
 
         is_assumed, is_a_mount = share.told.folder.is_assumed, bool(share.told.point)
         if is_assumed:
@@ -152,13 +153,13 @@ class Verdict:
             self.advice.append(advice.in_doubt(path, is_shared, self._machines))
         return replace(finding, strangers=tuple(sorted(strangers)), is_proven=is_proven)
 
-    def _require_seen(self, path: str, share: _Share, shown: Mapping[str, Shown]) -> None:
+    def _require_seen(self, path: str, share: _Share, shown: Mapping[str, Shown], *, had_input: bool) -> None:
         """Passes over the machines that lack a shared folder, if another has it."""
         is_seen = bool(share.sharers)
         if not share.id and len(share.having) == 1 < len(self._machines):  # No second machine vouches for it.
             is_seen = False
             self.advice.append(advice.unstamped(path, share.having))
-        is_new = not (share.id or share.sharers) and bool(share.empty)
+        is_new = not (share.id or share.sharers or had_input) and bool(share.empty)
         if is_new and (
             any(each.is_mounted for each in shown.values()) or self._unmatched >= _patterns(shown)
         ):

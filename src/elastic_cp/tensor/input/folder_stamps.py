@@ -1,7 +1,7 @@
 """The file by which a data folder is known again.
 
 A bare mount point, another disk and another folder of the server all lack it, or have another id in it.
-An empty folder is never stamped, since it may be a bare mount point.
+A folder without tables is never stamped, since it may be a bare mount point with a note or a log in it.
 """
 
 import contextlib
@@ -14,6 +14,7 @@ from collections.abc import Container, Iterator
 import msgspec
 
 from elastic_cp.tensor.input.access import Unreadable, entries, is_folder, readable
+from elastic_cp.tensor.input.formats import TABLE_SUFFIXES, suffix_of
 
 NAME = ".elastic-cp-folder"
 MARKED = "marked"
@@ -27,13 +28,16 @@ class Stamp(msgspec.Struct, frozen=True):
     changed_ns: int = 0
     """Its inode's change time, which a copy of the stamp does not keep."""
     is_empty: bool = False
-    """The folder has no stamp, and no file, link or mount either."""
+    """The folder has no stamp, and no table, link or mount either."""
 
 
-def look(folder: str, marker: str, apart: Container[str], *, may_stamp: bool, links_count: bool) -> Stamp:
-    """The folder's stamp, which it first gets if it `may_stamp` and holds a file. Raises only faults.
+def look(
+    folder: str, marker: str, apart: Container[str], *, may_stamp: bool, is_vouched_for: bool = False
+) -> Stamp:
+    """The folder's stamp, which it first gets if it `may_stamp` and holds a table or `is_vouched_for`.
 
     What lies in the folders `apart` does not count, since they have stamps of their own.
+    It raises only for a fault of the disk.
     """
     try:
         if marker:
@@ -42,15 +46,12 @@ def look(folder: str, marker: str, apart: Container[str], *, may_stamp: bool, li
         path = os.path.join(folder, NAME)
         if stamp := _read(path):
             return stamp
-        is_empty = True
-        for is_file in _contents(folder, apart) if is_folder(folder) else ():
-            is_empty = False
-            if not may_stamp:
-                break
-            if is_file or links_count:
-                _write(path)
-                return _read(path) or Stamp()
-        return Stamp(is_empty=is_empty)
+        contents = _contents(folder, apart) if is_folder(folder) else iter(())
+        first = is_vouched_for or next(contents, None)
+        if may_stamp and (first or any(contents)):
+            _write(path)
+            return _read(path) or Stamp()
+        return Stamp(is_empty=first is None)
     except Unreadable as error:
         if error.is_fault:
             raise
@@ -58,12 +59,13 @@ def look(folder: str, marker: str, apart: Container[str], *, may_stamp: bool, li
 
 
 def _contents(folder: str, apart: Container[str]) -> Iterator[bool]:
-    """True for each file, and False for each link or folder that leads elsewhere."""
+    """True for each table, and False for each link or folder that leads elsewhere."""
     for entry, is_a_folder in entries(folder):
         if entry.path in apart or entry.is_symlink():
             yield False
         elif not is_a_folder:
-            yield True
+            if suffix_of(entry.name) in TABLE_SUFFIXES:
+                yield True
         elif os.access(entry, os.R_OK):
             yield from _contents(entry.path, apart)
 

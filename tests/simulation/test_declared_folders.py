@@ -1,0 +1,59 @@
+"""Each kind of data folder under random faults, among which any machine may lose its mount or join late."""
+
+import asyncio
+
+import pytest
+
+from elastic_cp.errors import ElasticError
+from elastic_cp.protocol.access.forgetting import forget
+from tests.simulation import inputs, users
+from tests.simulation.faults import Faults
+from tests.simulation.scenarios import finished, followers, scenario, stalled
+from tests.simulation.world import World
+
+
+async def story(world):
+    draw, machines = world.random("folders"), sorted({place.machine for place in world.places})
+    await users.assembled(world)
+    kind = draw.choice(("shared", "read-only", "of format 1", "local", "local"))
+    world.mounts.is_read_only = kind == "read-only"
+    world.declare(is_assumed=kind == "of format 1")
+    if kind == "local":
+        machines.append("late")
+        world.input_holders = [draw.sample(machines, draw.randint(1, 2)) for _ in range(inputs.FILE_COUNT)]
+        world.scheduler.after(draw.uniform(0, 8), lambda: world.add_place("late").start())
+    losing = draw.sample(machines, draw.randint(1, len(machines)))
+    if kind != "local" and len(losing) == len(machines):  # A share that was never seen looks like a typo.
+        await users.check_margin(world)
+    for machine in losing:
+        world.scheduler.after(lost_s := 2 * draw.random() ** 3, world.unmounted.append, machine)
+        world.scheduler.after(lost_s + draw.uniform(0, 7), world.unmounted.remove, machine)
+    faults = Faults(world, None)
+    faults.plan(draw.choice((0, 1, 3)), 8.0)
+    submitting = asyncio.gather(users.submit(world), users.check_margin(world), return_exceptions=True)
+    await asyncio.sleep(10)
+    await faults.stop()
+    job, summed = await submitting
+    assert isinstance(job, str | ElasticError) and isinstance(summed, ElasticError | None), (job, summed)
+    await users.see_through(world)
+    assert all(record.state != "failed" for record in world.records.values())
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_job_reads_all_of_its_input_and_fails_for_no_lost_mount(seed):
+    World(seed, 2 + seed % 4, 1 + seed % 3 // 2).run(story)
+
+
+@scenario(machines=5)
+async def test_a_forgotten_machine_is_not_waited_for_until_it_is_back(world):
+    gone = followers(world)[0]
+    world.input_holders = [[world.leader.machine, gone.machine]] * inputs.FILE_COUNT
+    gone.kill()
+    await stalled(world, job := await users.submit(world), f"waiting for {gone.machine}")
+    await forget(world.control, gone.machine)
+    await finished(world, job)
+    world.unmounted.append(gone.machine)
+    gone.start()
+    await users.assembled(world)
+    await stalled(world, await users.submit(world), f"is not mounted on {gone.machine}")
+    world.unmounted.clear()
