@@ -347,3 +347,16 @@ def test_the_weekly_tensor_travels_in_few_bytes_a_row_to_even_blocks(together, m
 def test_a_diagonal_spreads_over_the_whole_grid():
     batch = batch_of(range(5000), range(5000), values=np.ones(5000))
     assert len(split([batch], schema_of("integer", "integer"), Grid((8, 8), 0))) == 64
+
+
+@pytest.mark.parametrize("squeeze", [False, True])
+def test_ids_come_back_as_they_were_written_in_any_alphabet_and_length(squeeze):
+    rng = np.random.default_rng(5)
+    alphabets = ["0", "09", "0123456789ABCDEF", "0123456789abcdef", "0aA", "/:@G`g0", "0\0", "é\x7f0"]
+    ids = [
+        "".join(rng.choice(np.array([*letters], object), length))
+        for letters in alphabets
+        for length in range(90)
+    ]
+    calls = [[batch_of(ids, np.arange(len(ids)), values=np.ones(len(ids)))]]
+    check([[]] * (not squeeze) + calls, schema_of("text", "integer"), Grid((3, 1), 0))
