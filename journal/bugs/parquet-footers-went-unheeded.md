@@ -9,4 +9,4 @@ Found by independent testing (model-run). Test: `tests/tensor/test_parquet_marks
 - **An Int128 column** made Arrow refuse the whole file, which we called damaged. The footer is now read again without Arrow's stored schema, and only fitting that column is refused.
 - **A lack of memory** was called damage, because Arrow's error for it is also one of its general errors, or only a text. `formats/damage.py` tells them apart for every format, and the command says `out of memory`.
 
-The first two apply from the sixth edition, so that stored results can still be verified. Later input of such a result is read by its edition too.
+The first two spare the jobs and results of earlier editions, so that those can still be verified, but not such a result's later input.

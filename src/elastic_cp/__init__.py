@@ -24,7 +24,7 @@ if TYPE_CHECKING:
     from elastic_cp.client.status import JobFailed, Status
     from elastic_cp.client.tables import Coordinates
     from elastic_cp.client.verify.verification import Verification, verify
-    from elastic_cp.client.verify.verification_in_parts import save_part, verify_parts
+    from elastic_cp.client.verify.verification_in_parts import save_keys, save_part, verify_parts
     from elastic_cp.errors import Stalled
     from elastic_cp.synthetic.generate import generate
     from elastic_cp.synthetic.raw import generate_raw
@@ -50,6 +50,7 @@ _HOMES = {
     "generate": "synthetic.generate",
     "generate_raw": "synthetic.raw",
     "inspect": "client.api.inspecting",
+    "save_keys": "client.verify.verification_in_parts",
     "save_part": "client.verify.verification_in_parts",
     "verify": "client.verify.verification",
     "verify_parts": "client.verify.verification_in_parts",
@@ -79,6 +80,7 @@ __all__ = [
     "generate_raw",
     "init_cluster",
     "inspect",
+    "save_keys",
     "save_part",
     "verify",
     "verify_parts",

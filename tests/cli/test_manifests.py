@@ -1,20 +1,12 @@
 """A manifest is heeded wherever the input lies."""
 
-import json
-from collections import namedtuple
-
 import pytest
-import uvloop
 
 import elastic_cp
-from elastic_cp.protocol.core.records import Source
-from elastic_cp.protocol.listing import manifests
-from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.source import InputOptions
 from tests.cli.buckets import loopback_bucket
-from tests.tensor.test_manifests import export
+from tests.cli.own_disks import OWN, Site
+from tests.tensor.test_manifests import export, write_manifest
 
-Node = namedtuple("Node", "id machine host zone")
 NAMES = ["a.csv", "more/b.parquet"]
 
 
@@ -45,22 +37,26 @@ def test_a_job_is_refused_for_a_missing_a_cut_or_a_changed_file(bucket, cluster,
             fit(cause, change)
 
 
-def test_machines_manifests_are_taken_together_and_each_copy_is_measured(tmp_path):
-    entries, asked = export(tmp_path, NAMES), {}
-    own = [(f"{tmp_path}/_manifest.json", json.dumps({"files": [entry]}).encode()) for entry in entries]
-    first, second = local_files([str(tmp_path)])
-    sources = [Source(first, {"m0": 0}), Source(second, {"m1": 0, "m2": 0})]
+def test_machines_that_each_have_some_of_the_files(tmp_path):
+    """The first machine has one file, and the others a copy each of the second."""
 
-    async def call(node, request):
-        asked[node.machine] = [source.file for source, _ in request.files]
+    def total():
+        return elastic_cp.fit(OWN / "week", 1, cluster=site.cluster).summary.total
 
-    def readers(source):
-        return [Node(name, name, name, "") for name in source.machines]
-
-    def check(sources):
-        uvloop.run(manifests.check([str(tmp_path)], sources, own, InputOptions(), readers, call))
-
-    check(sources)
-    assert asked == {"m0": [first], "m1": [second], "m2": [second]}
-    with pytest.raises(elastic_cp.InputError, match=r"b\.parquet: .* missing"):
-        check(sources[:1])
+    site = Site(tmp_path, 3)
+    first, second, third = weeks = [disk / "week" for disk in site.disks]
+    for week in weeks:
+        entries, own = export(week, NAMES), week != first
+        (week / NAMES[not own]).unlink()
+        write_manifest(week, entries[own])
+    (third / "_manifest.json").unlink()
+    with site.running():
+        elastic_cp.declare_folders(site.machines.path, local_folders={OWN: ["m0", "m1", "m2"]})
+        assert total() == 100
+        write_manifest(second, entries[1], {"path": "a.csv", "rows": 51})
+        with pytest.raises(elastic_cp.InputError, match=r"a\.csv: .* as 51, but the file has 50"):
+            total()
+        write_manifest(second, entries[1])
+        (first / "a.csv").unlink()
+        with pytest.raises(elastic_cp.InputError, match=r"a\.csv: .* missing"):
+            total()

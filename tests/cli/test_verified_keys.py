@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 import elastic_cp
-from elastic_cp.client.verify.verification_in_parts import save_keys
+from elastic_cp import save_keys
 from tests.cli.running import run
 
 MODES = ["card", "station", "time:hour-of-week", "fare"]

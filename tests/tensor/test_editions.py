@@ -1,11 +1,13 @@
 """What was stored under the fourth edition of the readers is read again by its rules."""
 
 from concurrent.futures import ThreadPoolExecutor
+from datetime import time
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from elastic_cp.errors import InputError
 from elastic_cp.tensor.input.files import list_files
 from elastic_cp.tensor.input.reading import pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.source import InputOptions
@@ -43,6 +45,17 @@ def test_stored_options_give_the_labels_that_they_gave(tmp_path, contents, optio
         schema = read_schemas(files, options, pool)
     batches = (b for piece in pieces_of(files) for b in read_whole(piece, schema, options, lambda _: None))
     assert [label for batch in batches for label in batch.labels[1].to_pylist()] == labels
+
+
+def test_a_file_that_is_now_refused_still_verifies_but_is_no_later_input(tmp_path):
+    path = write(tmp_path / "a.parquet", {"x": [1], "y": [time(6)]}, write_time_adjusted_to_utc=True)
+    files, options = list_files([str(path)], None), InputOptions(modes=("x", "y:hour"), reader_edition=5)
+    with ThreadPoolExecutor(1) as pool:
+        assert read_schemas(files, options, pool, ["x", "hour"], is_refit=True) == read_schemas(
+            files, options, pool
+        )
+        with pytest.raises(InputError, match="marked as UTC"):
+            read_schemas(files, options, pool, ["x", "hour"])
 
 
 @pytest.mark.parametrize(("edition", "name"), [(1, "taps"), (1, "index"), (2, "count_per_hour")])

@@ -75,9 +75,7 @@ def verify(
             show(step, f"{step} {done:.0%}")
 
         if save_keys:
-            from elastic_cp.client.verify import verification_in_parts
-
-            verification_in_parts.save_keys(result_dir, inputs, save_keys)
+            elastic_cp.save_keys(result_dir, inputs, save_keys)
         elif save_part:
             elastic_cp.save_part(result_dir, inputs, save_part, keys=keys or (), on_step=on_step)
         else:

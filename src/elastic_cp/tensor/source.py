@@ -18,6 +18,7 @@ Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
 
 MOST_MODES = 8
+READER_EDITION = 6
 MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "null", "None", "\\N")
 """What R, spreadsheets, pandas and databases write for a missing cell."""
 FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
@@ -83,7 +84,11 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
             for mode, labels in (values.get("leave_out") or {}).items()
             if labels
         ]
-        own = {"multiline": bool(values.get("multiline")), "leave_out": lists, "reader_edition": 6}
+        own = {
+            "multiline": bool(values.get("multiline")),
+            "leave_out": lists,
+            "reader_edition": READER_EDITION,
+        }
         return msgspec.convert({**values, **own}, InputOptions)
 
     @property
@@ -221,6 +226,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The columns of `--key`, each described as if it were a mode."""
     doubt: str | None = None
     """Why one file's defaults are probably not what the user means. `merge_schemas` refuses with it."""
+    flaw: str | None = None
+    """Why the file would be misread. Readers before the sixth edition took such files."""
     may_be_price: bool = False
     """The doubt about the value, which a result does not settle: one that had this column would name it."""
     only_line: tuple[str, ...] = ()

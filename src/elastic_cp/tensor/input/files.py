@@ -20,8 +20,8 @@ from elastic_cp.tensor.input.access import check_allowed, is_allowed, readable
 from elastic_cp.tensor.input.formats import extent
 from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, codec_of, open_bytes, open_stored
 from elastic_cp.tensor.input.formats.partitioned import partitions_in
-from elastic_cp.tensor.input.search import LATEST_EDITION, Manifest, Search, common_root, unmatched
-from elastic_cp.tensor.source import InputFile, InputOptions
+from elastic_cp.tensor.input.search import Manifest, Search, common_root, unmatched
+from elastic_cp.tensor.source import READER_EDITION, InputFile, InputOptions
 
 A = TypeVar("A")
 B = TypeVar("B")
@@ -47,7 +47,7 @@ def list_files(
     allowed: Sequence[str] | None,
     on_step: Callable[[str], None] = _ignore,
     *,
-    edition: int = LATEST_EDITION,
+    edition: int = READER_EDITION,
     on_folder: Callable[[str], None] = _ignore,
     on_manifest: Callable[[Manifest], object] | None = None,
 ) -> list[InputFile]:
@@ -67,7 +67,7 @@ def list_share(
     on_step: Callable[[str], None],
     share: slice,
     *,
-    edition: int = LATEST_EDITION,
+    edition: int = READER_EDITION,
     on_folder: Callable[[str], None] = _ignore,
     on_manifest: Callable[[Manifest], object] | None = None,
 ) -> tuple[int, list[InputFile]]:
@@ -118,7 +118,7 @@ def _in_threads_if_slow(read: Callable[[A], B], files: Sequence[A]) -> Generator
             return
 
 
-def local_files(patterns: Sequence[str], *, edition: int = LATEST_EDITION) -> list[InputFile]:
+def local_files(patterns: Sequence[str], *, edition: int = READER_EDITION) -> list[InputFile]:
     """For a client: every pattern must name at least one file on this machine."""
     files = list_files(patterns, None, edition=edition)
     _check_matched(patterns, {file.path for file in files})

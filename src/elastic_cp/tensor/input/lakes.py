@@ -50,18 +50,19 @@ def refuse_by_names(paths: Iterable[str]) -> None:
                 raise _refusal(found[1], "Hive transactional", found[2])
 
 
-def refuse_by_footer(path: str, footer: pq.FileMetaData, schema: pa.Schema) -> None:
+def shown_by_footer(path: str, footer: pq.FileMetaData, schema: pa.Schema) -> str | None:
     """Iceberg may keep its metadata anywhere. Its writers number the fields and name each file by a UUID.
 
     An export keeps those numbers, and Arrow also the footer's keys, so neither is a mark by itself.
     """
     name, keys = os.path.basename(path), footer.metadata or {}
     if b"iceberg.schema" in keys and b"ARROW:schema" not in keys:
-        raise _refusal(path, "Iceberg", "iceberg.schema in its footer")
+        return _cause("Iceberg", "iceberg.schema in its footer")
     if _NAMED_BY_A_LAKE.match(name) and (
         b"iceberg.schema" in keys or all(b"PARQUET:field_id" in (field.metadata or {}) for field in schema)
     ):
-        raise _refusal(path, "Iceberg", "numbered fields, in files that are named by a UUID")
+        return _cause("Iceberg", "numbered fields, in files that are named by a UUID")
+    return None
 
 
 class Commits:
@@ -108,7 +109,11 @@ class _Commit(msgspec.Struct):
 
 
 def _refusal(folder: str, kind: str, mark: str) -> InputError:
-    return InputError(
-        f"{folder}: this is a table of {kind} (it has {mark}), whose files may hold deleted and superseded "
+    return InputError(f"{folder}: {_cause(kind, mark)}")
+
+
+def _cause(kind: str, mark: str) -> str:
+    return (
+        f"this is a table of {kind} (it has {mark}), whose files may hold deleted and superseded "
         "rows. Export its current rows as plain Parquet, or read it in Python and fit the table"
     )

@@ -24,9 +24,8 @@ from elastic_cp.tensor.input.access import (
     readable,
 )
 from elastic_cp.tensor.input.formats import PLAIN_TEXT, TABLE_SUFFIXES, suffix_of
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.source import READER_EDITION
 
-LATEST_EDITION = InputOptions.for_new_job({}).reader_edition
 MANIFEST = "_manifest.json"
 Manifest = tuple[str, bytes]
 """The path and the content of one. manifests.py explains them."""
@@ -56,7 +55,7 @@ class Search:
         self,
         allowed: Sequence[str] | None,
         *,
-        edition: int = LATEST_EDITION,
+        edition: int = READER_EDITION,
         on_folder: Callable[[str], object] = str,
         on_manifest: Callable[[Manifest], object] | None = None,
     ) -> None:

@@ -38,6 +38,8 @@ def merge_schemas(
         )
     first_file, first = found[0]
     for file, schema in found:
+        if schema.flaw and not is_refit and (fitted is not None or options.reader_edition >= 6):
+            raise InputError(f"{file.path}: {schema.flaw}")
         if schema.doubt and fitted is None:
             raise InputError(schema.doubt)
         if schema.value and schema.may_be_price and not is_refit:

@@ -47,8 +47,6 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     if not table.rows:
         line = tuple(table.stored.untyped) if options.reader_edition >= 5 else ()
         return Schema(modes=(), value=None, only_line=line) if line else None
-    if options.reader_edition >= 6:
-        table.stored.refuse_lake()
     asked = [_split_mode(table, text) for text in options.modes or ()]
     named = [table.find(name) for each in asked for name in (each.column, each.clock_column) if name]
     value, key = _value_column(table, options, named), _key_columns(table, options)
@@ -56,8 +54,6 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
         named = [name for name in table.types if not _is_value(table, name, value, options) and [name] != key]
     if not named:
         raise InputError(f"{table.path}: a tensor needs 2 to 8 modes, but the file has only a value")
-    if options.reader_edition >= 6 and options.timezone != "UTC":
-        _refuse_utc_clocks(table.stored, [*named, *key])
     unsure_value = value is not None and not options.value and value.lower() == "value"
     unsure_value = unsure_value and table.first_index is None and not table.ranges()
     all_columns = unsure_value or table.stored.untyped
@@ -97,6 +93,7 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
             raise InputError(doubt) from None
         raise
     schema = replace(schema, key=tuple(_key_mode(table, name, sample, options) for name in options.key or ()))
+    schema = replace(schema, flaw=table.stored.lake() or _utc_clock(table.stored, [*named, *key], options))
     if (options.since or options.until) and not schema.dated_mode:
         raise InputError(
             f"{table.path}: --since and --until need a mode that is made from dates or timestamps"
@@ -108,15 +105,15 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     return schema
 
 
-def _refuse_utc_clocks(table: Table, names: list[str]) -> None:
+def _utc_clock(table: Table, names: list[str], options: InputOptions) -> str | None:
     """A zone's offset depends on the date, and a column of dates beside them may be local or UTC's."""
     for name in names:
-        if name in table.types and table.is_utc_clock(name):
-            raise InputError(
-                f"{table.path}, column {name!r}: these times of day are marked as UTC, and cannot be put on "
-                "the local clock. Store timestamps or local times; or say --timezone UTC to take them as "
-                "they are stored"
+        if name in table.types and table.is_utc_clock(name) and options.timezone != "UTC":
+            return (
+                f"the times of day in column {name!r} are marked as UTC, and cannot be put on the local "
+                "clock. Store timestamps or local times; or fit them as they are stored, with --timezone UTC"
             )
+    return None
 
 
 def _refuse_unusable(table: Table, name: str, cells: pa.Array, *, is_value: bool) -> None:

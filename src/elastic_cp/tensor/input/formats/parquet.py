@@ -74,8 +74,8 @@ class ParquetTable(Table):
         except msgspec.DecodeError as error:
             raise InputError(f"{self.path}: bad {RANGES_KEY.decode()} metadata ({error})") from None
 
-    def refuse_lake(self) -> None:
-        lakes.refuse_by_footer(self.path, self._footer, self._schema)
+    def lake(self) -> str | None:
+        return lakes.shown_by_footer(self.path, self._footer, self._schema)
 
     def is_utc_clock(self, name: str) -> bool:
         return pa.types.is_time(self.types[name]) and self._stored_names[name] in utc_clocks(self._footer)

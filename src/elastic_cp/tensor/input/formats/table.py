@@ -69,9 +69,9 @@ class Table(ABC):
         """A piece's rows, if it is known without reading them that none falls on these dates. Otherwise 0."""
         return 0
 
-    def refuse_lake(self) -> None:
-        """Raises InputError if the file itself shows that it is of a table that keeps superseded rows."""
-        return
+    def lake(self) -> str | None:
+        """Why not to read a file which shows that it is of a table that keeps superseded rows."""
+        return None
 
     def is_utc_clock(self, name: str) -> bool:
         """Whether a column holds times of day in UTC."""
