@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.prediction import splitting
+from elastic_cp.model.training.slice_rows import cells_of
 from tests.model.inprocess import Partitioned
 
 
@@ -14,7 +15,7 @@ def block(request):
 
 def dense(block):
     values = np.zeros(block.sizes)
-    values[tuple(splitting.cells_of(block))] = block.values
+    values[tuple(cells_of(block))] = block.values
     return values
 
 

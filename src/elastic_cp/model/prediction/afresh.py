@@ -10,13 +10,13 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Verdict
-from elastic_cp.model.prediction.splitting import margins_of
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.search import samples, tournament
 from elastic_cp.model.search.searcher import Searcher, make_searcher
 from elastic_cp.model.training.center import initial_rows, merge
 from elastic_cp.model.training.replica import make_replica
+from elastic_cp.model.training.slice_rows import margins_of
 
 EXCHANGES, MORE_EXCHANGES = 20, 8
 """From a trial's rows, and from those of a fit to nearly the same values."""

@@ -25,9 +25,7 @@ from elastic_cp.model.prediction.smoothing import (
 from elastic_cp.model.prediction.splitting import (
     Fit,
     Held,
-    cells_of,
     is_full,
-    margins_of,
     with_values,
 )
 from elastic_cp.model.problem import Problem
@@ -36,6 +34,7 @@ from elastic_cp.model.solvers import faint
 from elastic_cp.model.training.general import GeneralReplica
 from elastic_cp.model.training.poisson import TINY
 from elastic_cp.model.training.replica import refit_private
+from elastic_cp.model.training.slice_rows import cells_of, margins_of
 
 MOST_FILLINGS, SETTLED = 12, 0.02
 """A filling has settled when it moves by less than this part of its distance from the held values."""

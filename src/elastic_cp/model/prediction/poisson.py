@@ -8,10 +8,10 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.prediction.estimate import Estimate, chosen_noise, scatter
 from elastic_cp.model.prediction.smoothing import blended, is_sparse, smoothed_mix
-from elastic_cp.model.prediction.splitting import Fit, Held, margins_of, without
+from elastic_cp.model.prediction.splitting import Fit, Held, without
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.poisson import TINY
-from elastic_cp.model.training.slice_rows import expected_counts
+from elastic_cp.model.training.slice_rows import expected_counts, margins_of
 
 INFLUENCE = (2, 1.5)
 """A row is a sum of counts' parts, and each has drawn the row's other counts to its own components too. So a

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.training.slice_rows import selected, slice_of_entries
+from elastic_cp.model.training.slice_rows import cells_of, selected
 
 FOLDS = 20
 """Without a tenth, a week of trips predicts up to 0.02 worse than with it."""
@@ -93,17 +93,6 @@ def with_values(block: Block, held: Held, values: Array) -> Block:
 
 def without(block: Block, held: Held) -> Block:
     return with_values(block, held, held.whole - held.x)
-
-
-def cells_of(block: Block, entries: Array | slice = slice(None)) -> list[Array]:
-    cells = list(block.indices[entries].T)
-    cells.insert(block.slice_mode, slice_of_entries(block)[entries])
-    return cells
-
-
-def margins_of(block: Block) -> list[Array]:
-    sizes = np.abs(block.values, dtype=np.float64)
-    return [np.bincount(at, sizes, rows) for at, rows in zip(cells_of(block), block.sizes, strict=True)]
 
 
 def _held(block: Block, entries: Array, x: Array, stands_for: Array, are_events: bool) -> Held:

@@ -21,9 +21,10 @@ from elastic_cp.model.search.alternating import AlternatingSearcher
 from elastic_cp.model.search.grouping import Grouping
 from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample
 from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.solvers.drowning import hubs_hide_patterns
 from elastic_cp.model.solvers.faint import FAINT, most_are_faint
 from elastic_cp.model.solvers.units import ridge_for_counts
-from elastic_cp.model.training.slice_rows import slice_totals
+from elastic_cp.model.training.slice_rows import margins_of, slice_totals
 
 INNER = Inner(8, 0.05)
 MEMORY_PER_ROW = 5
@@ -57,19 +58,19 @@ class AnnealingSearcher:
         self._null = float(nulls.sum())
         x = validation.values[validation.values > 0].astype(np.float64)
         unexplained = (self._null - x @ (1 - np.log(x))) / (x.sum() + 1e-30)
-        self._common.contrast = self._contrast = float(np.clip(unexplained, 1e-9, 1))
-        self._plain = _Oven(problem, Grouping(training, margins, None), self._contrast)
+        self._common.contrast = self.contrast = float(np.clip(unexplained, 1e-9, 1))
+        self._plain = _Oven(problem, Grouping(training, margins, None), self.contrast)
         self._scoring_memory = 2 * self._plain.memory
         self._alternating = None
         may_be_faint = len(x) and len(training.values) and unexplained < FAINT
-        if may_be_faint and most_are_faint(validation, 1.0, nulls):
+        if may_be_faint and most_are_faint(validation, 1.0, nulls) and not _seems_faint(validation):
             self._alternating = AlternatingSearcher(problem, training, validation, margins)
 
     @functools.cached_property
     def _grouped(self) -> "_Oven":
         plain = self._plain.rows
         random = np.random.default_rng([self._problem.settings.seed, len(plain.sample.values)])
-        return _Oven(self._problem, Grouping(plain.sample, plain.margins, random), self._contrast)
+        return _Oven(self._problem, Grouping(plain.sample, plain.margins, random), self.contrast)
 
     def run(
         self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
@@ -80,7 +81,7 @@ class AnnealingSearcher:
         oven = self._grouped if trial.grouped else self._plain
         random, rank = np.random.default_rng(trial.seed), self._problem.settings.rank
         cool, oven.effort = min(trial.heat or COOL, COOL), min(1 + trial.generation, MOST_EFFORT)
-        oven.precision = self._contrast
+        oven.precision = self.contrast
         if parent is None:
             counts = oven.train(oven.random_counts(rank, random), MEMORIES, trial.heat, stopped)
         else:
@@ -88,7 +89,7 @@ class AnnealingSearcher:
             counts = oven.rows.summed([np.where(np.isnan(rows), share, rows) for rows, share in pairs])
         counts, misfits, gain = oven.surveyed(counts)
         # Where the contrast is mostly noise, rows move as slowly as the patterns are weak.
-        self._common.precision = oven.precision = min(self._contrast, max(math.sqrt(abs(gain)), 0.05))
+        self._common.precision = oven.precision = min(self.contrast, max(math.sqrt(abs(gain)), 0.05))
         if not trial.heat:
             # Training adapts them to a change, but its short memory also forgets what they knew.
             both = counts, oven.train(counts, MEMORIES, cool, stopped)
@@ -114,6 +115,11 @@ class AnnealingSearcher:
         return self._null - float(losses.sum()), [
             each / column_sums(each).astype(np.float32) for each in rows
         ]
+
+
+def _seems_faint(sample: Block) -> bool:
+    margins = margins_of(sample)
+    return hubs_hide_patterns(sample, margins, float(margins[0].sum()))
 
 
 class _Oven:

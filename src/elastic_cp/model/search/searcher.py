@@ -12,6 +12,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.alternating import AlternatingSearcher
 from elastic_cp.model.search.annealing import AnnealingSearcher
+from elastic_cp.model.search.hubs import AroundHubs, hubs_in
 from elastic_cp.model.search.newcomers import has_newcomers
 from elastic_cp.model.search.overgrowing import OvergrowingSearcher
 from elastic_cp.model.search.restarting import RestartingSearcher
@@ -40,8 +41,12 @@ def make_searcher(problem: Problem, training: Sample, validation: Sample, margin
     general = OvergrowingSearcher if loss_of(problem).signed else RestartingSearcher
     kind = AnnealingSearcher if searches_as_poisson(problem) else general
     searcher: Searcher = kind(problem, training, validation, margins)
+    may_hide = isinstance(searcher, AnnealingSearcher) and searcher.contrast < 1 < problem.settings.rank
+    if may_hide and len(validation.block.values) and (hubs := hubs_in(margins)):
+        searcher = _BothWays(searcher, AroundHubs(problem, training, validation, margins, hubs).rows)
     if training.lighter is not None:
-        searcher = _BothWays(searcher, kind(problem, training.lightened(), validation.lightened(), margins))
+        lightened = kind(problem, training.lightened(), validation.lightened(), margins)
+        searcher = _BothWays(searcher, lambda *arguments: lightened.run(*arguments)[1])
     return _MakingRoom(searcher, margins, loss_of(problem).nonnegative) if problem.warm else searcher
 
 
@@ -72,12 +77,16 @@ class _Declining:
 
 
 class _BothWays:
-    """Beside giants with patterns of their own: a trial at their true weight, and one with them scaled down.
+    """Beside giant slices or hubs: a trial at their true weight, and one in which they count for less.
 
     The loss at the true weight chooses.
     """
 
-    def __init__(self, true: Searcher, lightened: Searcher) -> None:
+    def __init__(
+        self,
+        true: Searcher,
+        lightened: Callable[[Trial, list[Array] | None, Callable[[], bool]], list[Array]],
+    ) -> None:
         self._true, self._lightened = true, lightened
 
     def run(
@@ -86,7 +95,7 @@ class _BothWays:
         found = self._true.run(trial, parent, stopped)
         if not trial.heat:
             return found
-        _, rows = self._lightened.run(trial, parent, stopped)
+        rows = self._lightened(trial, parent, stopped)
         return max(found, self._true.run(replace(trial, heat=0.0), rows, stopped), key=itemgetter(0))
 
 

@@ -18,18 +18,49 @@ DWARFED = 1e-5
 LEAST_DEVIANCE = 2e-7
 """The null model's, for each count. Beside a giant, fits end up to 1% short at this, and 35% at a tenth."""
 SWAMPED = 0.1
-"""Of all counts. A label is a giant if the others hold less, and the null model's deviance is less too."""
+"""Of all counts. A few labels of a mode are hubs if they leave the others less."""
+MOST_HUBS = 16
+LEAST_GAP = 4.0
+"""The smallest hub over the largest of the other labels."""
 LEAST_REST = 3e-4
-"""Of all counts. Where a giant label leaves the others less, the search loses their patterns."""
+"""Of all counts. Where hubs leave the others less, the floor of the kernel's rows covers their patterns."""
 DEVIATIONS = 3.0
 """By which a pattern stands out of the counts' noise."""
 CHUNK = 1 << 20
 
 
-def rest_beside_largest(problem: Problem, margins: Sequence[Array], mode: int) -> float:
-    """The part of all counts that the block's largest label of this mode leaves, or 1 if it has no others."""
-    rest = 1 - float(margins[mode].max(initial=0)) / problem.totals.absolute
-    return max(rest, 0.0) if problem.shape[mode] > 1 else 1.0
+def hubs_among(margin: Array) -> Array:
+    """The labels above the widest gap in these margins, the largest first, if they are hubs."""
+    if len(margin) < 2 or MOST_HUBS * margin.max() < margin.sum():
+        return np.zeros(0, np.int64)
+    order = np.argsort(-margin)[: min(int(np.count_nonzero(margin)) // 2, MOST_HUBS) + 1]
+    sizes = margin[order]
+    gaps = sizes[:-1] / sizes[1:] * (np.cumsum(sizes[:-1]) > (1 - SWAMPED) * margin.sum())
+    return order[: gaps.argmax() + 1 if gaps.max(initial=0) > LEAST_GAP else 0]
+
+
+def rest_beside_hubs(margin: Array) -> float:
+    """The part of these margins that is not their hubs'."""
+    hubs = hubs_among(margin)
+    return float(np.delete(margin, hubs).sum() / margin.sum()) if len(hubs) else 1.0
+
+
+def hubs_hide_patterns(block: Block, margins: Sequence[Array], total: float) -> bool:
+    """Whether it is only for the hubs' counts that so little is to be explained for each count."""
+    shared = (mode for mode in range(len(margins)) if mode != block.slice_mode)
+    return any(_hidden_labels(block, margins, total, mode).any() for mode in shared)
+
+
+def _hidden_labels(block: Block, margins: Sequence[Array], total: float, mode: int) -> Array:
+    """True at the labels beside this mode's hubs, if they have most of what there is to explain."""
+    light = np.ones(len(margins[mode]), bool)
+    light[hubs_among(margins[mode])] = False
+    if light.all():
+        return ~light
+    deviances, counts = null_deviances(block, margins, total, mode), _null_totals(margins, total, mode)
+    return light & bool(
+        deviances[light].sum() > max(deviances[~light].sum(), 10 * FAINT * counts[light].sum())
+    )
 
 
 def is_drowned(problem: Problem, block: Block, margins: Sequence[Array]) -> bool:
@@ -50,13 +81,11 @@ def is_drowned(problem: Problem, block: Block, margins: Sequence[Array]) -> bool
 
 def _is_drowned_by_label(problem: Problem, block: Block, margins: Sequence[Array], mode: int) -> bool:
     """Whether this mode's other labels have next to no counts, and yet most of what there is to explain."""
-    if rest_beside_largest(problem, margins, mode) >= LEAST_REST:
+    total = problem.totals.absolute
+    if problem.grid[mode] * rest_beside_hubs(margins[mode]) >= LEAST_REST:
         return False
-    deviances = null_deviances(block, margins, problem.totals.absolute, mode)
-    light = margins[mode] < margins[mode].max()
-    counts = margins[mode][light].sum() * problem.grid[mode] / problem.blocks
-    is_at_stake = deviances[light].sum() > max(deviances[~light].sum(), 10 * FAINT * counts)
-    return bool(is_at_stake) and not _is_noise(block, margins, problem.totals.absolute, mode, light)
+    light = _hidden_labels(block, margins, total, mode)
+    return bool(light.any()) and not _is_noise(block, margins, total, mode, light)
 
 
 def _is_noise(block: Block, margins: Sequence[Array], total: float, mode: int, labels: Array) -> bool:

@@ -20,7 +20,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
 from elastic_cp.model.solvers import faint
-from elastic_cp.model.solvers.drowning import SWAMPED, is_drowned, rest_beside_largest
+from elastic_cp.model.solvers.drowning import SWAMPED, hubs_hide_patterns, is_drowned, rest_beside_hubs
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.groups import Groups
@@ -179,7 +179,7 @@ class PoissonReplica:
             self._kernel.set_inner(inner, self._ridge)
         else:
             self._kernel.set_slices(start.own, start.exposure, own)
-            self._kernel.set_inner(REPLICATED_INNER)
+            self._kernel.set_inner(REPLICATED_INNER._replace(floor=REPLICATED_INNER.floor * self._lift))
 
     def _gauge(self, center: Start, own: Array) -> Gauge:
         slices = self._groups.slices
@@ -211,8 +211,12 @@ class PoissonReplica:
 
     @functools.cached_property
     def _is_faint(self) -> bool:
-        """Whether most slices are too near the null model for the kernel, and not just a giant."""
-        return self._is_below_float32 and faint.most_are_faint(self._block, self._unit, self._rough_nulls)
+        """Whether most slices are too near the null model for the kernel, and not just giants or hubs."""
+        return (
+            self._is_below_float32
+            and faint.most_are_faint(self._block, self._unit, self._rough_nulls)
+            and not hubs_hide_patterns(self._block, self._margins, self._problem.totals.absolute)
+        )
 
     @property
     def _is_below_float32(self) -> bool:
@@ -230,11 +234,11 @@ class PoissonReplica:
 
     @functools.cached_property
     def _lift(self) -> float:
-        """Of the floors, which are parts of a private row's mean. Beside a giant label, that mean is the
-        giant's, and would swamp the row's other entries. Nor are those negligible.
+        """Of the floors, which are parts of a slice's mean entry. Beside hubs, that mean is
+        theirs, and would swamp the row's other entries. Nor are those negligible.
         """
-        rest = min(rest_beside_largest(self._problem, self._margins, mode) for mode in self._shared_modes)
-        return rest if self._private and rest < SWAMPED and self._contrast < SWAMPED else 1.0
+        rest = min(rest_beside_hubs(self._margins[mode]) for mode in self._shared_modes)
+        return rest if rest < SWAMPED and self._contrast < SWAMPED else 1.0
 
     @functools.cached_property
     def _nulls(self) -> Array:

@@ -41,6 +41,17 @@ def slice_of_entries(block: Block) -> Array:
     return np.repeat(np.arange(len(block.starts) - 1), np.diff(block.starts))
 
 
+def cells_of(block: Block, entries: Array | slice = slice(None)) -> list[Array]:
+    cells = list(block.indices[entries].T)
+    cells.insert(block.slice_mode, slice_of_entries(block)[entries])
+    return cells
+
+
+def margins_of(block: Block) -> list[Array]:
+    sizes = np.abs(block.values, dtype=np.float64)
+    return [np.bincount(at, sizes, rows) for at, rows in zip(cells_of(block), block.sizes, strict=True)]
+
+
 def selected(block: Block, kept: Array) -> Block:
     """The same slices, with only the entries for which `kept` is true."""
     starts = np.concatenate([[0], np.cumsum(kept)])[block.starts]
