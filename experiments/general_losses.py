@@ -11,7 +11,7 @@ import numpy as np
 
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search import samples
-from elastic_cp.model.solvers import choice, log_link, multiplicative, pooled, squares
+from elastic_cp.model.solvers import log_link, multiplicative, robust
 from elastic_cp.model.training import consensus
 from elastic_cp.model.training import general as general_replica
 from tests.model.inprocess import Job, Partitioned
@@ -22,7 +22,7 @@ def without_momentum():
 
 
 def without_slice_momentum():
-    multiplicative.MultiplicativeSteps.fine_step = squares.SparseHuberSteps.fine_step = 0.0
+    multiplicative.MultiplicativeSteps.fine_step = robust.SparseHuberSteps.fine_step = 0.0
 
 
 def with_nonzeros_in_the_sample():
@@ -35,19 +35,13 @@ def with_nonzeros_in_the_sample():
     multiplicative.MultiplicativeSteps.begin = begin_unstratified
 
 
-def without_pools():
-    choice.PooledLogLinkSteps = log_link.SampledLogLinkSteps
-
-
 VARIANTS = {
     "default": lambda: None,
     "no-momentum": without_momentum,
     "no-slice-momentum": without_slice_momentum,
     "no-search": lambda: setattr(samples, "is_searched", lambda problem: False),
     "no-tilts": lambda: setattr(consensus.Consensus, "propose", lambda *_: None),
-    "short-shared-steps": lambda: setattr(choice, "can_converge", lambda problem: False),
-    "no-pools": without_pools,
-    "no-jolt-guard": lambda: delattr(pooled.PooledLogLinkSteps, "extrapolate_slices"),
+    "no-jolt-guard": lambda: delattr(log_link.LogLinkSteps, "extrapolate_slices"),
     "small-fine-batches": lambda: setattr(general_replica, "FINE_ENTRIES_PER_ROW", 0),
     "nonzeros-in-sample": with_nonzeros_in_the_sample,
 }

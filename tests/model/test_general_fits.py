@@ -92,7 +92,8 @@ def test_any_shape_grid_and_rank_beats_the_null_model(name, shape, grid, slice_m
     job = fitted(
         data, grid, slice_mode=slice_mode, rank=rank, loss=name, most_exchanges=12 if rank == 256 else 40
     )
-    assert job.fit() > (0.8 if rank == 256 else 0)
+    most = 0.5 if loss_named(name).log_link else 0.8  # Its prior keeps a log link from memorising.
+    assert job.fit() > (most if rank == 256 else 0)
 
 
 @pytest.mark.parametrize("name", ["gaussian", "bernoulli-odds", "huber", "poisson-log", "beta"])
@@ -184,8 +185,14 @@ def test_the_gauge_tells_the_loss_over_every_cell(name, listed, monkeypatch):
     _, data = planted("poisson", (150, 40, 20), 3, mean=0.15)
     job = Job(partitioned(data, (1, 2, 1)), Settings(rank=4, loss=name), searchers=0).run(20)
     gauges = [each.train(Plan(), job.read(n), bool)[1].gauge for n, each in enumerate(job.replicas)]
+    prior = sum(
+        each._steps.prior_costs(each._working_copy(job.read(n))[0]).sum()
+        for n, each in enumerate(job.replicas)
+    )
     gauged = sum(gauge.loss for gauge in gauges) * unit_of(job.problem) ** (loss_named(name).degree or 0)
-    assert gauged == pytest.approx(total_loss(name, data, job.factors()), rel=1e-5 if listed else 0.02)
+    assert gauged - prior == pytest.approx(
+        total_loss(name, data, job.factors()), rel=1e-5 if listed else 0.02
+    )
     for gauge in gauges:
         assert gauge.groups.sum(axis=1) == pytest.approx(gauge.null - gauge.loss)
 

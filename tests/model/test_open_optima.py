@@ -46,11 +46,3 @@ def test_no_512th_gains_a_quarter_more_under_huber():
         drawn = suite.riders(np.random.default_rng(seed), 1000, (40, 24), 12, 10)
         settings = Settings(rank=4, seed=seed, loss="huber", method="sync")
         assert worst_group(drawn, settings, 3) <= suite.MOST_GROUP_GAIN
-
-
-@pytest.mark.xfail(strict=True, reason="the optimum is at infinity, and the sampled steps swing on the way")
-def test_a_log_link_comes_to_rest_on_riders_of_three_taps():
-    drawn = suite.riders(np.random.default_rng(0), 600, (200, 24), 8, 3, spread=0.05, mixing=0.05)
-    tensor = Partitioned(drawn.coords, drawn.values, drawn.shape, (2, 1, 1))
-    job = Job(tensor, Settings(rank=16, loss="poisson-log"), entry_s=1e-5, searchers=0)
-    assert job.run(60).verdict is Verdict.CONVERGED

@@ -7,9 +7,9 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.solvers import steps
 from elastic_cp.model.solvers.absent import Sampler
+from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.linear import conjugate_gradients
 from elastic_cp.model.solvers.pool import Pool, other_gradients
-from elastic_cp.model.solvers.pooled import PooledLogLinkSteps
 from tests.model.inprocess import Job
 from tests.model.planted import fitted, full, partitioned, planted
 
@@ -24,7 +24,7 @@ def test_pools_stand_for_every_cell(name, draws, pools, tolerance):
     sampler = Sampler([np.abs(other[:, :1]) + 0.3 for other in others], random)
     sums = []
     for _ in range(pools):
-        pool = Pool(*sampler.draw(np.ones((1, 1), np.float32), np.array([draws])), others, loss)
+        pool = Pool.of_draws(*sampler.draw(np.ones((1, 1), np.float32), np.array([draws])), others, loss)
         costs, slopes = pool.evaluate(rows)
         pool.add(slopes, rows)
         sums.append([costs, pool.slice_gradient(slopes), next(other_gradients([pool], others))[0]])
@@ -73,7 +73,8 @@ def begun_steps():
     _, data = planted("poisson", (6, 2, 2), 3, mean=1.0)
     tensor = partitioned(data, (1, 1, 1))
     random = np.random.default_rng(0)
-    kind = PooledLogLinkSteps(loss_named("poisson-log"), 0.0, tensor.blocks[0], 1, random, tensor.margins[1:])
+    problem = tensor.problem(Settings(rank=3, loss="poisson-log"))
+    kind = steps_for(problem, 0, tensor.blocks[0], tensor.block_margins(0))
     kind.begin([random.random((2, 3), np.float32) for _ in range(2)])
     return kind
 

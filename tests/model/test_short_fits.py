@@ -11,10 +11,8 @@ from elastic_cp.model.training.budget import Budget, share_after_search
 from elastic_cp.model.training.general import GeneralReplica
 from tests.model.inprocess import Job, Partitioned
 
-SLOW_REFIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slice's row needs many rounds")
 
-
-@pytest.mark.parametrize(("passes", "rounds"), [(0, 8), (1, 8), pytest.param(1, 1, marks=SLOW_REFIT)])
+@pytest.mark.parametrize(("passes", "rounds"), [(0, 8), (1, 8), (1, 1)])
 def test_a_log_link_that_is_stopped_after_one_pass_has_most_of_its_fit(monkeypatch, passes, rounds):
     """Its search is stopped after so many passes, each refit after so many rounds, and training at once."""
     random, drawn = np.random.default_rng(0), []

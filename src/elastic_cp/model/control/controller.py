@@ -33,10 +33,10 @@ from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.solvers.choice import can_converge
 from elastic_cp.model.solvers.steps import LEAST_STEP, are_listed
 from elastic_cp.model.training.budget import REFIT_SHARE, first_share
 from elastic_cp.model.training.groups import gauged_part
+from elastic_cp.model.training.merging import center_rate
 
 FORMAT = 2
 REPLICATED_STARTING_STEPS = 8
@@ -123,7 +123,6 @@ class Controller:
         self._ungauged = math.inf
         """Passes."""
         self._spread = 0.0
-        self._can_converge = can_converge(problem)
         self._doubt: str | None = None
         self._stopping = False
         self._limit_s = self._deadline = math.inf
@@ -150,14 +149,14 @@ class Controller:
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
         if tally.drowned:
-            self._can_converge, self._doubt = False, DROWNED
+            self._doubt = DROWNED
         is_out_of_time = self._is_out_of_time(tally, now)
         self._stopping |= is_out_of_time
         if done.final and done.gauge:
             self._gauges.record(tally, gauged=True)
             self._memory.guessed = False
             if (is_at_rest := self._gauges.residual <= 1) or self._stopping:
-                self._memory.stage, self._memory.converged = Stage.FINISH, is_at_rest and self._can_converge
+                self._memory.stage, self._memory.converged = Stage.FINISH, is_at_rest and not self._doubt
         if done.final and self.stage is Stage.FINISH:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
             return Decision(rule=rule, plan=done, verdict=verdict, doubt=self._doubt)
@@ -251,7 +250,7 @@ class Controller:
                 memory.step /= 2
                 gauges.restart()
         elif (residual := gauges.residual) <= 1 and memory.whole > 1:  # A share can miss a few busy slices.
-            memory.stage, memory.converged = Stage.FINISH, self._can_converge
+            memory.stage, memory.converged = Stage.FINISH, not self._doubt
         elif math.isfinite(residual):
             self._status["residual"] = residual
 
@@ -299,8 +298,7 @@ class Controller:
     def _rule(self, tally: Tally) -> Rule:
         plan, problem = self.plan, self._problem
         if not self._loss.by_counts:
-            tied = self._settings.method == "tied" and not plan.refit
-            return Rule(rate=min(1.0, plan.pull * problem.blocks) if tied else 1.0)
+            return Rule(rate=center_rate(problem, plan))
         if plan.refit:
             return Rule(anew=True)
         before = np.zeros(self._settings.rank) if plan.anew or self._mass is None else self._mass
@@ -314,7 +312,7 @@ class Controller:
         if self.stage is not Stage.TRAIN:
             return self._refit_plan(final=self.stage is Stage.FINISH)
         # Only counts can be kept up block by block. Other steps add up to the right one only all together.
-        waits = first or settings.method in ("sync", "average")
+        waits = first or settings.method in ("sync", "average") or self._loss.log_link
         waits |= settings.method == "elastic" and not self._loss.by_counts
         gauge = self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1
         if gauge:

@@ -2,9 +2,9 @@
 
 Start at `steps.py`, which says what a replica asks of a kind of step.
 
-    the kinds of step    choice, multiplicative, large_odds, newton, squares, robust, log_link, pooled
+    the kinds of step    choice, multiplicative, large_odds, newton, squares, robust, log_link
     what they walk over  chunks, cells, absent, pool
-    mathematics          arithmetic, linear, units, thresholds
+    mathematics          arithmetic, linear, prior, units, thresholds
     for faint patterns   faint, faint_steps
 
 Throughout, `rows` are rows of the slice mode, and `others` holds the rows of each other mode.

@@ -1,7 +1,5 @@
 """Chooses the kind of local step that suits a loss and a block. docs/losses.md has the table."""
 
-import math
-
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
@@ -10,23 +8,12 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers import faint
 from elastic_cp.model.solvers.faint_steps import FaintSteps
 from elastic_cp.model.solvers.large_odds import LARGE_ODDS, LargeOddsSteps
-from elastic_cp.model.solvers.log_link import LogLinkSteps, SampledLogLinkSteps
+from elastic_cp.model.solvers.log_link import LogLinkSteps
 from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
-from elastic_cp.model.solvers.pooled import PooledLogLinkSteps, TiltedLogLinkSteps
 from elastic_cp.model.solvers.robust import ListedHuberSteps, SparseHuberSteps
 from elastic_cp.model.solvers.squares import ExactGaussianSteps, GaussianSteps
-from elastic_cp.model.solvers.steps import JOINT_PACE, Steps, are_listed, lists_its_cells
+from elastic_cp.model.solvers.steps import JOINT_PACE, Steps, lists_its_cells
 from elastic_cp.model.solvers.units import ridge_in_units, thinning, values_unit
-
-
-def can_converge(problem: Problem) -> bool:
-    """Not where a log link needs tilts (`training/consensus.py`), under the one method that has none."""
-    return not (problem.settings.method == "tied" and _shares_sparse_slices(problem))
-
-
-def _shares_sparse_slices(problem: Problem) -> bool:
-    sparse = not are_listed(problem.shape, problem.totals.nnz)
-    return loss_named(problem.settings.loss).log_link and sparse and not problem.has_private_slices
 
 
 def _is_faint(problem: Problem, block: Block, margins: list[Array]) -> bool:
@@ -67,15 +54,4 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
         assert isinstance(loss, Huber)
         return (ListedHuberSteps if listed else SparseHuberSteps)(loss, *common, unit)
     assert isinstance(loss, PoissonLog)
-    if listed and not _shares_sparse_slices(problem):
-        return LogLinkSteps(loss, *common)
-    modes = sorted(range(len(margins)), key=lambda mode: mode != block.slice_mode)
-    others = [margins[mode] for mode in modes[1:]]
-    if private:
-        return PooledLogLinkSteps(loss, *common, others)
-    if not (can_converge(problem) and _shares_sparse_slices(problem)):
-        return SampledLogLinkSteps(loss, *common, others)
-    tilted = TiltedLogLinkSteps(loss, *common, others)
-    cells, mean = math.prod(problem.shape), problem.totals.total / problem.totals.nnz
-    tilted.mean_cells = [(margins[mode] + mean) * (problem.shape[mode] / cells / unit) for mode in modes]
-    return tilted
+    return LogLinkSteps(loss, problem, block, margins, random)

@@ -25,6 +25,13 @@ class Chunk(msgspec.Struct, frozen=True, eq=False):
     first: int
     """The first slice's number in the block."""
 
+    def part(self, run: slice) -> "Chunk":
+        starts = self.nonzeros.starts[run.start : run.stop + 1]
+        held = slice(starts[0], starts[-1])
+        return Chunk(
+            Cells(starts - starts[0], self.nonzeros.indices[held]), self.x[held], self.first + run.start
+        )
+
 
 class Chunker:
     def __init__(self, block: Block, rank: int, unit: float, listed: bool) -> None:

@@ -1,60 +1,191 @@
 """Local steps for the losses whose model is a logarithm: of a rate, or of odds.
 
-Their curvature grows exponentially with the model, so a step that looks small on average can make a few
-cells cost more than all the rest. Every step here is therefore bounded by what it does at the extremes.
+A slice's rates gather on a few cells, which its own few draws would seldom meet, and its Hessian is unlike
+any other's. So a run of slices shares one large pool of cells, where the model is a matrix product. A block
+that is small or nearly dense has all its cells in the pool. The Hessian is taken from the nonzeros, which lie
+where the rates do, and solved with by conjugate gradients. `prior.py` keeps the optimum finite.
 """
 
 import math
 from collections.abc import Sequence
+from itertools import chain
 
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import PoissonLog
-from elastic_cp.model.solvers.arithmetic import all_but_each, row_chances
-from elastic_cp.model.solvers.chunks import Chunk
-from elastic_cp.model.solvers.newton import NewtonSteps, Term
-from elastic_cp.model.solvers.steps import NO_VALUE
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.solvers.absent import EveryCell, Sampler
+from elastic_cp.model.solvers.arithmetic import row_chances, row_dots
+from elastic_cp.model.solvers.cells import Cells
+from elastic_cp.model.solvers.chunks import ENTRIES_PER_LABEL, Chunk, other_sizes
+from elastic_cp.model.solvers.linear import conjugate_gradients
+from elastic_cp.model.solvers.newton import NewtonSteps, System, Term
+from elastic_cp.model.solvers.pool import Pool, other_gradients
+from elastic_cp.model.solvers.prior import Prior
+from elastic_cp.model.solvers.steps import LEAST_STEP, NO_VALUE
+from elastic_cp.model.solvers.units import ridge_in_units
 
-LARGEST_SLICE_CHANGE = 2.0
-"""Of the model at any cell that a slice's step looks at."""
-EXTREME_DEVIATIONS = 3.0
-SAMPLED_SLICE_STEP = 0.3
 EXTREME_SHARE = 0.3
 """The share of draws that go to the components' extremes. The rest follow the margins."""
-LARGEST_SLOPE = 1000.0
-"""In mean values: what one drawn cell may add to the gradient of a row that many slices share."""
 LEVEL_ROUNDS = 3
 """With a ridge, the best way to spread a level over the components depends on that level."""
+POOL_SLICES = 128
+POOL_DRAWS_PER_ENTRY = 48
+"""Of the mean slice."""
+LEAST_POOL_DRAWS = (256, 2048)
+"""In a tensor with many slices, and in one with few."""
+AFFORDABLE_CELLS = 1 << 23
+"""Slices times draws, which decides between those."""
+MOST_OWN_CELLS = 1024
+"""Nonzeros of its shortest slices that a pool always holds. Such a slice's rates gather on its own cells.
+Were they seldom drawn, every step between would raise them further."""
+MOST_CAUTIOUS_POOLS = 8
+"""When the loss has risen, the least pool grows up to so many times, since shorter steps leave its noise."""
+MOST_POOL_NUMBERS = 1 << 21
+"""Bounds draws times rank."""
+ITERATIONS = 3
+"""Of conjugate gradients."""
+SHORTER_STEPS = (0.3, 0.09, 0.0)
+FULL_REFIT_POOLS, FULL_REFIT_STEP = (1, 1, 1, 2, 2, 4, 8, 8), 0.5
+"""A period that only refits can afford pools so many times as large, round by round, and so longer steps.
+New rows are too far off to mind a small pool's noise, which would spoil trained ones (journal/limits.md)."""
+EXAMPLES, EXAMPLE_POOLS = 200, (1,) * 8 + (2, 4)
+"""Slices that are solved first, for the others to start from, and the pools of their rounds."""
+JOLT = 4.0
+"""A slice whose last move changed its model this many times as much as the median's has no momentum."""
+HOT = 10.0
+"""A slice that costs this many times its best level row is moved toward that, by `COOLING` at a time."""
+COOLING = 0.15
+MOST_COOLINGS = 20
+UNSEEN_ROWS = 0.05
+"""Of a typical size in every component, which a layer is taken to have beside its own."""
+LARGEST_ODDS_COST = 4.0
+"""For each 1 in a slice: a cell that is nearly sure to be 1 would cost much if it were absent."""
 
 
 class LogLinkSteps(NewtonSteps):
-    """For a block that lists all its cells."""
-
     _loss: PoissonLog
-    pace = 0.5
-    momentum = 0.0
-    change_per_pass = 4.0
-    """The most at a row's most extreme cell. A slice is not refitted to such a change for a whole pass."""
+    pace = replicated_pace = 1.0
+    momentum = 0.9
+    fine_step = LEAST_STEP
+    damping = 1e-3
+    _caution = 1.0
+
+    def __init__(
+        self,
+        loss: PoissonLog,
+        problem: Problem,
+        block: Block,
+        margins: Sequence[Array],
+        random: np.random.Generator,
+    ) -> None:
+        """`margins` are by mode, for the block's rows."""
+        super().__init__(loss, ridge_in_units(problem), block, problem.blocks, random)
+        modes = sorted(range(len(margins)), key=lambda mode: mode != block.slice_mode)
+        self._tensor_slices = max(1, block.sizes[block.slice_mode] * problem.blocks)
+        self._chances = [row_chances(margins[mode]).astype(np.float32) for mode in modes[1:]]
+        self._prior = Prior(problem, [margins[mode] for mode in modes[1:]])
+        self._whole_slice = EveryCell(other_sizes(block)).cells(1) if self.listed else None
+        self._mean_value = problem.totals.total / problem.totals.nnz / loss.unit
+        self.mean_cells = [
+            (margins[mode] / loss.unit + self._mean_value) * (problem.shape[mode] / math.prod(problem.shape))
+            for mode in modes
+        ]
+        self.noisy, self._private = not self.listed, problem.has_private_slices
+        if not self._private:
+            # One block in many may know of a slice's steepest direction. A firm hold lets its tilt keep up.
+            self.exact, self.momentum, self.slice_prior = True, 0.8, 10.0
+
+    def adapt(self, worse: bool, caution: float) -> None:
+        super().adapt(worse, caution)
+        self._caution = caution
 
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)
+        self._prior.begin(others)
+        self._examples: tuple[Array, Array] | None = None
         self._extremes = [np.abs(other).max(axis=0) + np.float32(1e-20) for other in others]
+        self._added: list[tuple[Chunk, Array]] = []
 
-    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        if not rows.any():
-            rows = self._level_rows(chunk)
-        return super().refit(chunk, rows, step)
+    def prior_costs(self, rows: Array) -> Array:
+        return self._prior.costs(rows)
 
-    def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
-        # Taking the scale's part out of a gradient would spread the busy rows' noise over the quiet ones.
-        moves = super().finish(fraction, rate, [1.0] * len(scale_shares))
-        assert self._mean_moment is not None
-        slice_extremes = EXTREME_DEVIATIONS * np.sqrt(np.diag(self._mean_moment))
-        for move, extremes in zip(moves, all_but_each(self._extremes), strict=True):
-            change = np.linalg.norm(move * (slice_extremes * extremes).astype(np.float32), axis=1)
-            move /= np.maximum(1, rate * change / (self.change_per_pass * fraction))[:, None]
-        return moves
+    def extrapolate_slices(self, rows: Array, before: Array, part: float) -> Array:
+        # A seldom drawn cell can jolt a slice. Carried on, that move would take hundreds of passes to undo.
+        moves = rows - before
+        squares = row_dots(moves @ self._slice_hessian.moments.astype(np.float32), moves)
+        moves[squares > JOLT**2 * np.median(squares)] = 0
+        return np.asarray(rows + np.float32(part) * moves)
+
+    def refit_efforts(self, final: bool) -> Sequence[int]:
+        return [FULL_REFIT_POOLS[-1]] * self.full_refits if final else FULL_REFIT_POOLS
+
+    def refit_alone(self, chunk: Chunk, rows: Array, step: float, effort: int) -> Array:
+        step = max(step, FULL_REFIT_STEP) if effort == FULL_REFIT_POOLS[-1] else FULL_REFIT_STEP
+        # Larger pools for fewer slices at a time take the usual memory.
+        size, moved = POOL_SLICES * math.ceil(len(rows) / POOL_SLICES / effort), np.empty_like(rows)
+        for first in range(0, len(rows), size):
+            run = slice(first, first + size)
+            moved[run] = self.refit(chunk.part(run), rows[run], step, effort)
+        return moved
+
+    def refit(self, chunk: Chunk, rows: Array, step: float, pool_scale: int = 1) -> Array:
+        self._pools: list[Pool] = []  # The last chunk's, which would otherwise double the peak.
+        level = self._level_rows(chunk)
+        rows = rows.copy() if rows.any() else self._first_rows(chunk, level)
+        runs = [range(len(rows))[first : first + POOL_SLICES] for first in range(0, len(rows), POOL_SLICES)]
+        self._pools = [self._draw_pool(chunk, rows, run, pool_scale) for run in runs]
+        tiles = [
+            (pool, tile) for pool, run in zip(self._pools, runs, strict=True) for tile in pool.tiles(run)
+        ]
+        surplus = self._surplus(chunk)
+        counts = self._counts(chunk, chunk.x) + surplus
+
+        costs, gradient = np.empty_like(counts), np.empty_like(rows)
+        for pool, hot in tiles:
+            self.check()
+            for coolings_left in reversed(range(MOST_COOLINGS)):
+                costs[hot], slopes = pool.evaluate(rows[hot])
+                gradient[hot] = pool.slice_gradient(slopes)
+                hot = hot[costs[hot] > HOT * counts[hot]]
+                if not (len(hot) and coolings_left):
+                    break
+                rows[hot] += COOLING * (level[hot] - rows[hot])
+
+        # The loss's other terms, from the nonzeros, the ridge and the prior, need no pool.
+        penalty = self._slice_hessian.penalty
+        rest = penalty * rows - chunk.nonzeros.sum_into_slices(chunk.x, self.others)
+        rest += self._prior.slice_gradient(rows)
+        if self.tilts and not self._private:
+            rest += self.tilts[0][chunk.first : chunk.first + len(rows)]
+        move = max(step, LEAST_STEP) * self._slice_move(chunk, rows, gradient + rest, surplus)
+        # The nonzeros understate the curvature of a slice whose rates are too high.
+        move /= np.maximum(1, costs / counts / (LARGEST_ODDS_COST if self._loss.binary else 1))[:, None]
+        bend = penalty * move + self._prior.times_hessian(move)
+        return self._backtracked(tiles, rows, move, costs, row_dots(rest - bend / 2, move))
+
+    def _first_rows(self, chunk: Chunk, level: Array) -> Array:
+        """A level row needs many rounds. So each slice starts as whichever solved one suits it best."""
+        if not self._private or self._ridge or (len(level) < 4 * EXAMPLES and self._examples is None):
+            return level.copy()
+        if self._examples is None:
+            self._examples = self._solved(chunk.part(slice(0, EXAMPLES)), level[:EXAMPLES])
+        examples, masses = self._examples
+        constant, counts = self._level(chunk)
+        sums = chunk.nonzeros.sum_into_slices(chunk.x, self.others)
+        # Each is brought to the slice's own total, so that only the nonzeros and the prior tell them apart.
+        shapes = examples - np.log(masses)[:, None] * constant
+        best = (sums @ shapes.T - self._prior.costs(examples).astype(np.float32)).argmax(axis=1)
+        rows = shapes[best] + np.log(counts)[:, None] * constant
+        return np.where((row_dots(sums, rows - level) > 0)[:, None], rows, level)
+
+    def _solved(self, chunk: Chunk, rows: Array) -> tuple[Array, Array]:
+        """The rows of a few slices near their optimum, and the sum of each one's rates."""
+        for effort in EXAMPLE_POOLS:
+            rows = self.refit(chunk, rows, FULL_REFIT_STEP, effort)
+        pool, self._pools = self._draw_pool(chunk, rows, range(len(rows)), FULL_REFIT_POOLS[-1]), []
+        return rows, np.concatenate([pool.evaluate(rows[tile])[0] for tile in pool.tiles(range(len(rows)))])
 
     def _level_rows(self, chunk: Chunk) -> Array:
         """Rows that give each slice about its best constant everywhere. Rows of zeros would give it 1."""
@@ -92,48 +223,6 @@ class LogLinkSteps(NewtonSteps):
             np.maximum(self._level(chunk)[1] - chunk.nonzeros.per_slice(chunk.x), 0), np.float32
         )
 
-    def _step_lengths(
-        self, best: Array, terms: Sequence[Term], changes: Sequence[Array], step: float
-    ) -> Array:
-        largest = [t.cells.per_slice(np.abs(c), np.maximum) for t, c in zip(terms, changes, strict=True)]
-        return np.asarray(
-            np.minimum(np.minimum(best, 1), LARGEST_SLICE_CHANGE / (np.max(largest, axis=0) + 1e-30))
-        )
-
-
-class SampledLogLinkSteps(LogLinkSteps):
-    """For a sparse block. A sampled curvature is too noisy to divide by, so the data's counts stand in.
-
-    These short steps serve `tied` where blocks share their slices. `pooled.py` has longer ones for the rest.
-    """
-
-    pace = 0.3
-    draws_per_entry = 3.0
-    change_per_pass = 8.0
-    noisy = True
-    fine_step = 0.0
-
-    def __init__(
-        self,
-        loss: PoissonLog,
-        ridge: float,
-        block: Block,
-        blocks: int,
-        random: np.random.Generator,
-        margins: Sequence[Array],
-    ) -> None:
-        """`margins` are those of the modes other than the slice mode."""
-        super().__init__(loss, ridge, block, blocks, random)
-        self._tensor_slices = max(1, block.sizes[block.slice_mode] * blocks)
-        self._chances = [row_chances(margin).astype(np.float32) for margin in margins]
-        self._mean_value = (
-            float(block.values.mean(dtype=np.float64)) / loss.unit if len(block.values) else 1.0
-        )
-
-    def _terms_for_others(self, chunk: Chunk, rows: Array) -> list[Term]:
-        entries, absent = self._terms(chunk, rows)
-        return [entries, absent._replace(slope=np.minimum(absent.slope, LARGEST_SLOPE * self._mean_value))]
-
     def _guides(self) -> list[Array]:
         """An exponential of a CP model is no CP model. The first column follows the margins instead."""
         return [
@@ -148,26 +237,144 @@ class SampledLogLinkSteps(LogLinkSteps):
 
     def _slice_curvatures(self, chunk: Chunk, terms: Sequence[Term]) -> Array:
         counts = chunk.nonzeros.per_slice(chunk.x) + self._mean_value * (self._mean_entries + 1) / 4
-        return np.asarray(counts + self._surplus(chunk))
-
-    def _step_lengths(
-        self, best: Array, terms: Sequence[Term], changes: Sequence[Array], step: float
-    ) -> Array:
-        # Cutting a step short whenever a large cell is drawn would let such cells grow, so some overshoot
-        # is allowed.
-        return np.asarray(
-            np.minimum(super()._step_lengths(2 * best, terms, changes, step), SAMPLED_SLICE_STEP * step)
-        )
+        return np.asarray(counts + self._surplus(chunk) + self._prior.weight)
 
     def _add_curvatures(self, terms: Sequence[Term]) -> None:
         pass
 
     def _row_curvatures(self, mode: int, fraction: float, rate: float) -> Array:
-        return np.asarray(self._row_weights(mode) * np.float32(self._slice_curvature / fraction))
+        """At least the block's share. A quiet block's own would let its tilt throw it too far."""
+        cells = len(self.mean_cells[0]) * math.prod(map(len, self.others)) / len(self.others[mode])
+        own = self._row_weights(mode) * (self._slice_curvature / fraction)
+        return np.asarray(np.maximum(own, self.mean_cells[mode + 1] * cells), np.float32)
 
     def _row_weights(self, mode: int) -> Array:
         """Quiet rows count for more than their data, which makes their noisy steps shorter."""
         return np.asarray(self._chances[mode] + 1 / len(self._chances[mode]))
+
+    def _moment(self, mode: int, rows: Array) -> Array:
+        """A thin layer may hardly see a component, and would let it run away."""
+        own = super()._moment(mode, rows)
+        unseen = 0.0 if self._private else UNSEEN_ROWS * np.diag(own).mean() / len(rows)
+        return np.asarray(own + unseen * np.eye(len(own)))
+
+    def _counts(self, chunk: Chunk, weights: Array) -> Array:
+        """Of a shared slice, at least the block's share, since it may hold none of the nonzeros."""
+        own = chunk.nonzeros.per_slice(weights)
+        if self._private:
+            return np.asarray(own + np.float32(self._mean_value))
+        share = self.mean_cells[0][chunk.first : chunk.first + len(own)] * math.prod(map(len, self.others))
+        return np.asarray(np.maximum(own, share), np.float32)
+
+    def _current_sampler(self, entries: int) -> Sampler:
+        """One costs as much as there are labels, so it serves at least a chunk's entries for each."""
+        before, least = self._sampler, self._entries_served + ENTRIES_PER_LABEL * sum(map(len, self.others))
+        sampler = super()._current_sampler(entries)
+        if sampler is not before:
+            self._rebuild_at = max(self._rebuild_at, least)
+        return sampler
+
+    def _draw_pool(self, chunk: Chunk, rows: Array, run: range, scale: int) -> Pool:
+        self.check()
+        if self._whole_slice:
+            return Pool.of_all(self._whole_slice, self.others, self._loss)
+        sampler = self._current_sampler(int(np.ptp(chunk.nonzeros.starts[[run.start, run.stop]])))
+        guide = self._slice_guide(rows[run.start : run.stop], sampler.mass).mean(axis=0, keepdims=True)
+        least = np.clip(AFFORDABLE_CELLS / self._tensor_slices, *LEAST_POOL_DRAWS)
+        cautious = LEAST_POOL_DRAWS[0] * min(1 / self._caution, MOST_CAUTIOUS_POOLS)
+        draws = scale * max(POOL_DRAWS_PER_ENTRY * self._mean_entries, least, cautious)
+        drawn, stands_for = sampler.draw(guide, np.array([min(draws, MOST_POOL_NUMBERS // rows.shape[1])]))
+        return Pool.of_draws(drawn, stands_for, self.others, self._loss, _of_shortest(chunk.nonzeros, run))
+
+    def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array, surplus: Array) -> Array:
+        nonzeros, hessian, weights = chunk.nonzeros, self._slice_hessian, chunk.x
+        if self._loss.binary:
+            weights = 1 - self._loss.derivative(NO_VALUE, nonzeros.predict(rows, self.others))
+        curvatures = self._counts(chunk, weights)
+
+        def times_hessian(move: Array) -> Array:
+            own = nonzeros.sum_into_slices(weights * nonzeros.predict(move, self.others), self.others)
+            own = own + self._prior.times_hessian(move)
+            return np.asarray(own + hessian.times(move, self.slice_prior * curvatures + surplus))
+
+        return conjugate_gradients(
+            times_hessian,
+            lambda rest: hessian.solve(rest, curvatures + surplus + self._prior.weight),
+            gradient,
+            ITERATIONS,
+            row_dots,
+        )
+
+    def _backtracked(
+        self, tiles: Sequence[tuple[Pool, Array]], rows: Array, move: Array, costs: Array, gains: Array
+    ) -> Array:
+        """Takes as much of each move as lowers the loss, and adds the result to its pool.
+
+        `gains` are those of a whole move, in the terms that the pools leave out.
+        """
+        moved = rows - move
+        for pool, tile in tiles:
+            self.check()
+            new_costs, slopes = pool.evaluate(moved[tile])
+            worse = tile[~(new_costs <= costs[tile] + gains[tile])]
+            for part in SHORTER_STEPS:
+                if not len(worse):
+                    break
+                moved[worse] = rows[worse] - part * move[worse]
+                new_costs, slopes[worse - tile[0]] = pool.evaluate(moved[worse])
+                worse = worse[~(new_costs <= costs[worse] + part * gains[worse])]
+            pool.add(slopes, moved[tile])
+        return np.asarray(moved)
+
+    def add(self, chunk: Chunk, rows: Array) -> None:
+        super().add(chunk, rows)
+        for parts in chain(other_gradients(self._pools, self.others), [self._prior.other_gradients(rows)]):
+            for gradient, part in zip(self._gradients, parts, strict=True):
+                gradient += part
+        self._added.append((chunk, rows))
+
+    def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
+        # Taking the scale's part out of a gradient would spread the busy rows' noise over the quiet ones.
+        return super().finish(fraction, rate, [1.0] * len(scale_shares))
+
+    def _terms_for_others(self, chunk: Chunk, rows: Array) -> list[Term]:
+        return [Term(chunk.nonzeros, -chunk.x, NO_VALUE)]
+
+    def _solve(self, systems: Sequence[System], fraction: float) -> list[Array]:
+        """One Gauss-Newton step for all the other modes together, whose rows are stacked for it."""
+        others = list(self.others)
+        cuts = np.cumsum([len(other) for other in others])[:-1]
+
+        def times_hessian(stacked: Array) -> Array:
+            moves = np.split(stacked, cuts)
+            # The Hessian that all rows share covers the directions that the nonzeros do not.
+            parts = [s.hessian.times(m, s.curvatures) for s, m in zip(systems, moves, strict=True)]
+            for chunk, rows in self._added:
+                moved_alone = ([*others[:n], move, *others[n + 1 :]] for n, move in enumerate(moves))
+                change = sum(chunk.nonzeros.predict(rows, each) for each in moved_alone)
+                own = chunk.nonzeros.sum_into_others(chunk.x * change / fraction, rows, others)
+                parts = [part + more for part, more in zip(parts, own, strict=True)]
+            return np.vstack(parts)
+
+        def precondition(stacked: Array) -> Array:
+            pairs = zip(systems, np.split(stacked, cuts), strict=True)
+            return np.vstack([system.hessian.solve(rest, system.curvatures) for system, rest in pairs])
+
+        descent = np.vstack([system.descent for system in systems])
+        if self.tilts:
+            descent -= np.vstack(self.tilts[1:])
+        move = conjugate_gradients(times_hessian, precondition, descent, ITERATIONS, _whole_dot)
+        return np.split(move, cuts)
+
+
+def _of_shortest(nonzeros: Cells, run: range) -> Array:
+    """The indices of those slices' cells, as far as they fit a pool."""
+    starts = nonzeros.starts[run.start : run.stop + 1]
+    lengths = np.diff(starts)
+    order = np.argsort(lengths, kind="stable")
+    chosen = np.zeros(len(lengths), bool)
+    chosen[order[np.cumsum(lengths[order]) <= MOST_OWN_CELLS]] = True
+    return np.asarray(nonzeros.indices[starts[0] : starts[-1]][np.repeat(chosen, lengths)])
 
 
 def _wright_omega(z: Array) -> Array:
@@ -176,3 +383,7 @@ def _wright_omega(z: Array) -> Array:
     for _ in range(5):
         u -= (np.exp(u) + u - z) / (np.exp(u) + 1)
     return np.asarray(np.exp(u))
+
+
+def _whole_dot(first: Array, second: Array) -> Array:
+    return np.asarray(row_dots(first, second).sum(keepdims=True))

@@ -17,27 +17,35 @@ KEY_MULTIPLIERS = np.random.default_rng(0).integers(0, 2**64, 7, dtype=np.uint64
 class Pool:
     """Distinct cells that stand for all the cells of any slice."""
 
-    def __init__(
-        self,
-        drawn: Cells,
-        stands_for: Array,
-        others: Sequence[Array],
-        loss: PoissonLog,
-        sure: Array | None = None,
-    ) -> None:
-        """`sure` has the indices of cells that it holds whether or not they were drawn."""
-        indices = drawn.indices if sure is None else np.vstack([sure, drawn.indices])
-        keys = indices.astype(np.uint64) @ KEY_MULTIPLIERS[: len(others)]
-        kept = np.unique(keys, return_index=True)[1]
-        self._indices = indices[kept]
-        # One over the chance of being drawn at all, so that a cell that is always drawn adds no noise.
-        weights = -1 / np.expm1(-1 / stands_for)
-        self._weights = np.concatenate([np.ones(len(indices) - len(weights), weights.dtype), weights])[kept]
+    def __init__(self, indices: Array, stands_for: Array, others: Sequence[Array], loss: PoissonLog) -> None:
+        self._indices, self._weights = indices, stands_for
         products = math.prod(other[rows] for other, rows in zip(others, self._indices.T, strict=True))
         self._columns = np.ascontiguousarray(np.transpose(products))
         self._weighted = products * self._weights[:, None]
         self._loss = loss
         self._sums = np.zeros_like(self._weighted)
+
+    @classmethod
+    def of_all(cls, cells: Cells, others: Sequence[Array], loss: PoissonLog) -> "Pool":
+        return cls(cells.indices, np.ones(len(cells.indices), np.float32), others, loss)
+
+    @classmethod
+    def of_draws(
+        cls,
+        drawn: Cells,
+        stands_for: Array,
+        others: Sequence[Array],
+        loss: PoissonLog,
+        sure: Array | None = None,
+    ) -> "Pool":
+        """`sure` has the indices of cells that it holds whether or not they were drawn."""
+        indices = drawn.indices if sure is None else np.vstack([sure, drawn.indices])
+        keys = indices.astype(np.uint64) @ KEY_MULTIPLIERS[: len(others)]
+        kept = np.unique(keys, return_index=True)[1]
+        # One over the chance of being drawn at all, so that a cell that is always drawn adds no noise.
+        weights = -1 / np.expm1(-1 / stands_for)
+        weights = np.concatenate([np.ones(len(indices) - len(weights), weights.dtype), weights])
+        return cls(indices[kept], weights[kept], others, loss)
 
     def tiles(self, run: range) -> Iterator[Array]:
         size = max(8, TILE_CELLS // len(self._indices))

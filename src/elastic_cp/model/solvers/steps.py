@@ -113,6 +113,10 @@ class Steps:
         """
         return [np.zeros((0, rows.shape[1]))] * (1 + len(others))
 
+    def prior_costs(self, rows: Array) -> Array:
+        """What each slice adds to its loss, where the steps minimise that under a prior."""
+        return np.zeros(len(rows))
+
     def bounded(self, moved: Array, rows: Array | None) -> Array:
         """Where `rows` may go when a step would take them to `moved`. Without them, any allowed place."""
         return moved

@@ -14,21 +14,34 @@ from elastic_cp.model.block import Array
 
 
 class Consensus:
-    def __init__(self, mean_cells: Sequence[Array], slice_prior: float) -> None:
-        """A tilt grows as firmly as the steps' prior holds its row, which is by the row's mean cell."""
+    """Lists have the slice mode first."""
+
+    def __init__(self, mean_cells: Sequence[Array], slice_prior: float, private_slices: bool) -> None:
+        """A tilt grows as firmly as the Hessian that all rows share holds its row: by the row's mean cell."""
         self._rates = [each[:, None].astype(np.float32) for each in mean_cells]
         self._rates[0] *= slice_prior
+        self._shared = range(private_slices, len(mean_cells))
         self._tilts: list[Array] = []
-        self._proposed: list[tuple[Array, Array]] = []
+        self._proposed: dict[int, tuple[Array, Array, Array]] = {}
+        self._taken = 1.0
 
-    def propose(self, moved: Sequence[Array], curvatures: Sequence[Array]) -> None:
-        """With the very matrices that the owners weigh by, or the tilts would not add up to zero."""
-        self._proposed = list(zip(moved, curvatures, strict=False))
+    def propose(
+        self, center: Sequence[Array], moved: Sequence[Array], curvatures: Sequence[Array], taken: float
+    ) -> None:
+        """With the very matrices that the owners weigh by, or the tilts would not add up to zero.
+
+        `taken` is the part of the way to the proposals' mean that the center will go.
+        """
+        self._proposed = {n: (center[n], moved[n], curvatures[n]) for n in self._shared if n < len(moved)}
+        self._taken = taken
 
     def tilts(self, center: Sequence[Array]) -> list[Array]:
-        """`center` is what came of the last proposal."""
-        self._tilts = self._tilts or [np.zeros_like(rows) for rows in center]
-        for mode, (moved, curvature) in enumerate(self._proposed):
-            self._tilts[mode] += self._rates[mode] * ((moved - center[mode]) @ curvature.astype(np.float32))
-        self._proposed = []
+        """`center` is what came of the last proposal. Private rows have no tilts."""
+        self._tilts = self._tilts or [
+            np.zeros_like(rows if n in self._shared else rows[:0]) for n, rows in enumerate(center)
+        ]
+        for n, (before, moved, curvature) in self._proposed.items():
+            mean = before + (center[n] - before) / self._taken
+            self._tilts[n] += self._rates[n] * ((moved - mean) @ curvature.astype(np.float32))
+        self._proposed = {}
         return self._tilts

@@ -61,6 +61,7 @@ class Gauger:
                 self._saturated[run] = chunk.nonzeros.per_slice(loss.saturated(x))
                 self._sizes[run] = chunk.nonzeros.per_slice(loss.sensitivity(x))
             losses[run] = of_model(chunk, rows[run], self._absent[run.start])
+            losses[run] += self._steps.prior_costs(rows[run])
         total = float(losses.sum())
         if self._ridge:
             total += self._ridge * float(np.prod([column_sums(x * x) for x in (rows, *others)], axis=0).sum())

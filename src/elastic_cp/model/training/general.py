@@ -22,7 +22,7 @@ from elastic_cp.model.training import scoring
 from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.consensus import Consensus
 from elastic_cp.model.training.gauging import Gauger
-from elastic_cp.model.training.merging import pack_share
+from elastic_cp.model.training.merging import center_rate, pack_share
 from elastic_cp.model.training.momentum import Momentum
 
 ENTRIES_PER_ROW = 40
@@ -77,7 +77,10 @@ class GeneralReplica:
         self._steps_per_pass = min(max(affordable, 1), MOST_STEPS_PER_PASS)
 
         steps = self._steps
-        self._consensus = Consensus(steps.mean_cells, steps.slice_prior) if steps.mean_cells else None
+        is_tilted = steps.mean_cells and problem.blocks > 1
+        self._consensus = Consensus(steps.mean_cells, steps.slice_prior, self._private) if is_tilted else None
+        self._travelled = 1.0
+        """How many full steps have led the other modes' rows away from the center."""
         self._next_slice = 0
         self._tied: list[Array] = []
         self.momentum = Momentum()
@@ -122,7 +125,7 @@ class GeneralReplica:
                         if plan.refit
                         else self._period(plan, center, budget)
                     )
-                    proposals = self._proposals(moved, center)
+                    proposals = self._proposals(plan, moved, center)
                 except (np.linalg.LinAlgError, FloatingPointError):
                     finite = False
         elif self._consensus:
@@ -175,11 +178,13 @@ class GeneralReplica:
         self._steps.forget_sampler()
         return [parts[0], *map(aligned, parts[1:])]
 
-    def _proposals(self, moved: list[Array], center: list[Array]) -> list[Proposal | None]:
+    def _proposals(self, plan: Plan, moved: list[Array], center: list[Array]) -> list[Proposal | None]:
         proposals: list[Proposal | None] = [None] * len(center)
         curvatures = self._steps.curvatures(moved[0] if self._private else center[0], center[1:])
         if self._consensus:
-            self._consensus.propose(moved, curvatures)
+            # So tilts grow by what one full step differs, however long or short the period was.
+            curvatures[1:] = [each / max(self._travelled, LEAST_STEP) for each in curvatures[1:]]
+            self._consensus.propose(center, moved, curvatures, center_rate(self._problem, plan))
         weights = self._slice_weights, *self._steps.other_weights
         for place, (mode, rows) in enumerate(zip(self._modes, moved, strict=False)):
             scale, held = self._scales[place], weights[place]
@@ -231,10 +236,12 @@ class GeneralReplica:
         start, *seen = self.momentum.ahead_of(center, min(plan.momentum, steps.momentum * plan.caution), ways)
         seen = [aligned(each) for each in seen]
         rows, others = start.copy(), self._tied or seen
+        self._travelled *= 1 - plan.pull if self._tied else 0
         while True:
             steps.begin(others)
             fraction = self._visit_batch(rows, start, plan, budget)
             rate = self._rate(plan, fraction)
+            self._travelled += rate
             moves = steps.finish(fraction, rate, self._scale_shares)
             others = [
                 aligned(steps.bounded(x + rate / (1 + pull) * (move - pull * (x - anchor)), x))

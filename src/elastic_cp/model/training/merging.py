@@ -5,10 +5,17 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.exchange import Proposal
+from elastic_cp.model.exchange import Plan, Proposal
+from elastic_cp.model.problem import Problem
 
 EVEN_WEIGHT = 1e-9
 """Of a component's mean curvature, added so that the weights always have an inverse."""
+
+
+def center_rate(problem: Problem, plan: Plan) -> float:
+    """The part of the way to the proposals' mean that the center goes."""
+    is_tied = problem.settings.method == "tied" and not plan.refit
+    return min(1.0, plan.pull * problem.blocks) if is_tied else 1.0
 
 
 def pack_share(fraction: float, curvature: Array) -> Array:

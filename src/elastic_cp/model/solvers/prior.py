@@ -1,0 +1,80 @@
+"""The prior under which a log link has an optimum.
+
+The loss alone rewards a model for going to minus infinity at absent cells, which a slice of few entries can
+do without end. So each slice pays for the variance, over its cells, of the model's distance from the null
+model. That is a normal prior on its row, centred on the margins, like Zellner's g-prior. It leaves the
+slice's level free, and it has a closed form. See journal/log-link-prior.md.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.solvers.arithmetic import all_but_each, column_sums, moment, row_chances, row_dots
+from elastic_cp.model.solvers.steps import LISTED_CELLS_PER_ENTRY
+from elastic_cp.model.solvers.units import values_unit
+
+COUNTS_PER_PARAMETER = 0.1
+"""The prior holds the model as firmly as so many counts would."""
+LEAST_MARGIN = 0.01
+"""Of the mean one, so that each has a logarithm."""
+
+
+class Prior:
+    """One block's term, in the steps' unit. Of a shared slice, it takes its own cells' variance."""
+
+    def __init__(self, problem: Problem, margins: Sequence[Array]) -> None:
+        """`margins` are those of the block's rows, in the modes other than the slice mode."""
+        shape, totals, settings = problem.shape, problem.totals, problem.settings
+        count = totals.absolute / totals.nnz
+        if math.prod(shape) <= LISTED_CELLS_PER_ENTRY * totals.nnz:
+            count = min(count, 1.0)  # A sparse tensor's nonzero is about one event, whatever its unit.
+        parameters = min(settings.rank * sum(shape), math.prod(shape)) / shape[problem.slice_mode]
+        part = math.prod(float(margin.sum()) / totals.absolute for margin in margins)
+        self.weight = 0.0 if settings.ridge else COUNTS_PER_PARAMETER * parameters * part
+        """For each slice. A ridge is the user's own prior, and takes the place of this one."""
+        self.weight *= count / values_unit(problem)
+        self.chances = [row_chances(margin) for margin in margins]
+        logs = [np.log(each + LEAST_MARGIN * each.sum() / max(len(each), 1) + 1e-300) for each in margins]
+        self._logs = [each - chances @ each for each, chances in zip(logs, self.chances, strict=True)]
+        self._variance = sum(q @ each**2 for each, q in zip(self._logs, self.chances, strict=True))
+
+    def begin(self, others: Sequence[Array]) -> None:
+        """Takes the other modes' rows for what follows."""
+        self._modes = list(zip(others, self.chances, self._logs, strict=True))
+        self._means = [chances @ rows for rows, chances, _ in self._modes]
+        self._moments = [(rows.T * chances) @ rows for rows, chances, _ in self._modes]
+        self._with_logs = [(chances * logs) @ rows for rows, chances, logs in self._modes]
+        mean = np.prod(self._means, axis=0)
+        self._hessian = self.weight * (np.prod(self._moments, axis=0) - np.outer(mean, mean))
+        self._pull = self.weight * _covariances(self._with_logs, self._means)
+
+    def costs(self, rows: Array) -> Array:
+        return np.asarray(
+            row_dots(rows @ self._hessian / 2 - self._pull, rows) + self.weight * self._variance / 2
+        )
+
+    def times_hessian(self, moves: Array) -> Array:
+        return np.asarray(moves @ self._hessian.astype(np.float32))
+
+    def slice_gradient(self, rows: Array) -> Array:
+        return np.asarray(self.times_hessian(rows) - self._pull.astype(np.float32))
+
+    def other_gradients(self, rows: Array) -> list[Array]:
+        gram, sums, found = len(rows) * moment(rows, None), column_sums(rows), []
+        levels = gram @ np.prod(self._means, axis=0)
+        rests = zip(self._modes, all_but_each(self._moments), all_but_each(self._means), strict=True)
+        for n, ((other, chances, logs), moments, means) in enumerate(rests):
+            with_logs, its_means = (each[:n] + each[n + 1 :] for each in (self._with_logs, self._means))
+            slopes = other @ (gram * moments) - np.outer(logs, sums * means)
+            slopes -= levels * means + sums * _covariances(with_logs, its_means)
+            found.append((self.weight * chances[:, None] * slopes).astype(np.float32))
+        return found
+
+
+def _covariances(with_logs: Sequence[Array], means: Sequence[Array]) -> Array:
+    """Of each component with the null model, whose logarithm is a sum with a term for each mode."""
+    return np.asarray(np.sum(np.multiply(with_logs, all_but_each(means) if means else []), axis=0))

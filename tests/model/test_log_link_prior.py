@@ -1,0 +1,69 @@
+"""A log link has an optimum under its prior, and comes to rest there."""
+
+import numpy as np
+import pytest
+
+from benchmarks import suite
+from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.solvers.arithmetic import row_chances
+from elastic_cp.model.solvers.prior import LEAST_MARGIN, Prior
+from tests.model.inprocess import Job, Partitioned
+from tests.model.planted import full, partitioned
+
+
+@pytest.mark.parametrize("shape", [(5, 7), (5, 4, 3), (5, 4, 3, 2)])
+def test_its_closed_forms_agree_with_sums_over_every_cell(shape):
+    random = np.random.default_rng(0)
+    tensor = partitioned(random.poisson(0.7, shape).astype(float), (1,) * len(shape))
+    margins = tensor.margins[1:]
+    prior = Prior(tensor.problem(Settings(rank=3, loss="poisson-log")), margins)
+    chances = full([row_chances(each)[:, None] for each in margins]).ravel()
+    null = np.log(full([(each + LEAST_MARGIN * each.mean())[:, None] for each in margins]))
+
+    def costs(factors):
+        apart = (full(factors) - null).reshape(shape[0], -1)
+        return prior.weight / 2 * (apart**2 @ chances - (apart @ chances) ** 2)
+
+    rows, *others = factors = [random.normal(size=(size, 3)) for size in shape]
+    prior.begin(others)
+    assert prior.weight > 0 and prior.costs(rows) == pytest.approx(costs(factors))
+    for mode, gradient in enumerate([prior.slice_gradient(rows), *prior.other_gradients(rows)]):
+        move = 1e-7 * random.normal(size=gradient.shape)
+        moved = [*factors[:mode], factors[mode] + move, *factors[mode + 1 :]]
+        assert (costs(moved) - costs(factors)).sum() == pytest.approx(np.vdot(gradient, move), rel=1e-3)
+
+
+def fitted(drawn, grid, **settings):
+    values = np.minimum(drawn.values, 1) if settings["loss"] == "bernoulli-logit" else drawn.values
+    tensor = Partitioned(drawn.coords, values, drawn.shape, grid)
+    return Job(tensor, Settings(**settings), entry_s=1e-5, searchers=1).run(800)
+
+
+def assert_rests_and_predicts(job, drawn):
+    """A second draw's events are likelier under its rates than under the margins' product."""
+    shares = [each[:, None] / each.sum() for each in job.tensor.margins]
+    m = full(job.factors())
+    logs = m - np.logaddexp(0, m) * (job.settings.loss == "bernoulli-logit")
+    gain = np.vdot(full(drawn.truth), logs - np.log(np.exp(logs).sum() * full(shares)))
+    assert job.verdict is Verdict.CONVERGED and not job.setbacks and gain > 0
+
+
+def test_a_log_link_comes_to_rest_on_riders_of_three_taps():
+    drawn = suite.riders(np.random.default_rng(0), 600, (200, 24), 8, 3, spread=0.05, mixing=0.05)
+    assert_rests_and_predicts(fitted(drawn, (2, 1, 1), rank=16, loss="poisson-log"), drawn)
+
+
+FEW = suite.riders(np.random.default_rng(4), 150, (30, 24), 4, 4, mixing=0.05)
+
+
+@pytest.mark.parametrize("loss", ["poisson-log", "bernoulli-logit"])
+def test_it_does_not_memorise_with_more_parameters_than_nonzeros(loss):
+    assert_rests_and_predicts(fitted(FEW, (1, 1, 1), rank=12, loss=loss), FEW)
+
+
+@pytest.mark.parametrize(("grid", "method"), [((6, 1, 1), "elastic"), ((2, 2, 1), "tied")])
+def test_unlike_blocks_rest_where_one_block_does(grid, method):
+    whole = fitted(FEW, (1, 1, 1), rank=5, loss="poisson-log")
+    split = fitted(FEW, grid, rank=5, loss="poisson-log", method=method)
+    assert split.verdict is Verdict.CONVERGED and split.fit() > 0.98 * whole.fit()
