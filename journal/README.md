@@ -58,12 +58,14 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [one-reader](one-reader.md) | One reader and one rule for labels in every command | Stands |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes since `b34adea` cost in time | Stands |
 | [thresholds](thresholds.md) | The numbers behind the readers' and the reports' rules, which the manual leaves out | Stands |
-| [files-that-share-rows](files-that-share-rows.md) | Finding one file's rows in another, and what that costs | Stands |
+| [files-that-share-rows](files-that-share-rows.md) | Finding one file's rows in another, and what that costs | Superseded by counting-once |
+| [counting-once](counting-once.md) | Keys, and the refusal of repeats without one | Stands |
+| [tiles](tiles.md) | The path of a row through lanes and tiles | Stands |
 | [misread-input](misread-input.md) | When to read, to ask and to refuse | Stands; continued by one-reader |
 | [reading-input](reading-input.md) | Cutting CSV into pieces, and the readers' speed | Stands |
 | [unreliable-input](unreliable-input.md) | Input that changes or hangs | Stands |
 | [choosing-the-grid](choosing-the-grid.md) | The grid from a survey | Stands |
-| [building-blocks](building-blocks.md) | Sorting rows into a block in little memory | Stands; loading-in-the-cache brought back huge pages |
+| [building-blocks](building-blocks.md) | Sorting rows into a block in little memory | Its sort stands; tiles replaced the rest |
 | [shuffling-in-groups](shuffling-in-groups.md) | Fewer bytes, peers and barriers | Stands |
 | [loading-in-the-cache](loading-in-the-cache.md) | Small batches, huge pages, and squeezed chunks and blocks | Stands |
 | [resuming-a-load](resuming-a-load.md) | Receipts, so that a failure costs only the lost blocks | Stands |

@@ -1,6 +1,6 @@
 # A file that was rewritten during the first read, with its time put back, gave a mixture
 
-Status: open in part.
+Status: fixed.
 Cases: none; the project's records had it as a stated limit
 
 **How it showed.** On a local cluster the nodes were paused in the shuffle of a 30-million-row CSV. 300 counts outside the fingerprint's samples were raised by 8, and the file's time was put back.
@@ -27,7 +27,7 @@ and other rows fail the job with `keeps changing while it is read`. The same scr
 | Read until it stands still | Never ends there |
 | Hash the file before and after | Misses a change that is put back, while the rows that were read are the changed ones |
 
-**Tests.** `input_that_is_written_to_behind_its_time_is_read_again` and `a_third_reading_of_input_that_is_written_to_is_not_fitted` in `tests/simulation/test_machine_faults.py`. The second replaces an expected failure that
+**Tests.** `input_that_is_written_to_behind_its_time_is_read_again` and `a_third_reading_of_input_that_is_written_to_is_not_fitted` in `tests/simulation/test_rewrites.py`. The second replaces an expected failure that
 no fix could pass: it changed no row, and its first three readings were those of the first test's mount that never stands still, of which it asked the opposite.
 
 **Cost.** Two more opens of each file on each node that reads it, and one round of calls beside the counting of labels. A `chmod` during the shuffle costs a second reading, and one in each of three costs a fourth.
@@ -45,5 +45,7 @@ Tests: `a_rewrite_is_noticed_although_its_reader_was_lost` and `a_lost_readers_r
 
 Its cost: a load that met a failure opens each file once more on two machines. Where only some machines have copies of their own, such a load may be read again for nothing, at most twice.
 
-**Open.** Copies have stamps of their own, so the sum is judged only if two of each file's machines give the same stamps, or it has only one. A lost reader's notes are therefore still missed with copies on several disks, where too few of a file's machines are left,
-and in the third reading. `a_rewrite_is_noticed_although_one_of_two_holders_was_lost_for_good` is expected to fail. A program that writes through a mapping which is already dirty moves no time at all.
+**Where the sum cannot be judged,** the input is now read again: with copies on several disks, whose stamps differ, or where too few of a file's machines are left. It was accepted before.
+`a_rewrite_is_noticed_although_one_of_two_holders_was_lost_for_good` passes. Such a load loses its progress at each of its first two failures.
+
+**Limits.** A reader that is lost in the third reading takes its digests with it. A program that writes through a mapping which is already dirty moves no time at all.

@@ -1,6 +1,6 @@
 # Rows that two files shared were counted twice
 
-Status: open in part.
+Status: fixed, by [a key or a refusal with a stated bound](../counting-once.md). The search that is described below is gone.
 Cases: input-10, input-11, input-20, input-18 (the table beside its own partitions)
 
 Found by independent testing of the readers (model-run). A table beside a later part of itself gave 90,000 taps for 60,000; beside its small parts or its partitions, twice its total. `--since` switched off even the checks that existed, and

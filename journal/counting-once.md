@@ -1,0 +1,55 @@
+# Counting each row once
+
+## The problem
+
+With a unique `tap_id`, 2,000 rows sent again in the next file and 5,000 repeated within one were all added up. The [search by landmarks](files-that-share-rows.md) looked only for each file's first entries, had six expected
+failures, and where it did notice, `--allow-overlap` counted the rows twice.
+
+## With a key
+
+| The key | How it is settled |
+|---|---|
+| Has the slice mode's column, and the grid splits only that mode | In the slice, by a small hash table on the key's words. A row carries its piece and its place in it. A row that a filter left out is sent as *void*, so that it can still supersede. |
+| Any other | The keys alone are shuffled first, by their hash, through the same lanes and tiles. Each holder keeps the places of the rows that lost, and readers ask for those of their pieces. |
+
+The design shuffles whole rows by the key, and then again from the tiles. That was not built. In tiles by transaction the card would be a coded label, and each of 32 nodes would meet nearly all 40 million: 41 GB of tables,
+by calculation. The list of losers is a few bytes for each correction, and it also serves `inspect` and `anomalies`, which build no blocks. Its price is a second reading of the key's columns, which for CSV is of the whole file.
+
+The days of a result are now tallied when tiles are opened, since a superseded row's day must not count.
+
+## Without a key
+
+A load counts exactly, by file, the rows with an equal in the fitted columns. It looks only in slices whose sorted rows share a cell. The value is not part of that, because the next step needs the cells whose values differ too.
+Above 0.1% of a file, whole rows are sampled by the hash of their cell.
+
+**What chance explains.** For a distinct row with a copies in one file and b in another, and t the ratio of the files' sizes, take ab − (t·a(a−1) + b(b−1)/t)/2. If the files are drawn independently, its mean is at most 0
+whatever their distributions, since the mean of two terms is at least their geometric mean. Divided by the root of its pairs, its variance is 1 for equal distributions. The sum must pass 5 deviations.
+
+**Tables of counts** have no repeats within a file, so that test would refuse any two weeks. They are refused only if the shared cells agree in the value, not counting the commonest value.
+
+| Tried | Result |
+|---|---|
+| Asking for agreeing values only where no time is fitted | Refused four operators' counts for the same days |
+| Choosing the pairs of files by neighbours in a random order of each row's files | Missed a copied half among 30 weeks in two of four shapes. All pairs, from the rarest rows first, find it. |
+| Comparing other columns as text, with regular expressions for idle zeros | Missed a date in another spelling and rounded fractions, which the landmarks had found. Times now go through the readers' parser, and numbers lose their fraction. |
+| Skipping the sample where at most 25 rows have an equal | Missed a day of 24 stations that ends one export and begins the next |
+| Times to the second in every case | Missed a copy that a spreadsheet had saved without its seconds. If one file has only minutes, all are compared by the minute. |
+| Also testing with each column left out | Not built: regular commuters, whose rows differ only in an id and an unfitted time, would be refused |
+
+## What changed for the worse
+
+A column that is constant in each file is left out, since the time of an export must be. So one log for each bus, or one file for each direction with equal counts, is refused until `--allow-overlap` or `--key` is given.
+The landmarks guessed these apart by whether the cell looked like a date.
+
+A copy whose unfitted ids lost digits, or whose running number starts elsewhere than at 0 or 1, differs in a column, and is now added up unless a key is given. It has the bytes of other taps.
+
+## Tests that were replaced
+
+| Was | Is |
+|---|---|
+| `test_steady_logs.py`; in `test_next_forms.py`, one file for each vehicle and the two directions; in `test_shared_rows.py`, months, lines, trips and bands | "Refused until told, and right once told", in `test_shared_rows.py` |
+| A copy whose long numbers lost digits is refused | It counts once by its key |
+| A running number from 5,000, or of any name and type, sets no rows apart | One from 0 or 1 in text, or named like a stored index |
+| Two tests of other subjects, whose files happened to share most rows | They say `allow_overlap` |
+
+Four expected failures now pass as they stood: exports sorted by card without a fitted time, a shuffled part of repeating entries, a later part with another time of export, and a rewrite whose reader was lost.
