@@ -1,6 +1,6 @@
 # A backup of a bare mount point replaced the good one
 
-Status: fixed.
+Status: fixed. The script now asks for the mark that `node` leaves in a [refused folder](../disk-ids.md), and no longer reads `/etc/fstab`.
 Cases: a later find
 
 **Found by** independent testing of the operator's tools (model-run), with real mounts. b34adea has no steps for a backup.

@@ -1,6 +1,6 @@
 # A leader that outlived a restore of the ledger deleted restored files, and ran no job that had gone back
 
-Status: fixed.
+Status: fixed. The next leader now also [waits for the operator's consent](../ledger-rollbacks.md).
 Cases: restore-4, operator-9, history-8
 
 **Found by** independent testing of restores, of the operator's tools and of clients' records (model-run).

@@ -1,6 +1,6 @@
 # Ledger hosts whose disks were not mounted founded a new ledger
 
-Status: open. It is fixed where the mount point is known.
+Status: fixed. [Disk ids](../disk-ids.md) have replaced the fix below, and end what it left.
 Cases: none
 
 **Found by** independent testing of the operator's tools (model-run), as a lead from reading the code.

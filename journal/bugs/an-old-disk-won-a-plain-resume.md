@@ -1,6 +1,6 @@
 # A disk from before a restore won a plain `resume`, and the jobs since the restore were lost
 
-Status: open in part.
+Status: fixed. The host's [record](../disk-ids.md) now keeps its lives through a wipe, which ends the part that is called open below.
 Cases: a later find
 
 **Found by** independent testing of the operator's tools (model-run).

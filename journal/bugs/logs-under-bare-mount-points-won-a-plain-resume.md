@@ -1,6 +1,6 @@
 # Logs under bare mount points won a plain `resume`, and jobs were lost
 
-Status: open in part. No such log is made any more where the mount point is known.
+Status: fixed. [Disk ids](../disk-ids.md) have replaced the fix below, and end what it left.
 Cases: a later find
 
 **Found by** independent testing of the operator's tools (model-run), with real mounts.

@@ -1,6 +1,6 @@
 # Nodes saved versions under a bare mount point, and the disks then hid both copies
 
-Status: fixed.
+Status: fixed. [Disk ids](../disk-ids.md) have replaced the fix below.
 Cases: a later find
 
 **Found by** independent testing of the operator's tools (model-run). b34adea has it too.

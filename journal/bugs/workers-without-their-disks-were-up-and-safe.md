@@ -1,6 +1,6 @@
 # Workers without their disks were `up` and `safe to stop`
 
-Status: fixed.
+Status: fixed. [Disk ids](../disk-ids.md) now tell that a disk is missing, and `no-disk` is gone.
 Cases: a later find
 
 **Found by** independent testing of the operator's tools (model-run), with real mounts.

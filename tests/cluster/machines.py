@@ -21,17 +21,25 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.config import ClusterConfig, ClusterFile
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.ledger.etcd_process import LedgerHost
+from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.cluster.machine import MachineOptions, run_machine
 from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
 from elastic_cp.cluster.setup import init
-from elastic_cp.cluster.storage import disk
+from elastic_cp.cluster.storage import disk, disk_ids
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from tests.cluster.subnets import loopback_subnet
 from tests.cluster.waiting import eventually, has_ended
 
 ROOT = Path(__file__).parents[2]
+
+
+def member_folder(path):
+    """Of a ledger host that belongs to no running cluster."""
+    config = ClusterConfig(path.with_name("unused.json"), ClusterFile(format=1), b"")
+    return MemberFolder(path, LedgerHost("ledger-0", "host", 0), disk_ids.Records(config, path, "machine"))
 
 
 class Machine:
@@ -53,11 +61,12 @@ class Machine:
         python_path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
         self._spawn(["tests.cluster.machines", *arguments], environment | {"PYTHONPATH": python_path})
 
-    def start_by_command(self, cluster_file, **environment):
+    def start_by_command(self, cluster_file, *options, **environment):
         """As an operator does."""
         place = ["--data-dir", self.data_dir, "--machine", self.name, "--address", self.address]
         self._spawn(
-            ["elastic_cp", "node", "--cluster", cluster_file, "--nodes", self.nodes, *place], environment
+            ["elastic_cp", "node", "--cluster", cluster_file, "--nodes", self.nodes, *place, *options],
+            environment,
         )
 
     def _spawn(self, module, environment):

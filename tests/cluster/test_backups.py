@@ -9,6 +9,7 @@ import tarfile
 import pytest
 
 from elastic_cp import Cluster, generate
+from elastic_cp.cluster.storage import disk_ids
 from tests.cli.running import COMMAND, run
 from tests.cli.test_docs import blocks
 from tests.cluster.machines import Machines
@@ -91,7 +92,6 @@ BARE = {
     "one of its nodes": (CONTENTS | {"nodes/1/lock": b""}, ()),
     "etcd, never used": ({"nodes/0/files/a": b"saved"}, ["etcd"]),
     "nodes, never used": ({"etcd/member/wal/0.wal": b"log"}, ["nodes"]),
-    "a hidden log": (CONTENTS | {"etcd/standing.json": b"{}", "etcd/waiting/standing.json": b"{}"}, ()),
 }
 
 
@@ -104,26 +104,25 @@ def test_what_lies_under_a_bare_mount_point_replaces_no_backup(tmp_path, what):
     write_all(bare, contents)
     for folder in folders:
         (bare / folder).mkdir()
-    for path in bare.glob("etcd/standing.json"):
-        os.utime(path, (0, 0))
     with pytest.raises(subprocess.CalledProcessError):
         follow(0, DATA=bare, BACKUP=backup)
     assert archived(backup) == CONTENTS
 
 
-@pytest.mark.parametrize("point", ["", "data", "data/nodes"])
-def test_earlier_files_under_a_point_that_fstab_names_replace_no_backup(tmp_path, point):
-    data, backup, fstab = tmp_path / "data", tmp_path / "backup.tgz", tmp_path / "fstab"
+@pytest.mark.parametrize("part", ["etcd", "nodes/0"])
+def test_earlier_files_in_a_folder_that_node_has_refused_replace_no_backup(tmp_path, part):
+    data, backup = tmp_path / "data", tmp_path / "backup.tgz"
     write_all(data, CONTENTS)
-    fstab.write_text(f"UUID=1 / ext4 defaults 0 1\nUUID=2 {tmp_path / point} ext4 noauto 0 2\n")
-    follow(0, DATA=data, BACKUP=backup, LIBMOUNT_FSTAB=fstab)
+    follow(0, DATA=data, BACKUP=backup)
     write_all(data, earlier := {"nodes/0/files/earlier": b"hidden"})
-    fstab.write_text(f"UUID=2 {tmp_path / point} ext4 nofail 0 2\n")
+    disk = disk_ids.DiskId(data / part, [tmp_path / "record"], disk_ids.Stamp(disk_ids.FORMAT, "id"))
+    disk.mark_as_refused()
     with pytest.raises(subprocess.CalledProcessError):
-        follow(0, DATA=data, BACKUP=backup, LIBMOUNT_FSTAB=fstab)
+        follow(0, DATA=data, BACKUP=backup)
     assert archived(backup) == CONTENTS
-    (tmp_path / point / "no-disk").touch()
-    follow(0, DATA=data, BACKUP=backup, LIBMOUNT_FSTAB=fstab)
+    disk.stamp()
+    disk.release()
+    follow(0, DATA=data, BACKUP=backup)
     assert earlier.items() <= archived(backup).items()
 
 
@@ -132,14 +131,11 @@ def test_earlier_files_under_a_point_that_fstab_names_replace_no_backup(tmp_path
     [
         {"etcd/member/wal/0.wal": b"log", "nodes/0/owner.json": b"{}"},
         {"nodes/0/lock": b"", "nodes/0/files/a": b"saved", "nodes/lost+found/1": b""},
-        CONTENTS | {"etcd/standing.json": b"{}", "etcd/waiting/standing.json": b"{}"},
     ],
-    ids=["a ledger host without nodes", "a worker", "a log that serves again"],
+    ids=["a ledger host without nodes", "a worker"],
 )
 def test_a_machine_with_all_that_it_should_have_is_backed_up(tmp_path, contents):
     write_all(tmp_path / "data", contents)
-    for path in tmp_path.glob("data/etcd/waiting/standing.json"):
-        os.utime(path, (0, 0))
     follow(0, DATA=tmp_path / "data", BACKUP=tmp_path / "backup.tgz")
     assert archived(tmp_path / "backup.tgz") == contents
 

@@ -5,8 +5,8 @@ import pytest
 from elastic_cp.cluster.ledger import etcd_log, founding
 from elastic_cp.cluster.ledger.etcd_process import find_program
 from elastic_cp.cluster.ledger.founding import Standing
-from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.errors import InputError
+from tests.cluster.machines import member_folder
 
 
 @pytest.mark.parametrize("writes_left", [0, 1])
@@ -14,7 +14,7 @@ def test_a_full_disk_never_leaves_a_founder_without_its_log(tmp_path, monkeypatc
     folder, store = tmp_path / "etcd", founding.store
     (folder / "member/wal").mkdir(parents=True)
     (folder / "member/wal/0.wal").touch()
-    member = MemberFolder(folder, "")
+    member = member_folder(folder)
     member.standing = founder = founding.Standing(1, "a", ("a", "b"), is_blank=False)
     other = founding.Standing(1, "b", founder.founding, is_blank=False)
     room = iter([True] * writes_left)

@@ -13,11 +13,10 @@ import uvloop
 from elastic_cp.cluster.config import connect
 from elastic_cp.cluster.ledger import etcd_log, founding
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
-from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.cluster.ledger.operating import why_waiting
 from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.errors import ElasticError
-from tests.cluster.machines import Machines
+from tests.cluster.machines import Machines, member_folder
 from tests.cluster.test_machines import count_up, member_id
 from tests.cluster.test_resuming import restart, resume
 from tests.cluster.waiting import eventually, has_ended
@@ -157,6 +156,7 @@ def test_another_clusters_disk_is_left_alone_and_takes_nothing_over(cluster):
     foreign = cluster[0].data_dir.rename(cluster[0].data_dir.with_name("foreign"))
     for machine in cluster[1:]:
         machine.wipe()
+    shutil.rmtree(cluster.path.with_suffix(".disks"))  # So that they found a second ledger.
     start(*cluster, until="this member serves")
     count_up(cluster, 3)
 
@@ -209,6 +209,7 @@ def test_a_serving_majority_does_not_yield_to_a_disk_that_once_resumed_alone(
 def test_at_a_fork_nothing_starts_until_the_operator_has_chosen(cluster, monkeypatch):
     fork(cluster, monkeypatch, resumes_again=False)
     kill(*cluster)
+    shutil.rmtree(cluster.path.with_suffix(".disks"))  # Or the first disk would be known to be replaced.
     start(*cluster, until="different ledgers")
     assert f"{cluster[1].address}, {cluster[2].address} | {cluster[0].address}" in advice(cluster)
     with pytest.raises(ElasticError, match="different ledgers"):
@@ -498,5 +499,5 @@ def test_a_log_that_is_not_kept_is_removed_through_a_link(tmp_path):
     (log := tmp_path / "disk/member/wal/0.wal").parent.mkdir(parents=True)
     log.touch()
     (tmp_path / "etcd").symlink_to("disk")
-    MemberFolder(tmp_path / "etcd", "https://host:1").set_aside(keeps_log=False)
+    member_folder(tmp_path / "etcd").set_aside(keeps_log=False)
     assert not log.exists() and (tmp_path / "disk/standing.json").exists()

@@ -17,10 +17,9 @@ from elastic_cp.cluster.ledger import etcd_log, founding, lines, operating, resu
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
 from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.founding import Standing
-from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
 from elastic_cp.protocol.jobs.messages import NodeStatus
-from tests.cluster.machines import Machines
+from tests.cluster.machines import Machines, member_folder
 from tests.cluster.test_machines import count_up, member_id
 from tests.cluster.waiting import eventually
 
@@ -63,7 +62,7 @@ def test_a_log_on_a_disk_of_its_own_is_set_aside_on_that_disk(tmp_path, monkeypa
     folder, disk = tmp_path / "etcd", tmp_path / ("disk" if kind == "link" else "etcd")
     disk.mkdir()
     folder.symlink_to(disk) if kind == "link" else monkeypatch.setattr(Path, "rename", busy)
-    member = MemberFolder(folder, "https://host:1")
+    member = member_folder(folder)
     for name in ("old", "old.2"):
         (disk / "member/wal").mkdir(parents=True)
         (disk / "member/wal/0000000000000000-0000000000000000.wal").write_text(name)
@@ -87,7 +86,8 @@ def test_a_learner_whose_log_has_an_id_without_a_seat_joins_anew(tmp_path):
         machine.kill()
         machine.wipe()
         (tmp_path / "removed").rename(machine.data_dir)
-        MemberFolder(machine.data_dir / "etcd", "").amend(is_learner=True, lives=())
+        shutil.rmtree(tmp_path / "cluster.disks")  # Or its record would show that this disk was replaced.
+        member_folder(machine.data_dir / "etcd").amend(is_learner=True, lives=())
         # A real one ends at once, and then runs for ever without a seat.
         (program := tmp_path / "bin/etcd").parent.mkdir()
         waits = f'[ "$1" = --version ] || [ -e {machine.data_dir}/etcd.old ] || exec sleep 600'
@@ -151,7 +151,7 @@ def test_resume_does_not_refuse_for_a_host_that_is_just_starting(monkeypatch, tm
     monkeypatch.setattr(operating, "_survey", survey)
     monkeypatch.setattr(operating, "serves", serves)
     monkeypatch.setattr(operating, "now", lambda: len(looks))
-    uvloop.run(operating.resume_ledger(cluster.config, lose_history=False))
+    uvloop.run(operating._until_serving(cluster.config, lose_history=False))
 
 
 def test_status_names_a_member_that_is_out_while_the_others_serve(tmp_path):

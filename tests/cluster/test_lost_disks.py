@@ -6,13 +6,13 @@ import re
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.cluster.ledger import founding, lines, operating, resuming
 from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.founding import Standing
-from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.errors import ElasticError
-from tests.cluster.machines import Machines
+from tests.cluster.machines import Machines, member_folder
 from tests.cluster.test_ledger_disks import advice, kill, start
 from tests.cluster.test_ledger_seats import report
 from tests.cluster.test_machines import count_up
@@ -99,7 +99,8 @@ def without_log(flaw=None, **standing):
         (without_log(lives=("known",)), False),
         (without_log(served_with="", was_removed=True), False),
         (EMPTY, True),
-        (without_log(unmounted="/data"), True),
+        (without_log(lines.Flaw.MISSING), True),
+        (without_log(lines.Flaw.REPLACED), True),
         (without_log(lines.Flaw.DAMAGED), True),
         (without_log(lives=("of an older disk",)), True),
         (without_log(lives_seen={"left": ("on a newer disk",)}), True),
@@ -194,7 +195,7 @@ def test_an_old_disk_that_the_others_know_for_one_says_whom_it_waits_for(tmp_pat
 
 
 def test_a_host_that_joins_anew_still_knows_its_own_lives(tmp_path):
-    folder = MemberFolder(tmp_path / "etcd", "https://host:1")
+    folder = member_folder(tmp_path / "etcd")
     folder.note_lives("host", {})
     (first,) = folder.standing.lives
     folder.set_aside(keeps_log=True)
@@ -221,10 +222,21 @@ def test_a_wiped_host_learns_its_earlier_lives_before_it_has_a_log(tmp_path):
         assert set(lives) <= set(standing(wiped)["lives"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its only witness was away as it joined")
-def test_a_host_that_was_wiped_is_not_disputed_by_one_that_was_away():
-    def report(index, **lives):
-        return lines.Report(Standing(2, "", **lives), Position(1, index), False, ledger=1)
+def test_a_host_that_was_wiped_is_not_disputed_by_one_that_was_away(tmp_path):
+    def folder(machine):
+        return machine.data_dir / "etcd"
 
-    reports = {"wiped": report(9, lives=("new",)), "away": report(5, lives_seen={"wiped": ("old",)})}
+    with Machines(tmp_path, nodes=0) as cluster:
+        wiped, *others = cluster
+        lives = eventually(lambda: json.loads((folder(wiped) / "standing.json").read_text())["lives"])
+        kill(*cluster)
+        wiped.wipe()
+        for machine in others:  # Neither had heard of its life yet.
+            founding.store(folder(machine), replace(founding.load(folder(machine)), lives_seen={}))
+        start(*cluster, until="this member serves")
+        eventually(lambda: json.loads((folder(wiped) / "standing.json").read_text())["lives"])
+    reports = {
+        "wiped": lines.Report(founding.load(folder(wiped)), Position(1, 9), False, ledger=1),
+        "away": lines.Report(Standing(2, "", lives_seen={"wiped": lives}), Position(1, 5), False, ledger=1),
+    }
     assert lines.judged("wiped", reports, 3).flaw is None

@@ -6,6 +6,7 @@ import pytest
 
 from elastic_cp import Cluster, generate
 from tests.cluster.machines import Machines
+from tests.cluster.mounting import Mounts
 from tests.cluster.test_ledger_disks import advice, kill, start
 from tests.cluster.test_machines import count_up
 from tests.cluster.waiting import eventually
@@ -13,8 +14,6 @@ from tests.cluster.waiting import eventually
 STAND_INS = """
 from pathlib import Path
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
-from elastic_cp.cluster.storage import mount_points
-mount_points.FSTAB = Path({0!r}, "fstab")
 MemberFolder.has_room = lambda self: not Path({0!r}, "full").exists()
 """
 
@@ -43,27 +42,28 @@ def node_of(cluster, machine):
 
 
 @pytest.mark.parametrize(("workers", "bare"), [(2, 2), (3, 1)], ids=["all copies", "one copy"])
-def test_a_node_without_its_disk_is_not_up_and_is_safe_only_if_others_have_the_files(tmp_path, workers, bare):
+def test_a_node_without_its_disk_is_not_up_and_is_safe_only_if_others_have_the_files(
+    tmp_path, monkeypatch, workers, bare
+):
     generate(taps := tmp_path / "data/taps", 300, 20, kind="neighbourhoods")
     machines = Machines(tmp_path, count=1 + workers, ledgers=1, data_folders=[taps.parent])
     machines[0].nodes, lacking = 0, [machines[1 + each] for each in range(bare)]
+    mounts, points = Mounts(tmp_path, monkeypatch), [machine.data_dir for machine in lacking]
+    mounts.mount(*points)
     with machines, Cluster(machines.path) as cluster:
         eventually(lambda: sum(node.alive for node in cluster.nodes()) == workers)
         cluster.submit(taps, 2).wait()
         eventually(lambda: not any(node.catching_up for node in cluster.nodes()))
         kill(*lacking)
-        for machine in lacking:
-            machine.data_dir.rename(f"{machine.data_dir}-disk")
-            machine.data_dir.mkdir()
-        (tmp_path / "fstab").write_text("".join(f"UUID=1 {m.data_dir} xfs nofail 0 2\n" for m in lacking))
+        mounts.unmount(*points)
         start(*lacking, until="the nodes are listening")
 
         def notes():
             return "\n".join(cluster.overview()[1])
 
         eventually(lambda: "has files with" in notes())
-        eventually(lambda: all(f"{each.name}:{each.data_dir}" in notes() for each in lacking))
-        assert "is not mounted" in notes() and "delete" not in notes()
+        eventually(lambda: f"nothing is saved on {', '.join(each.name for each in lacking)};" in notes())
+        assert f"{points[0]} is not mounted" in notes() and "delete" not in notes()
         assert all(node_of(cluster, each).catching_up for each in lacking)
         cluster.drain(lacking[0].name)
         if bare < workers:

@@ -206,11 +206,13 @@ def test_generations_of_earlier_releases_keep_their_order_unless_most_hosts_have
     assert lines.current({"a": old, "b": old, "c": new}, 3) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=Broken, reason="restored with its memory, a host is like a paused one")
-def test_a_host_that_is_restored_with_its_memory_does_not_take_the_ledger_back():
+def test_the_hosts_alone_cannot_tell_a_restore_with_memory_from_a_pause():
+    """So the nodes must notice the loss: see `test_rollback.py`."""
     story = Story(0, 3)
     snapshot = story.disks["a"]
+    story.up = story.voting = {"a", "c"}
+    after_a_pause = story.reports()
     story.up = story.voting = {"a", "b"}  # c is cut off, and keeps running.
     story.serve()
     story.disks["a"], story.up, story.voting = snapshot, {"a", "c"}, {"a", "c"}
-    story.serve()
+    assert story.reports() == after_a_pause and not any(map(story.is_whole, story.up))

@@ -231,7 +231,7 @@ def test_an_upgrade_that_cannot_run_sets_no_data_aside(cluster, tmp_path):
     machine, identity = cluster[0], member_id(cluster, 0)
     eventually(lambda: founding.load(machine.data_dir / "etcd").served_with)
     (program := tmp_path / "bin/etcd").parent.mkdir()
-    program.write_text('#!/bin/sh\necho "etcd Version: 3.9.0"\n[ "$1" = --version ]\n')
+    program.write_text('#!/bin/sh\necho "etcd Version: 3.5.99"\n[ "$1" = --version ]\n')
     program.chmod(0o700)
     machine.kill()
     machine.start(PATH=f"{program.parent}{os.pathsep}{os.environ['PATH']}")

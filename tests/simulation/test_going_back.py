@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.overview import delete_job, unended_jobs
 from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.tasks import now
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play, request, scenario, training, written
 from tests.simulation.world import World
@@ -29,6 +30,7 @@ class Backup:
     def restore_ledger(self, *, but=()):
         world = self._world
         world.ledger.entries = self._entries | {key: world.ledger.entries[key] for key in but}
+        world.ledger._revision = max((entry.revision for entry in world.ledger.entries.values()), default=0)
         world.records = dict(self._records)
         for name, kept in self._checked.items():
             getattr(world.checker, name).clear()
@@ -46,8 +48,63 @@ async def outage(world, seconds):
     world.ledger.stranded.clear()
 
 
+async def consent(world):
+    """As `cluster resume --lose-history` does."""
+    await world.control.registry.update_rollback(lambda found: found.accepted(str(now())))
+
+
+async def lose_a_finished_fit(world, but=(), meanwhile=lambda: None):
+    job = await users.submit(world, exchanges=3)
+    await world.when(written(lambda record: record.id == job and record.epoch))
+    backup = Backup(world)
+    await finished(world, job)
+    await asyncio.sleep(30)
+    await outage(world, 2)
+    meanwhile()
+    backup.restore_ledger(but=but)
+    assert not world.records[job].ended
+    return job
+
+
+async def assert_stalled(world, job):
+    record, files = world.records[job], [set(place.platter.files) for place in world.places]
+    await asyncio.sleep(60)
+    assert world.records[job] == record and [set(place.platter.files) for place in world.places] == files
+    reason = (await world.control.progress(job)).failure
+    assert "resume --lose-history" in reason and reason in (await unended_jobs(world.control))[1]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("form", ["with the lease", "just after a renewal", "as the leader dies"])
+def test_a_ledger_that_went_back_stalls_every_leader_until_the_operator_consents(form, seed):
+    async def story(world):
+        def meanwhile():
+            if form == "as the leader dies":
+                (leader := world.leader).kill()
+                leader.start()
+
+        job = await lose_a_finished_fit(world, ("seat",) * (form == "just after a renewal"), meanwhile)
+        await assert_stalled(world, job)
+        for place in world.places:
+            place.kill()
+            place.start()
+        await assert_stalled(world, job)
+        await consent(world)
+        await finished(world, job, 30)
+
+    play(story, World(seed))
+
+
+@scenario()
+async def test_a_consent_does_not_cover_a_later_loss(world):
+    await finished(world, await users.submit(world, exchanges=2))
+    await consent(world)
+    await assert_stalled(world, await lose_a_finished_fit(world))
+    await consent(world)
+
+
 @pytest.mark.parametrize("but", [(), ("seat",)], ids=["with the lease", "just after a renewal"])
-def test_a_job_that_went_back_runs_again(but):
+def test_a_job_that_went_back_by_the_operators_word_runs_again(but):
     async def story(world):
         job = await users.submit(world, exchanges=3)
         await world.when(written(lambda record: record.epoch))
@@ -56,6 +113,7 @@ def test_a_job_that_went_back_runs_again(but):
         await outage(world, 2)
         backup.restore_ledger(but=but)
         assert not world.records[job].ended
+        await consent(world)
         await finished(world, job, 30)
 
     play(story, World(0))
@@ -77,6 +135,7 @@ def test_restored_files_are_not_deleted_on_the_word_of_a_node_that_kept_running(
             backup.restore_disk(place)
             await asyncio.sleep(1)
         world.ledger.stranded.clear()
+        await consent(world)
         await asyncio.sleep(10)
         backup.restore_disk(leader)
         await users.export(world, job)
@@ -92,6 +151,7 @@ async def test_a_job_that_goes_back_in_mid_fit_begins_again(world):
     job = await training(world, exchanges=30)
     await outage(world, 2)
     saved[0].restore_ledger()
+    await consent(world)
     assert (await finished(world, job)).epoch > 1
 
 
@@ -135,6 +195,7 @@ async def test_the_files_of_a_job_that_the_ledger_lost_are_kept_named_and_can_be
     files = [set(place.platter.files) for place in world.places]
     await outage(world, 2)
     backup.restore_ledger()
+    await consent(world)
     await asyncio.sleep(70)
     assert [set(place.platter.files) for place in world.places] == files
     notes = " ".join((await unended_jobs(world.control))[1])

@@ -4,7 +4,7 @@ import pytest
 
 from tests.simulation import users
 from tests.simulation.scenarios import finished, play, written
-from tests.simulation.test_going_back import Backup
+from tests.simulation.test_going_back import Backup, consent
 from tests.simulation.world import World
 
 
@@ -18,6 +18,7 @@ def test_a_coordinator_builds_on_no_record_that_lacks_its_own_writes(seed):
         await has_layout
         saved[0].restore_ledger(but=("seat",))
         assert (world.records[job].epoch, world.records[job].layout) == (1, None)
+        await consent(world)
         assert (await finished(world, job)).epoch > 1
 
     play(story, World(seed))

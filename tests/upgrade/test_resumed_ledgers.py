@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 
+from elastic_cp.cluster.config import ClusterConfig
 from tests.cluster.machines import Machines
 from tests.cluster.test_ledger_disks import counts, kill, set_aside
 from tests.cluster.test_machines import count_up
@@ -19,6 +20,9 @@ def test_a_generation_that_a_clock_numbered_still_takes_the_place_of_the_one_bef
         eventually(lambda: all(until in machine.log() for machine in machines))
 
     cluster = Machines(tmp_path, nodes=0)
+    cluster.path = tmp_path / "released.json"
+    release.run("cluster", "init", cluster.path, "--ledger", ",".join(each.address for each in cluster))
+    cluster.config = ClusterConfig.load(cluster.path)
     with contextlib.ExitStack() as stack:
         stack.callback(kill, *cluster)
         start(cluster, "this member serves", **release.environment)

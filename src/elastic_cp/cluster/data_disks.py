@@ -4,11 +4,10 @@ Whatever runs then holds files that are hidden: etcd would go on with them, and 
 """
 
 import asyncio
-import os
 from collections.abc import Sequence
 from pathlib import Path
 
-from elastic_cp.tensor.input import whereabouts
+from elastic_cp.cluster.storage import mounts
 
 LOOK_EVERY_S = 1.0
 
@@ -18,10 +17,10 @@ class DataDisks:
 
     def __init__(self, paths: Sequence[Path], ledger: Sequence[Path] = ()) -> None:
         self._ledger = ledger
-        mounts = whereabouts.mounts()
+        table = mounts.table()
         # Links are followed only now, so that a node's disk that hangs does not stop the ledger member.
-        self._others = [os.path.realpath(each) for each in paths]
-        self._at_first = self._among(mounts)
+        self._others = [mounts.real(each) for each in paths]
+        self._at_first = self._among(table)
 
     @classmethod
     def of_machine(cls, data_dir: Path, *, is_ledger_host: bool) -> "DataDisks":
@@ -32,13 +31,14 @@ class DataDisks:
         return cls([data_dir / "nodes", *data_dir.glob("nodes/*")])
 
     def have_changed(self) -> bool:
-        return self._among(whereabouts.mounts()) != self._at_first
+        return self._among(mounts.table()) != self._at_first
 
     async def until_changed(self) -> None:
         while not self.have_changed():
             await asyncio.sleep(LOOK_EVERY_S)
 
-    def _among(self, mounts: dict[str, str]) -> whereabouts.Disks:
-        return whereabouts.holding(
-            tuple(mounts.items()), [*self._others, *map(os.path.realpath, self._ledger)]
-        )
+    def _among(self, table: Sequence[mounts.Mount]) -> set[mounts.Mount]:
+        paths = [*self._others, *map(mounts.real, self._ledger)]
+        within = tuple(f"{path}/" for path in paths)
+        below = {each for each in table if str(each.point).startswith(within)}
+        return below | {mounts.holding(path, table) for path in paths}

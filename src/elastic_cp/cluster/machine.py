@@ -2,13 +2,12 @@
 
 The data folder holds `lock`, `nodes/<slot>/` and, on a ledger host, `etcd/`.
 A slot beyond the count of nodes still runs if it holds files, but takes no work.
-A machine starts over if it finds out late that it is a ledger host, or if its data comes to lie on another
+A machine starts over if it finds out late which ledger host it is, or if its data comes to lie on another
 disk. If only the nodes' data does, only they start over. One without room to start waits.
 """
 
 import asyncio
 import contextlib
-import errno
 import itertools
 import logging
 import os
@@ -23,18 +22,18 @@ from elastic_cp import resources
 from elastic_cp.cluster import belonging
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.data_disks import DataDisks
-from elastic_cp.cluster.ledger import bare_folder
+from elastic_cp.cluster.ledger import prerequisites
 from elastic_cp.cluster.ledger.etcd_member import EtcdMember
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost, find_program, ledger_hosts_of
 from elastic_cp.cluster.network import addresses
+from elastic_cp.cluster.node_disks import NodeDisks
 from elastic_cp.cluster.processes.backoff import Backoff
 from elastic_cp.cluster.processes.launch import Launch, NodePlan, Plan
 from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
-from elastic_cp.cluster.storage import disk, files
+from elastic_cp.cluster.storage import disk_ids, files
 from elastic_cp.errors import ElasticError, InputError
 
 LOOK_EVERY_S = 2.0
-_NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 _NAME_IS_TAKEN = 2
 """An exit status of the nodes' parent."""
 
@@ -58,6 +57,10 @@ class MachineOptions:
     etcd: str | Path | None = None
     """Default: `etcd` on the PATH."""
     entry: Sequence[str] = DEFAULT_ENTRY
+
+    @property
+    def name(self) -> str:
+        return self.machine or socket.gethostname()
 
 
 def run_machine(config: ClusterConfig, data_dir: Path, options: MachineOptions | None = None) -> None:
@@ -101,10 +104,17 @@ async def _while_unchanged(disks: DataDisks, *work: Coroutine[Any, Any, object])
 
 
 async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions, *, is_first: bool) -> None:
-    """Returns if the machine turns out to be a ledger host, or its disks change."""
+    """Returns if the machine turns out to be a ledger host, or another one, or its disks change."""
     hosts = [host.hostname for host in ledger_hosts_of(config)]
     known = addresses.resolve_those_known(hosts)
     address, ledger_host = _find_place(config, options, known)
+    if is_misnamed := _is_misnamed(config, data_dir, options, ledger_host):
+        log.warning(
+            "another ledger host's name leads to this machine, so its member waits until its own does;"
+            " only if it is to become that host, remove %s",
+            data_dir / "etcd" / disk_ids.STAMP,
+        )
+        ledger_host = None
     listen = addresses.resolve(options.listen) if options.listen else address
     disks = DataDisks.of_machine(data_dir, is_ledger_host=ledger_host is not None)
 
@@ -115,19 +125,18 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
 
     node_disks, nodes = look_at_nodes()
     unknown = [name for name in hosts if name not in known]
-    if ledger_host is None and not nodes and not unknown:
+    if ledger_host is None and not (nodes or unknown or is_misnamed):
         raise InputError("this machine is not a ledger host, so it needs at least one node")
     etcd = None
     if ledger_host is not None:
         program, also = find_program(options.etcd or "etcd"), addresses.aliases(ledger_host.hostname, listen)
-        folder = bare_folder.folder_to_use(config, ledger_host, data_dir / "etcd")
-        etcd = EtcdProcess(program, ledger_host, listen, folder, config.keys, also)
+        etcd = EtcdProcess(program, ledger_host, listen, data_dir / "etcd", config.keys, also)
+        prerequisites.require(etcd, len(hosts))
     elif unknown:
         log.warning("cannot find %s; if that is this machine, its member starts later", ", ".join(unknown))
-    elif (data_dir / "etcd").exists():
+    elif (data_dir / "etcd").exists() and not is_misnamed:
         log.warning("%s holds a ledger, but no ledger host's name leads to this machine", data_dir)
-    if etcd:
-        bare_folder.mark(config, etcd)
+    records = disk_ids.Records(config, data_dir, options.name)
 
     async def follow_node_disks() -> None:
         """The member runs on meanwhile, since it could not start again while another host is down."""
@@ -142,10 +151,14 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
     async def use_directory() -> None:
         await belonging.require_own_ledger(config, data_dir)
         belonging.note_as_own(config, data_dir, is_ledger_host=etcd is not None)
-        plan = Plan(cluster_file=str(config.path), nodes=nodes, ends_with_launcher=True, restart=True)
-        must_start = is_first and not any(each.lacks_disk for each in nodes)
+        folders = await asyncio.to_thread(NodeDisks, records, nodes)
+        plan = Plan(cluster_file=str(config.path), nodes=folders.plans, ends_with_launcher=True, restart=True)
+        must_start = is_first and not any(each.lacks_disk for each in plan.nodes)
         keeping = [_keep_nodes(plan, options.entry, must_start=must_start)] if nodes else []
-        await _until_one_ends(note_ledger(), *keeping)
+        try:
+            await _until_one_ends(note_ledger(), folders.keep_stamped(), *keeping)
+        finally:
+            await folders.release()
 
     async def note_ledger() -> None:
         await belonging.note_ledger(config, data_dir)
@@ -154,25 +167,45 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
     lock = await _claim(data_dir)
     try:
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
-        member = EtcdMember(config, etcd).run() if etcd else _until_ledger_host(config, options)
-        await _while_unchanged(disks, follow_node_disks(), member)
+        member = [EtcdMember(config, etcd, records, options.zone or "").run()] if etcd else []
+        renamed = _until_another_host(config, data_dir, options, ledger_host)
+        await _while_unchanged(disks, follow_node_disks(), renamed, *member)
     finally:
         os.close(lock)
     if disks.have_changed():
         log.warning("data in %s lies on another disk now, so this machine starts over", data_dir)
 
 
-async def _until_ledger_host(config: ClusterConfig, options: MachineOptions) -> None:
-    """After a power cut names may resolve late, and a replacement may get its name only once it runs."""
+async def _until_another_host(
+    config: ClusterConfig, data_dir: Path, options: MachineOptions, current: LedgerHost | None
+) -> None:
+    """After a power cut names may resolve late, and after a change of addresses they may be stale."""
     hosts = [host.hostname for host in ledger_hosts_of(config)]
+
+    def look() -> tuple[bool, bool]:
+        known, found = addresses.resolve_those_known(hosts), None
+        with contextlib.suppress(InputError):
+            _, found = _find_place(config, options, known)
+        is_another = found not in (None, current) and not _is_misnamed(config, data_dir, options, found)
+        return is_another, len(known) == len(hosts) and not os.path.exists(data_dir / "etcd")
+
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
-        known = await asyncio.to_thread(addresses.resolve_those_known, hosts)
-        with contextlib.suppress(InputError):
-            if (await asyncio.to_thread(_find_place, config, options, known))[1]:
-                return
-        if len(known) == len(hosts):
+        is_another, is_unlikely = await asyncio.to_thread(look)
+        if is_another:
+            return
+        if is_unlikely:
             await asyncio.sleep(10 * LOOK_EVERY_S)
+
+
+def _is_misnamed(
+    config: ClusterConfig, data_dir: Path, options: MachineOptions, found: LedgerHost | None
+) -> bool:
+    """Whether this machine has served as another ledger host. A copy of that one's disk names its machine."""
+    if found is None or not (stamp := disk_ids.read_stamp(data_dir / "etcd" / disk_ids.STAMP)):
+        return False
+    others = [host.hostname for host in ledger_hosts_of(config) if host != found]
+    return stamp.machine == options.name and stamp.ledger_host in others
 
 
 def _find_place(
@@ -215,9 +248,8 @@ def _plan_nodes(
         raise InputError(f"cannot run {count} nodes on the ports from {first_port}")
     if keeping:
         log.info("%d more nodes run without work, since they hold files", len(keeping))
-    machine = options.machine or socket.gethostname()
-    notes = bare_folder.notes_of(config, ledger_host) if ledger_host else None
-    nodes = [
+    machine = options.name
+    return [
         NodePlan(
             id=f"{machine}-{slot}",
             machine=machine,
@@ -226,16 +258,12 @@ def _plan_nodes(
             nodes_on_host=count or len(keeping),
             works=slot < count,
             on_ledger_host=ledger_host is not None,
-            lacks_disk=disk.missing_disk(data_dir / "nodes" / str(slot), notes),
             listen=listen,
             advertise=address,
             port=first_port + slot,
         )
         for slot in (*range(count), *keeping)
     ]
-    for point in sorted({each.lacks_disk for each in nodes} - {""}):
-        log.warning("nodes save no files under %s, since it lacks its disk", point)
-    return nodes
 
 
 async def _claim(data_dir: Path) -> int:
@@ -246,7 +274,7 @@ async def _claim(data_dir: Path) -> int:
             lock = files.open_lock(data_dir / "lock")
             break
         except OSError as error:
-            if error.errno not in _NO_ROOM:
+            if error.errno not in files.NO_ROOM:
                 raise InputError(f"cannot use {data_dir} for data: {error.strerror}") from error
             if not attempt:
                 log.warning("waiting for room in %s: %s", data_dir, error.strerror)
@@ -283,7 +311,7 @@ async def _until_listening(launch: Launch, *, must_start: bool) -> None:
         await asyncio.to_thread(launch.wait)
         log.info("the nodes are listening")
     except ElasticError as error:
-        if any(f"[Errno {number}]" in str(error) for number in _NO_ROOM):
+        if any(f"[Errno {number}]" in str(error) for number in files.NO_ROOM):
             log.warning("waiting for room, since %s", error)
         elif must_start:
             raise

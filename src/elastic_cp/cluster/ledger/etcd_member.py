@@ -4,7 +4,8 @@ with a log         vote when `resuming` allows it
 no log             take part in the founding, or else join as a learner, with a vote once it has caught up
 a flaw, or a line  that is not the one that serves: set the log aside, but only while the others serve
 another ledger's   stay out, and leave the data alone
-no disk            stay out, since the disk would hide this log, and its absence bring the log back
+a missing disk     stay out, since the disk would hide this log, and its absence bring the log back
+a replaced disk    its log never counts: set it aside while the others serve
 fails at once      after three times that is a flaw, but the data is kept unless the program is not at fault
 """
 
@@ -20,16 +21,7 @@ from typing import Any
 import msgspec
 
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.ledger import (
-    bare_folder,
-    comparing,
-    etcd_log,
-    founding,
-    lines,
-    resuming,
-    succession,
-    vetting,
-)
+from elastic_cp.cluster.ledger import comparing, etcd_log, founding, lines, resuming, succession, vetting
 from elastic_cp.cluster.ledger.etcd_database import Writes
 from elastic_cp.cluster.ledger.etcd_ledger import PROBE_S
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost
@@ -48,7 +40,7 @@ from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.server import serve
 from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.cluster.processes.backoff import STEADY_S, Backoff
-from elastic_cp.cluster.storage.mount_points import GIVEN_UP
+from elastic_cp.cluster.storage import disk_ids
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Request
 from elastic_cp.protocol.core.tasks import every, first
@@ -70,7 +62,10 @@ log = logging.getLogger(__name__)
 
 
 class EtcdMember:
-    def __init__(self, config: ClusterConfig, etcd: EtcdProcess) -> None:
+    def __init__(
+        self, config: ClusterConfig, etcd: EtcdProcess, records: disk_ids.Records, zone: str
+    ) -> None:
+        self._zone = zone
         self._config = config
         self._etcd = etcd
         self._me = etcd.host.hostname
@@ -85,20 +80,16 @@ class EtcdMember:
         self._complaint = ""
         self._orders: asyncio.Queue[tuple[Resume | Halt, Reports, asyncio.Future[bool]]] = asyncio.Queue()
         try:
-            self._folder = MemberFolder(etcd.folder, etcd.host.peer_url)
+            self._folder = MemberFolder(etcd.folder, etcd.host, records)
             etcd.check_ports()
             self._listeners = [sockets.listen(each, etcd.host.founding_port) for each in etcd.addresses]
         except OSError as error:
             raise InputError(f"this machine cannot serve the ledger: {error}") from error
-        if point := bare_folder.missing(config, etcd):  # The finding could not be stored.
-            self._folder.standing = bare_folder.standing_under(point)
-        elif self._folder.standing.unmounted and not bare_folder.is_bare(config, etcd):
-            with contextlib.suppress(OSError):
-                self._folder.amend(unmounted="")  # It may join, but is still not blank.
 
     async def run(self) -> None:
         await asyncio.to_thread(self._folder.inspect)
         async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(asyncio.to_thread, self._folder.disk.release)
             stack.push_async_callback(self._network.close)
             for listener in self._listeners:
                 gate = serve(listener, self._answer, self._config.key, self._config.server_tls)
@@ -167,6 +158,10 @@ class EtcdMember:
         return has_begun
 
     async def _supervise(self) -> None:
+        if (disk := self._folder.disk).is_missing:
+            word = disk_ids.giving_up(disk.records)
+            self._complain(f"waiting for the ledger's disk, since {disk.why_missing()}; {word}")
+            await asyncio.Future()
         backoff, failures, with_room = Backoff(LONGEST_WAIT_S), 0, 0
         while True:
             try:
@@ -176,6 +171,7 @@ class EtcdMember:
                 if self._votes and not await asyncio.to_thread(self._folder.inspect):
                     self._votes = False
                 members, token = await self._prepare()
+                self._folder.stamp()
                 self._votes, self._complaint, started = True, "", time.monotonic()
                 status = await self._run(members, token)
                 log.warning("etcd ended with status %d", status)
@@ -320,7 +316,7 @@ class EtcdMember:
                 log.info("founding the ledger")
                 self._folder.amend(founding=marks, is_blank=False)
                 return hosts, hashlib.sha256("".join(marks).encode()).hexdigest()
-            if not self._folder.standing.unmounted and (serving := await self._fellows.serving(reports)):
+            if serving := await self._fellows.serving(reports):
                 with contextlib.suppress(LedgerUnavailable):
                     if await vetting.is_safe_to_join(self._fellows, serving):
                         return await self._join(serving, reports), None
@@ -334,9 +330,11 @@ class EtcdMember:
             await asyncio.sleep(RETRY_S)
 
     def _my_founding(self, reports: Reports) -> tuple[str, ...]:
+        if self._folder.disk.is_replaced:
+            return ()
         names = [host.hostname for host in self._fellows.others]
         return founding.my_founding(
-            self._folder.standing,
+            reports[self._me].standing,
             [reports[name].standing if name in reports else None for name in names],
             is_first=self._me == next(iter(self._fellows.hosts)),
             # The entries that list the founders have the term 1.
@@ -345,19 +343,16 @@ class EtcdMember:
 
     def _why_not_joining(self, reports: Reports) -> str:
         silent = self._fellows.silent(reports)
-        if point := self._folder.standing.unmounted:
-            return (
-                f"waiting for the ledger's disk, since {point} is not mounted; mount it;"
-                f" only if it is gone for good, stop this host, remove {self._etcd.folder}/standing.json,"
-                f" run `touch {point}/{GIVEN_UP}`, and start again"
-            )
-        if bare := [name for name, each in reports.items() if each.standing.unmounted and not each.log_end]:
+        if bare := [name for name, each in reports.items() if each.flaw in (Flaw.MISSING, Flaw.REPLACED)]:
             return f"waiting for the ledger's disks on {', '.join(sorted(bare))}{silent}"
         if all(each.standing.is_blank for each in reports.values()):
             return f"waiting for all the ledger hosts, to found the ledger{silent}"
         if silent or any(each.log_end or each.votes for each in reports.values()):
             return f"waiting for a majority of the ledger's members, to join{silent}"
-        return "no host has the ledger's log; restore a backup, or empty every machine's data directory"
+        return (
+            "no host has the ledger's log, and a ledger is founded only once; mount its disks, or restore a"
+            " backup; to begin anew, empty every data directory and repeat `elastic-cp cluster init`"
+        )
 
     async def _until_admitted(self) -> str:
         """Returns when this host's log may vote, or else, once the others serve, why it never can."""
@@ -385,10 +380,16 @@ class EtcdMember:
 
     def _why_not_voting(self, reports: Reports) -> str:
         mine, sides = lines.judged(self._me, reports, self._count), lines.sides(reports, self._count)
-        if mine.ledger and all(lines.any_of(side).ledger != mine.ledger for side in sides):
+        if mine.ledger and sides and all(lines.any_of(side).ledger != mine.ledger for side in sides):
             return (
                 f"{self._etcd.folder} holds another cluster's ledger, and is left alone;"
                 " start this host on its own data directory, or on an empty one"
+            )
+        if self._folder.disk.is_replaced:
+            return (
+                f"this member cannot vote: {(self._folder.flaw or Flaw.REPLACED).value}; waiting for the"
+                " ledger to serve without it; or start this host on the disk that it last used;"
+                f" {disk_ids.giving_up(self._folder.disk.records)}"
             )
         if len(sides) > 1:
             return "waiting for the operator, since the hosts hold different ledgers"
@@ -410,15 +411,16 @@ class EtcdMember:
             is_learner=True,
             generation=generation,
             resumptions=resumptions,
-            lives=tuple(sorted(set(self._folder.standing.lives).union(*heard))),
+            lives=tuple(sorted(set(self._folder.standing.lives).union(self._folder.disk.lives, *heard))),
         )
         mine, present = self._etcd.host.peer_url, {hosts[name].peer_url for name in reports}
+        named = {host.peer_url for host in hosts.values()}
         async with self._fellows.ledger(serving) as others:
             listing, _ = await others.gateway.post("cluster/member/list", {})
             for member in listing["members"]:
                 (url,) = member["peerURLs"]
-                # etcd takes one learner at a time.
-                if url == mine or (member.get("isLearner") and url not in present):
+                # etcd takes one learner at a time. A host that the file no longer names has been replaced.
+                if url == mine or url not in named or (member.get("isLearner") and url not in present):
                     await others.gateway.post("cluster/member/remove", {"ID": member["ID"]})
             listing, _ = await others.gateway.post(
                 "cluster/member/add", {"peerURLs": [mine], "isLearner": True}
@@ -443,13 +445,16 @@ class EtcdMember:
             found = await asyncio.to_thread(self._folder.report)
         is_unfit = found.flaw in (None, Flaw.AHEAD) and time.monotonic() < self._unfit_until
         flaw = self._unfit_as if is_unfit else found.flaw
+        is_blank = found.standing.is_blank and bool(self._config.file.id) and not self._folder.disk.records
         return msgspec.structs.replace(
             found,
+            standing=msgspec.structs.replace(found.standing, is_blank=is_blank),
             votes=self._votes,
             complaint=self._complaint,
             flaw=flaw,
             is_resuming=self._is_resuming,
             release=self._etcd.program.release[:2],
+            zone=self._zone,
         )
 
     async def _reports(self, among: Reports | None = None) -> dict[str, Report]:

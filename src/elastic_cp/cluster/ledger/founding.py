@@ -1,7 +1,9 @@
 """Decides whether a ledger host with an empty disk may help found the ledger, or must join the one there is.
 
-Silence proves nothing, so the ledger is founded only when every ledger host says that it is blank. Each
-empty disk gets a random mark. The first host collects the marks, and the list of them is the founding.
+Silence proves nothing, so the ledger is founded only when every ledger host says that it is blank, which
+none does that has a record of an earlier disk (`storage/disk_ids.py`). So each `cluster init` founds once.
+
+Each empty disk gets a random mark. The first host collects the marks, and their list is the founding.
 A host whose mark is in a founding may take part until the ledger has had a leader. After that it may have
 voted, and lost its log since, so it joins as a new member.
 """
@@ -52,8 +54,6 @@ class Standing(msgspec.Struct, frozen=True):
     """It has joined, and may have no vote yet."""
     served_with: str = ""
     """The release and settings of etcd with which the member last served."""
-    unmounted: str = ""
-    """The mount point under which this was written, while it lacked its disk."""
     was_removed: bool = False
     """The member's folder was gone, but the files of jobs beside it were not."""
 

@@ -37,6 +37,8 @@ class Flaw(enum.Enum):
     DIFFERS = "its database differs from those of the other members"
     CONTESTED = "its database differs from another host's, and nothing shows which of them is damaged"
     FAILING = "etcd keeps failing on its data"
+    MISSING = "its disk is not mounted"
+    REPLACED = "its log is not on the disk that this host last used"
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -48,7 +50,7 @@ class Report(msgspec.Struct, frozen=True):
     complaint: str = ""
     """What it waits for."""
     ledger: int = 0
-    """0 while it has no log."""
+    """0 while it has no log. One on a replaced disk tells its ledger, but has no end, so it never counts."""
     committed: int = 0
     """The last entry that its log or its database shows to be committed."""
     seats: int = 0
@@ -60,6 +62,7 @@ class Report(msgspec.Struct, frozen=True):
     """Its disk is so full that etcd may fail, whatever its data."""
     release: tuple[int, ...] = ()
     """The major and minor number of its etcd."""
+    zone: str = ""
 
 
 Reports = Mapping[str, Report]
@@ -116,7 +119,7 @@ def judged(name: str, reports: Reports, hosts: int) -> Report:
 def has_lost_its_log(name: str, reports: Reports) -> bool:
     """For good, since the disk that had it is there. An empty data directory may only lack its disk."""
     own = reports[name]
-    if own.log_end or own.flaw or own.standing.unmounted:
+    if own.log_end or own.flaw:
         return False
     if any(_accuses(own, n, each) or _accuses(each, name, own) for n, each in reports.items()):
         return False

@@ -1,4 +1,4 @@
-"""A ledger host's folder: `member/`, which is etcd's, and `standing.json`.
+"""A ledger host's folder: `member/`, which is etcd's, `standing.json` and the disk's stamp.
 
 A new line is prepared on a copy, in `next/`. Its `standing.json` is written last, and from then on the copy
 takes the original's place, whatever crashes. A log that is set aside never replaces an earlier one.
@@ -17,9 +17,9 @@ from typing import Any
 import msgspec
 
 from elastic_cp.cluster.ledger import etcd_database, etcd_log, founding
+from elastic_cp.cluster.ledger.etcd_process import LedgerHost
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
-from elastic_cp.cluster.storage import files
-from elastic_cp.tensor.input import whereabouts
+from elastic_cp.cluster.storage import disk_ids, files
 
 ROOM_BYTES = 128 << 20
 """etcd takes 64 MB at once for a file of its log, keeps the next one ready, and ends if it cannot."""
@@ -32,18 +32,15 @@ def _unused(path: Path) -> Path:
     return next(each for each in itertools.chain([path], numbered) if not os.path.lexists(each))
 
 
-def disks_of(folder: Path) -> whereabouts.Disks:
-    return whereabouts.holding(tuple(whereabouts.mounts().items()), [os.path.realpath(folder)])
-
-
 class MemberFolder:
-    def __init__(self, path: Path, peer_url: str) -> None:
+    def __init__(self, path: Path, host: LedgerHost, records: disk_ids.Records) -> None:
         self.path = path
         self.next = path / "next"
-        self._peer_url = peer_url
-        self._disks = disks_of(path)
+        self._peer_url = host.peer_url
         self._finish_next()
         self.standing = founding.load(path)
+        # By the mark, a backup from before the first stamp is known for this disk's.
+        self.disk = records.of_ledger(path, host.hostname, first_id=self.standing.mark)
         self.flaw: Flaw | None = None
         """As of the last `inspect`."""
         self._applied = 0
@@ -56,15 +53,18 @@ class MemberFolder:
         seen, found = self._committed, etcd_log.read(self.path)
         if self.flaw != Flaw.DIFFERS:
             self.flaw, self._applied = self._find_flaw()
+        if self.disk.is_replaced or self.disk.is_missing:
+            self.disk.mark_as_refused()
         self._committed = found.committed if found else 0
         if self._committed < seen:
             log.warning("the ledger's folder has gone back while this machine ran")
             self.standing, self._life = founding.load(self.path), secrets.token_hex(8)
         return self._committed >= seen and not self.flaw
 
-    def has_changed_disks(self) -> bool:
-        """Whether one has been mounted over the folder, or taken from under it."""
-        return disks_of(self.path) != self._disks
+    def stamp(self) -> None:
+        """Before etcd runs here, and so before any other host hears of this life."""
+        if self._life not in self.disk.lives:
+            self.disk.stamp([*self.standing.lives, self._life])
 
     def has_room(self) -> bool:
         database = sum(path.stat().st_size for path in self.path.glob("member/snap/db"))
@@ -81,6 +81,8 @@ class MemberFolder:
             self.amend(lives=seen.pop(me), lives_seen=seen)
 
     def _find_flaw(self) -> tuple[Flaw | None, int]:
+        if self.disk.is_missing:
+            return Flaw.MISSING, 0
         if not etcd_log.has_log(self.path):
             return None, 0
         try:
@@ -92,13 +94,17 @@ class MemberFolder:
             return Flaw.DAMAGED, 0
         if any(seat.id == found.member and self._peer_url not in seat.peer_urls for seat in database.seats):
             return Flaw.COPIED, database.applied
+        if self.disk.is_replaced:
+            return Flaw.REPLACED, database.applied
         return Flaw.AHEAD if database.applied > found.end.entry else None, database.applied
 
     def report(self) -> Report:
         """What the disk says. etcd may be running."""
         standing, found, seats = self.standing, etcd_log.read(self.path), 0
-        if found is None:
+        if found is None or self.disk.is_missing:
             return Report(standing, None, False, flaw=self.flaw)
+        if self.disk.is_replaced:
+            return Report(standing, None, False, ledger=found.ledger, flaw=self.flaw)
         lacks_room = False
         with contextlib.suppress(OSError):
             lacks_room = not self.has_room()
@@ -120,8 +126,7 @@ class MemberFolder:
 
     def amend(self, **changes: Any) -> None:
         if (standing := msgspec.structs.replace(self.standing, **changes)) != self.standing:
-            if self.has_changed_disks():  # Its log would pass for the one that has voted meanwhile.
-                raise OSError(errno.ESTALE, "another disk has taken its place", str(self.path))
+            self.disk.require_same_mount()  # Another's log would pass for the one that has voted meanwhile.
             founding.store(self.path, standing)
             self.standing = standing
 

@@ -5,6 +5,7 @@ The hosts are asked what they hear of each other, so one that only this client c
 
 import asyncio
 import contextlib
+import secrets
 from collections.abc import AsyncIterator, Sequence
 
 from elastic_cp.cluster.config import ClusterConfig, connect
@@ -16,7 +17,9 @@ from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Network
+from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import both, every, now
+from elastic_cp.protocol.core.zones import ledger_notes
 
 UNAIDED_S = 10.0
 """For hosts that all answer to start by themselves, and for silent ones to answer before a refusal."""
@@ -50,7 +53,7 @@ async def members_out(config: ClusterConfig, network: Network) -> list[str]:
         else f"ledger host {host.hostname} does not serve: {said.get(host.hostname, 'no answer')}"
         for host, is_serving, follows in zip(hosts, serving, following, strict=True)
         if not is_serving
-    ]
+    ] + ledger_notes((each.zone for each in reports.values()), len(hosts))
 
 
 def _state(report: Report, otherwise: str) -> str:
@@ -146,16 +149,28 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
 
 
 async def resume_ledger(config: ClusterConfig, *, lose_history: bool) -> None:
-    """Returns when the ledger serves, with every host that answers and can join it as a member."""
-    if config.is_local:
-        raise InputError(f"{config.path} is a local cluster; start it with `elastic-cp cluster up`")
+    """Starts the ledger if it waits, and gives the operator's consent to what it has lost."""
+    has_ordered = not config.is_local and await _until_serving(config, lose_history)
+    async with connect(config) as (_, ledger):
+        registry, token = Registry(ledger, PATIENCE_S), secrets.token_hex(8)
+        rollback = await registry.rollback()
+        if rollback.lost and not lose_history:
+            raise ElasticError(rollback.reason)
+        if rollback.lost or has_ordered:
+            await registry.update_rollback(lambda found: found.accepted(token))
+        elif config.is_local:
+            raise InputError(f"{config.path} is a local cluster; start it with `elastic-cp cluster up`")
+
+
+async def _until_serving(config: ClusterConfig, lose_history: bool) -> bool:
+    """With every host that answers and can join it as a member. Returns whether a new line was ordered."""
     hosts, began, has_ordered = ledger_hosts_of(config), now(), False
     async with connect(config) as (network, ledger):
         while now() < began + PATIENCE_S:
             is_serving, (reports, reached) = await both(serves(ledger), _survey(network, hosts))
             if is_serving:
                 if not has_ordered or _have_joined(reports, len(hosts)):
-                    return
+                    return has_ordered
             elif not has_ordered:
                 heir = resuming.heir(reports, len(hosts))
                 may_start = len(reports) == len(hosts) and now() < began + UNAIDED_S
@@ -174,12 +189,13 @@ async def resume_ledger(config: ClusterConfig, *, lose_history: bool) -> None:
         if not await serves(ledger):
             said = await why_waiting(config, network) or ["no ledger host answers"]
             raise ElasticError("\n  ".join(["the ledger has not resumed", *said]))
+        return has_ordered
 
 
 def _have_joined(reports: Reports, hosts: int) -> bool:
     members = lines.current(reports, hosts)
     ledgers = {0, *(each.ledger for each in members.values())}
-    expected = {n: r for n, r in reports.items() if r.ledger in ledgers and not r.standing.unmounted}
+    expected = {n: r for n, r in reports.items() if r.ledger in ledgers and r.flaw != Flaw.MISSING}
     return bool(members) and all(
         name in members and each.votes and not each.standing.is_learner for name, each in expected.items()
     )

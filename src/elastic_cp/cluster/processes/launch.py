@@ -26,7 +26,7 @@ class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
     works: bool = True
     on_ledger_host: bool = False
     lacks_disk: str = ""
-    """The bare mount point above its folder. It saves nothing there."""
+    """Why its folder is not the one that holds its files, and what to do. It saves nothing there."""
     killed_for_memory: bool = False
     """Whether that is how its previous start ended."""
     listen: str = "127.0.0.1"

@@ -1,11 +1,11 @@
 """A node's data folder.
 
 lock        held while a node runs here; contains its Member
-files/      what the protocol stores; not made under a mount point that lacks its disk
+files/      what the protocol stores; not made while the recorded folder is missing
 scratch/    files that are being written; emptied at each start
 node.log
-mount-points    where input disks have been seen
-owner.json      in a machine's first node: the cluster that it belongs to
+disk.json   on a real machine: see `disk_ids.py`
+owner.json  in a machine's first node: the cluster that it belongs to
 
 Starting again needs no free space, so a node on a full disk still serves its files and deletes old ones.
 A node never touches another folder that is put at its folder's path, such as a backup.
@@ -27,10 +27,9 @@ from typing import TypeVar
 
 import msgspec
 
-from elastic_cp.cluster.storage import files, mount_points
+from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.tensor.input.access import is_within
 
 T = TypeVar("T")
 
@@ -63,14 +62,6 @@ def occupant(folder: Path) -> Member | None:
             return msgspec.json.decode(lock.read(), type=Member)
     except (FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
         return None
-
-
-def missing_disk(folder: Path, notes: Path | None) -> str:
-    """The bare mount point under which a node would begin to save files, which the disk would then hide."""
-    if not (point := mount_points.missing_disk(folder, notes)) or mount_points.is_expected(point):
-        return point
-    begun = (os.path.realpath(each) for each in folder.parent.glob("*/files"))
-    return "" if any(is_within(each, point) for each in begun) else point
 
 
 class FolderDisk:
@@ -142,9 +133,8 @@ class FolderDisk:
                 raise OSError(errno.ESTALE, "another folder has taken this node's place", str(self._folder))
 
     def _write(self, path: Path, data: bytes | memoryview) -> None:
-        if (point := self._lacks_disk) and not mount_points.is_given_up(point):
-            word = f"{point}/{mount_points.GIVEN_UP}"
-            raise OSError(errno.ENODEV, f"{point} is not mounted; mount it, or give it up: `touch {word}`")
+        if self._lacks_disk:
+            raise OSError(errno.ENODEV, self._lacks_disk)
         temporary = files.write_temporary(self._scratch, data, self._nodes_on_host)
         try:
             with self._tree_lock:

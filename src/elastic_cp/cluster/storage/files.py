@@ -1,5 +1,6 @@
 """Private folders, durable files and locks, as blocking calls."""
 
+import errno
 import fcntl
 import os
 import tempfile
@@ -8,6 +9,7 @@ from pathlib import Path
 UNSYNCED_BYTES = 16 << 20
 """Bounds the data that another fsync on the disk, such as the ledger's, can be stuck behind."""
 FEWEST_SYNCED_BYTES = 256 << 10
+NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 
 
 def sync(path: Path) -> None:

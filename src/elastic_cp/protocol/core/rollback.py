@@ -12,6 +12,13 @@ class Rollback(msgspec.Struct, frozen=True):
     """What the ledger was seen to lack. While this is set, no job runs and no file is deleted."""
     consents: tuple[str, ...] = ()
 
+    @property
+    def reason(self) -> str:
+        return (
+            f"the ledger has gone back, and lacks {self.lost}; put back the ledger's newest disk, or give up"
+            " what was lost with `elastic-cp cluster resume --lose-history`"
+        )
+
     def noticed(self, lost: str, before: "Rollback") -> "Rollback":
         """`before` is this record as it was while the ledger was whole."""
         if self.lost or not set(self.consents) <= set(before.consents):

@@ -2,7 +2,7 @@
 
 A ledger can go back, by a restore or by `resume --lose-history`. What the catalog remembers is then wrong,
 and its leader must end. Going back takes an outage, so after each one the catalog tells no node what to
-delete until it has been compared with the ledger.
+delete until it has been compared with the ledger. Nor does it while a `Rollback` awaits the operator.
 """
 
 import asyncio
@@ -14,7 +14,8 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Epoch, Refused
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, RENEW_HOLD_S, SUCCEEDED, Hold, JobRecord
 from elastic_cp.protocol.core.registry import Registry, follows
-from elastic_cp.protocol.core.tasks import Signal, every, first, now
+from elastic_cp.protocol.core.rollback import Rollback
+from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
 from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.messages import Retention, Sweep
@@ -57,7 +58,10 @@ class Catalog:
         """Why, by job. These are left as they are, with their files."""
         self.is_whole = False
         """Whether the ledger has been scanned."""
-        self.went_back: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self.went_back: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+        """With what the ledger lacks."""
+        self.rollback = Rollback()
+        """As of the last scan."""
         self.changed = Signal()
         self._registry, self._members, self._term = registry, members, term
         self._written_at: dict[str, float] = {}
@@ -99,6 +103,8 @@ class Catalog:
         elif self._scan_began_at < self._outage_until:
             await self.scan(self._outage_until)
         self._asked_about.update(request.jobs)
+        if self.rollback.lost:
+            return {}
         return {job: self._retentions[job] for job in request.jobs if job in self._retentions}
 
     def strays(self) -> list[str]:
@@ -147,13 +153,17 @@ class Catalog:
             if self._scan_began_at > since:
                 return
             began, before = now(), dict(self.records)
-            found, self.unreadable = await self._registry.readable_jobs()
+            (found, self.unreadable), rollback = await both(
+                self._registry.readable_jobs(), self._registry.rollback()
+            )
             for job, known in before.items():
                 if job not in self.unreadable and not (job in found and follows(found[job], known)):
-                    log.info("the ledger has gone back: it lacks a write to job %s", job)
-                    if not self.went_back.done():  # The lease may have shown it first.
-                        self.went_back.set_result(None)
-                    await asyncio.Future()  # Until the leader has ended.
+                    await self._end_leader(f"a write to job {job}")
+            if rollback.lost and self.is_whole and not self.rollback.lost:  # Another node has noticed it.
+                await self._end_leader(rollback.lost)
+            if self.rollback.lost and not rollback.lost:
+                self.sweep_again()
+            self.rollback = rollback
             for record in found.values():
                 try:
                     self._tell(record)
@@ -161,6 +171,12 @@ class Catalog:
                     self.unreadable[record.id] = ascii(error)
             self.is_whole, self._scan_began_at = True, began
             self.changed.notify()
+
+    async def _end_leader(self, lost: str) -> None:
+        """Never returns."""
+        if not self.went_back.done():  # The lease may have shown it first.
+            self.went_back.set_result(lost)
+        await asyncio.Future()
 
     async def finish_deletions(self) -> None:
         """A client can die between a job's record and its list of files. The latest deletions come first."""

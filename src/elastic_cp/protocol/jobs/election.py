@@ -23,6 +23,7 @@ from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.jobs.leader import Leader
+from elastic_cp.protocol.jobs.witness import A_RENEWAL, Witness
 from elastic_cp.protocol.nodes.following import GRACE_S, Following
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S
 
@@ -54,6 +55,7 @@ class Election:
         self._registry = registry
         self._following = following
         self._make_leader = make_leader
+        self._witness = Witness(registry)
         self._random = random.Random(me.incarnation)
         self._turn = self._random.random()
         """Its place among nodes that would otherwise all act at once."""
@@ -64,8 +66,12 @@ class Election:
     async def run(self) -> None:
         while True:
             while (calm_s := self._calm_for_s()) > 0:
-                await self._following.trouble.wait(calm_s)
+                if self._following.pulse.successor and self._witness.is_due():
+                    await first(self._following.trouble.wait(calm_s), self._witness.look())
+                else:
+                    await self._following.trouble.wait(calm_s)
             if won := await self._contest():
+                await self._witness.before_leading(won[1])
                 await self._lead(*won)
 
     def _calm_for_s(self) -> float:
@@ -173,18 +179,21 @@ class Election:
         has_ended = isinstance(following.failure, Unreachable) and following.failure.gone
         is_lost = (has_ended or following.silent_s >= following.pulse.silence_s) and following.lease != lease
         predecessor = following.lease.leader if following.lease and is_lost else None
-        self.leader, self._led_in = self._make_leader(lease), lease.term
-        self.leader.root.renewal_due_at += self._slack_s()
+        leader = self._make_leader(lease)
+        self.leader, self._led_in = leader, lease.term
+        leader.root.renewal_due_at += self._slack_s()
         following.follow(lease)
         following.leads = True
         following.hurry()
         try:
-            await first(self.leader.run(predecessor), self._renew(self.leader, lease, revision))
+            lost = await first(leader.run(predecessor), self._renew(leader, lease, revision))
         finally:
             self.leader, self._led_until, following.leads = None, now(), False
+        if lost:
+            await self._witness.report(lost, leader.rollback)
 
-    async def _renew(self, leader: Leader, lease: Lease, revision: int) -> None:
-        """Returns when another node has the lease, or the ledger has lost a renewal and so gone back."""
+    async def _renew(self, leader: Leader, lease: Lease, revision: int) -> str | None:
+        """Returns when another node has the lease; or what the ledger lacks, if it has gone back."""
         is_counted = False
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
@@ -195,11 +204,9 @@ class Election:
                 revision = renewed
             else:
                 known, (found, revision) = revision, await self._registry.lease()
-                if revision < known:
-                    log.info("the ledger has gone back: it lacks a renewal of the lease")
                 if found != lease or revision < known:
                     self._following.follow(found)
-                    return
+                    return A_RENEWAL if revision < known else None
             leader.heard_from_ledger()
             leader.root.renewal_due_at = now() + self._slack_s()
 

@@ -1,0 +1,228 @@
+"""Tells whether a folder of a machine's data is the one that the machine last used.
+
+Each start stamps the folder, in `disk.json`, and keeps a copy of the stamp off that disk: the *record*.
+A folder's *place* is its path within its own file system. That differs between a disk and its bare mount
+point, and is the same on a disk that was wiped or exchanged.
+
+    no record                        a first start
+    the recorded stamp               the same folder, which may have been moved
+    an earlier stamp, same place     the same folder, restored from a backup
+    another id or none, same place   *replaced*: a new disk, or one that was given up
+    anything else, by another path   *replaced*: the operator has named another data directory
+    anything else                    *missing*: the disk is not mounted, or another hides it
+"""
+
+import contextlib
+import errno
+import logging
+import os
+import secrets
+import shlex
+import shutil
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.storage import files, json_files, mounts
+from elastic_cp.errors import InputError
+
+FORMAT = 1
+STAMP = "disk.json"
+NOT_IN_USE = "not-in-use"
+"""A file by which the manual's backup knows a folder that `node` has refused."""
+
+log = logging.getLogger(__name__)
+
+
+class Stamp(msgspec.Struct, frozen=True, omit_defaults=True):
+    format: int
+    id: str
+    starts: int = 0
+    path: str = ""
+    place: str = ""
+    mount_point: str = ""
+    machine: str = ""
+    ledger_host: str = ""
+    lives: tuple[str, ...] = ()
+    """Those of the ledger host, on whatever disk. See `ledger/lines.py`."""
+
+
+def read_stamp(path: Path) -> Stamp | None:
+    try:
+        return json_files.read(path, Stamp, FORMAT)
+    except (OSError, json_files.Damaged):
+        return None
+
+
+class Records:
+    """Where a machine keeps them: beside the cluster file, or else in its user's folder for state."""
+
+    def __init__(self, config: ClusterConfig, data_dir: Path, machine: str) -> None:
+        self._cluster = config.file.id or _hash(",".join(config.file.ledger_hosts))
+        self._machine = machine
+        beside = config.path.with_suffix(".disks")
+        folders = [beside, *_state_folders(data_dir)]
+        if (writable := next(filter(_is_writable, folders), None)) is None:
+            command = shlex.join(["install", "-d", "-o", str(os.getuid()), str(beside)])
+            raise InputError(
+                f"this machine must record its disks outside {data_dir}, and cannot write to {beside};"
+                f" run as root: {command}; or set XDG_STATE_HOME to a folder on another disk"
+            )
+        self._folders = sorted(folders, key=lambda folder: folder != writable)
+
+    def of_ledger(self, folder: Path, host: str, first_id: str) -> "DiskId":
+        blank = Stamp(FORMAT, first_id, machine=self._machine, ledger_host=host)
+        return DiskId(folder, self._paths(f"ledger-{host}"), blank)
+
+    def of_node(self, folder: Path) -> "DiskId":
+        blank = Stamp(FORMAT, secrets.token_hex(16), machine=self._machine)
+        nodes = _hash(f"{self._machine} {folder.parent}")
+        return DiskId(folder, self._paths(f"nodes-{nodes}/{folder.name}"), blank)
+
+    def _paths(self, name: str) -> list[Path]:
+        return [folder / f"{self._cluster}-{name}.json" for folder in self._folders]
+
+
+class DiskId:
+    """A folder as it was found. `records` are the paths that its record may have; the first is written."""
+
+    def __init__(self, folder: Path, records: Sequence[Path], blank: Stamp) -> None:
+        self._folder, self._record_path, self._blank = folder, records[0], blank
+        self._stamp = read_stamp(folder / STAMP) or blank  # First, so that an automounter has mounted it.
+        self._real = mounts.real(folder)
+        self._mount = mounts.holding(self._real, mounts.table())
+        self._place = str(self._mount.root / self._real.relative_to(self._mount.point))
+        self._opened: int | None = None
+        self.records = [path for path in records if os.path.exists(path)]
+        """None exist at a first start."""
+        self._record = max(filter(None, map(read_stamp, records)), key=lambda each: each.starts, default=None)
+        if self._record is None and self._stamp is not blank:  # A copy may be the disk that was given up.
+            self._stamp = msgspec.structs.replace(self._stamp, id=secrets.token_hex(16))
+
+    @property
+    def is_missing(self) -> bool:
+        record = self._record_of_another()
+        return record is not None and record.path == str(self._folder) and record.place != self._place
+
+    @property
+    def is_replaced(self) -> bool:
+        return self._record_of_another() is not None and not self.is_missing
+
+    @property
+    def lives(self) -> tuple[str, ...]:
+        return self._record.lives if self._record else ()
+
+    def why_missing(self) -> str:
+        assert self._record is not None
+        then, now = Path(self._record.mount_point), self._mount.point
+        if then in now.parents:
+            return (
+                f"the disk at {now} hides the data in {self._folder}; unmount it, and move the data onto it"
+            )
+        if then == now:
+            return f"{self._folder} no longer leads to its disk; mount that, or mend the link"
+        return f"{then} is not mounted, or {self._folder} no longer leads there; mount it"
+
+    def mark_as_refused(self) -> None:
+        with contextlib.suppress(OSError):
+            (self._folder / NOT_IN_USE).touch()
+
+    def stamp(self, lives: Iterable[str] = ()) -> None:
+        """Makes this the recorded folder. Raises OSError, unless the record names it already."""
+        last, stamp = self._record or self._stamp, self._stamp
+        is_known = self._record is not None and (last.id, last.place) == (stamp.id, self._place)
+        stamp = msgspec.structs.replace(
+            self._blank,
+            id=stamp.id,
+            starts=max(stamp.starts, last.starts) + 1,
+            path=str(self._folder),
+            place=self._place,
+            mount_point=str(self._mount.point),
+            lives=tuple(sorted({*self.lives, *lives})),
+        )
+        with contextlib.suppress(*[OSError] * is_known):
+            self.require_same_mount()
+            files.make_folder(self._folder)
+            self._close()
+            self._opened = os.open(self._folder, os.O_RDONLY)
+            (self._folder / NOT_IN_USE).unlink(missing_ok=True)
+            files.write_durably(self._folder / STAMP, json_files.encode(stamp))
+            self._stamp = stamp
+            files.make_folder(self._record_path.parent)
+            files.write_durably(self._record_path, json_files.encode(stamp))
+            self._record = stamp
+
+    def require_same_mount(self) -> None:
+        if mounts.holding(mounts.real(self._folder), mounts.table()) != self._mount:
+            raise OSError(errno.ESTALE, "another disk has taken its place", str(self._folder))
+
+    def release(self) -> None:
+        """Once nothing uses the folder. If a new disk now hides it, its files are copied there."""
+        table = mounts.table()
+        is_hidden = self._mount in table and mounts.holding(self._real, table) != self._mount
+        try:
+            if is_hidden and self._opened is not None:
+                _copy(Path(f"/proc/self/fd/{self._opened}"), self._folder)
+        except OSError as error:
+            log.warning("cannot copy %s onto the disk that hides it: %s", self._folder, error)
+        finally:
+            self._close()
+
+    def _record_of_another(self) -> Stamp | None:
+        record, stamp = self._record, self._stamp
+        if (
+            record
+            and record.id == stamp.id
+            and (record.place == self._place or record.starts <= stamp.starts)
+        ):
+            return None
+        return record
+
+    def _close(self) -> None:
+        if self._opened is not None:
+            os.close(self._opened)
+            self._opened = None
+
+
+def giving_up(records: Iterable[Path]) -> str:
+    """The operator's word that the recorded folders are gone, and that the present ones count."""
+    command = shlex.join(["rm", "-r", *map(str, records)])
+    return f"only if that data is gone for good, run `{command}` on that machine, and restart it"
+
+
+def _copy(hidden: Path, folder: Path) -> None:
+    """The stamp goes last, so a copy that is cut short leaves the folder missing."""
+    if (folder / STAMP).exists() or (folder / "member").exists():
+        return  # That disk has been in use, so the operator must choose.
+    log.warning("copying %s onto the disk that was mounted over it", folder)
+    files.make_folder(folder)
+    shutil.copytree(hidden, folder, symlinks=True, ignore=shutil.ignore_patterns(STAMP), dirs_exist_ok=True)
+    for path in (*folder.rglob("*"), folder):
+        files.sync(path)
+    files.write_durably(folder / STAMP, (hidden / STAMP).read_bytes())
+
+
+def _state_folders(data_dir: Path) -> list[Path]:
+    """A service's home is often its data directory, and a record there would go missing with the disk."""
+    if named := os.environ.get("XDG_STATE_HOME"):
+        return [Path(named, "elastic-cp").absolute()]
+    if not (home := Path(os.path.expanduser("~"))).is_absolute():
+        return []
+    folder, data = home / ".local/state/elastic-cp", mounts.real(data_dir)
+    point = mounts.holding(data, mounts.table()).point
+    return [] if mounts.real(folder).is_relative_to(point if point.name else data) else [folder]
+
+
+def _is_writable(folder: Path) -> bool:
+    try:
+        files.make_folder(folder)
+    except OSError as error:
+        return error.errno in files.NO_ROOM
+    return os.access(folder, os.W_OK | os.X_OK)
+
+
+def _hash(text: str) -> str:
+    return xxhash.xxh64_hexdigest(os.fsencode(text))

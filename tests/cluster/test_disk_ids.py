@@ -1,0 +1,87 @@
+"""A folder's stamp and its record, without any machine."""
+
+import random
+import shutil
+
+import pytest
+
+from elastic_cp.cluster.setup import init
+from elastic_cp.cluster.storage import disk_ids, files, mounts
+from elastic_cp.errors import InputError
+from tests.cluster.mounting import Mounts, hidden
+
+
+@pytest.fixture
+def config(tmp_path):
+    return init(tmp_path / "cluster.json", ["alpha"], ())
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_no_order_of_mounts_copies_and_crashes_brings_back_older_data(tmp_path, config, monkeypatch, seed):
+    def write_or_crash(path, data):
+        if draw.random() < 0.15:
+            raise KeyboardInterrupt
+        path.write_bytes(data)
+
+    monkeypatch.setattr(files, "write_durably", write_or_crash)
+    draw, table, folder = random.Random(seed), Mounts(tmp_path, monkeypatch), tmp_path / "data"
+    records, is_mounted, saved, refusals = disk_ids.Records(config, folder, "m"), False, 0, 0
+    for _ in range(60):
+        if draw.random() < 0.3:
+            (table.unmount if is_mounted else table.mount)(folder)
+            is_mounted = not is_mounted
+        if (disk := records.of_node(folder)).is_missing:
+            (table.unmount if is_mounted else table.mount)(folder)
+            is_mounted, refusals, disk = not is_mounted, refusals + 1, records.of_node(folder)
+        assert not disk.is_missing and not disk.is_replaced
+        assert not saved or (folder / "saved").read_text() == str(saved)
+        try:
+            disk.stamp()
+        except KeyboardInterrupt:
+            continue
+        finally:
+            disk.release()
+        (folder / "saved").write_text(str(saved := saved + 1))
+        if draw.random() < 0.3:
+            shutil.copytree(folder, hidden(folder, "bare" if is_mounted else "disk"), dirs_exist_ok=True)
+    assert refusals and saved
+
+
+@pytest.mark.parametrize(
+    ("then", "now", "is_missing"),
+    [
+        ("8:2 / {}", "8:7 / {}", False),
+        ("8:1 / /", "8:1 {0} {0}", False),
+        ("8:2 / {}", "8:1 {0} {0}", True),
+        ("8:2 /part {}", "8:1 /mnt/disk/part {}", True),
+    ],
+    ids=["a new disk", "a new sandbox", "bare in a sandbox", "bare beneath a container's volume"],
+)
+def test_an_empty_folder_is_missing_only_at_another_place(
+    tmp_path, config, monkeypatch, then, now, is_missing
+):
+    def look(mount):
+        mounts.TABLE.write_text("2 1 " + mount.format(str(folder).replace(" ", r"\040")) + " rw - xfs a rw\n")
+        return disk_ids.Records(config, folder, "m").of_node(folder)
+
+    monkeypatch.setattr(mounts, "TABLE", tmp_path / "mounts")
+    folder = tmp_path / "the data"
+    (first := look(then)).stamp()
+    first.release()
+    shutil.rmtree(folder)
+    assert (look(now).is_missing, look(now).is_replaced) == (is_missing, not is_missing)
+
+
+@pytest.mark.parametrize("home", ["disk/data", "disk/home", "cluster.disks/home"])
+def test_a_machine_is_refused_that_could_record_its_disk_only_on_that_disk(
+    tmp_path, config, monkeypatch, home
+):
+    Mounts(tmp_path, monkeypatch).mount(tmp_path / "disk")
+    (tmp_path / "cluster.disks").touch()
+    monkeypatch.delenv("XDG_STATE_HOME", raising=False)
+    monkeypatch.setenv("HOME", str(tmp_path / home))
+    with pytest.raises(InputError, match=r"install -d -o \d+ .*cluster\.disks"):
+        disk_ids.Records(config, tmp_path / "disk/data", "m")
+    monkeypatch.setenv("HOME", str(tmp_path / "elsewhere"))
+    disk_ids.Records(config, tmp_path / "disk/data", "m")
+    assert (tmp_path / "elsewhere/.local/state/elastic-cp").is_dir()
