@@ -4,28 +4,11 @@ No user acts on these, so [docs/](../README.md#documentation) gives only their e
 
 ## The calendar
 
-[Why](bugs/the-calendar-was-reported-as-a-change.md). These fields of `result.json` let a later fit compare periods.
-
-| Field | Meaning |
-|---|---|
-| `slight_dates` | Dates that count as no day of their own. They lie outside the period and have under 5% of the total of their weekday's busiest date (or are late rows, below), or have rows in at most a third of its usual hours, or only complete a first day that began late. |
-| `weekday_counts` | How many Mondays, Tuesdays and so on the input had, where `strip` removed the dates but kept their mode |
-| `weekday_hours` | From Monday, two numbers with a bit for each hour: the hours that all its dates have, and those that a cut may have taken from its only date |
-| `weekday_bounds` | From Monday, two numbers: its whole dates, and those together with any that is cut |
-| In `warm_start` | The earlier result's `weekday_hours` and `weekday_bounds`; `weekdays`, its number of each; and `may_be_cut`, whether it may have had only a part of a day |
-
-A day is cut if it lacks three or more hours that its weekday's other dates all have: hours after 05:00, or any if it has 20 to 80% of their total. They must be worth 50 rows at its own rate.
-A weekday's only date is held against its like days and that weekday of the other period.
-First dates with under 80% of their weekday's usual total are days if `--since` names the first, or the period is whole weeks or months with them.
-Months may lack their first day, if the next has half its usual total. A date that `--since` or `--until` names, under a week from the rest, is of the period even with under 5%.
-If the period is whole without the thin first dates, one with under 20% is late rows, unless it begins a month, and the others are cut. If neither, those with under half are cut.
-With a cut day no rise is listed, if the earlier period lacks a whole date of one of this period's weekdays.
+Replaced by [named periods](named-periods.md).
 
 ## Changes
 
-[Why](changes-between-weeks.md). The earlier patterns get this period's number of each weekday, and a new date gets the rows of the one whole weeks before it.
-`unexplained` comes from the labels that have a quarter more than those patterns explain. A hidden mode counts too, unless other labels of it have lost half as much, as when vehicles take turns.
-The counts of days and labels in the report are the fits' sums.
+Replaced by [free components](new-patterns.md).
 
 ## The predictive fit
 

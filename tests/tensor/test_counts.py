@@ -2,6 +2,7 @@
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 from elastic_cp.errors import InputError
@@ -66,3 +67,24 @@ def test_so_are_counts_at_single_events_if_they_are_named_so(saved):
 @pytest.mark.parametrize("modes", [["card", "stop", "time:hour-of-week"], ["stop", "tag"], ["card", "stop"]])
 def test_single_events_are_counted_whatever_numbers_they_carry(saved, rows, modes):
     assert len(read(saved(taps(rows, rows)), modes=modes).rows) == rows
+
+
+ODD = [
+    pa.nulls(240),
+    pa.array([None] * 240, pa.int64()),
+    pa.array([float("nan"), 1.5] * 120).cast(pa.float16()),
+    pa.array([b"\xff\xfe", b"a"] * 120),
+    pa.array([b"K\xf6ln", b"a"] * 120).view(pa.string()),
+    pa.array([bytes(16)] * 240, pa.uuid()),
+    pa.array([[1], []] * 120),
+    pa.array([True, None] * 120),
+    pa.array(range(240), pa.duration("s")),
+    pa.array([2**62, None] * 120, pa.timestamp("us", "Nowhere/Land")),
+]
+
+
+@pytest.mark.parametrize("column", ODD, ids=lambda column: str(column.type))
+def test_an_unfitted_column_of_any_type_stops_nobody(tmp_path, column):
+    table = taps(3, 240, 10**6)[["card", "stop", "tag"]].to_dict("list") | {"odd": column, "total": column}
+    save(tmp_path / "line=7/a.parquet", table)
+    assert len(read(tmp_path, modes=["card", "stop"]).rows) == 240
