@@ -7,7 +7,7 @@ import time
 import numpy as np
 import pytest
 
-from elastic_cp.cluster.network import server, sockets
+from elastic_cp.cluster.network import server, slices, sockets
 from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.cluster.setup import init
 from elastic_cp.protocol.core.ports import Unreachable
@@ -115,6 +115,23 @@ def test_a_caller_that_was_paused_as_it_connected_blames_nobody(peer):
         assert await call == 1
 
     peer.run(scenario)
+
+
+def test_a_heartbeat_does_not_wait_for_a_burst_of_handshakes(peer, monkeypatch):
+    monkeypatch.setattr(slices, "SLICE_S", 1e-4)
+
+    async def scenario():
+        await peer.call(UrgentAct())
+        crowd = [TcpNetwork(peer.key, peer.caller_tls) for _ in range(60)]
+        calls = asyncio.gather(*(each.call(peer.address, Act("")) for each in crowd))
+        while not any(each._tls.is_established for each in peer.accepted[1:]):
+            await asyncio.sleep(0)
+        await peer.call(UrgentAct())
+        assert not all(each._tls.is_established for each in peer.accepted)
+        await calls
+        await asyncio.gather(*(each.close() for each in crowd))
+
+    peer.run(scenario, asyncio.run)
 
 
 def test_handlers_that_forward_large_requests_share_their_callers_budget(peer):

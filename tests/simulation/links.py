@@ -9,8 +9,7 @@ import math
 from collections import defaultdict, deque
 from dataclasses import dataclass
 
-from elastic_cp.protocol.core.budget import SMALL_BYTES, Backlog, Budget
-from elastic_cp.protocol.core.peers import TRIAL_BYTES
+from elastic_cp.protocol.core.budget import Backlog, Budget, is_bulk, is_prompt
 from elastic_cp.protocol.core.starvation import LOOK_EVERY_S, Standstill, Verdict
 
 PACKET_BYTES = 8192
@@ -41,9 +40,9 @@ class Links:
             self._streams[key] = Stream(self, sender.process, route, is_cut, urgent=flight.request.urgent)
         stream, size = self._streams[key], size + self._extra_bytes.get(flight.kind, (0, 0))[is_reply]
         stream.silence_s = flight.caller.silence_s
-        budget = self._budgets[sender.process] if size > SMALL_BYTES else None
+        budget = self._budgets[sender.process] if is_bulk(flight.request, size) else None
         message = stream.expect(on_arrival, on_failure)
-        sender.process.create_task(stream.send(message, size, budget, prompt=flight.request.prompt))
+        sender.process.create_task(stream.send(message, size, budget, prompt=is_prompt(flight.request, size)))
 
     def transmit(self, route, size, on_arrival, on_loss):
         if not route:
@@ -164,4 +163,4 @@ class Stream:
         self._links.world.counts["trials of a path"] += 1
         trial = Stream(self._links, self._process, self._route, self._is_cut)
         trial.silence_s, trial._is_trying, self._is_trying = self.silence_s, True, True
-        trial._write(TRIAL_BYTES, trial.expect(succeed, end))
+        trial._write(PACKET_BYTES, trial.expect(succeed, end))

@@ -66,8 +66,8 @@ def test_a_machines_processes_fill_its_link_and_keep_its_queue_short(processes, 
 def test_a_prompt_message_goes_first_but_starves_no_other():
     async def story():
         link, shared = Link(1e6), Budget()
-        bulk = [asyncio.create_task(Flow(link).send(shared, 200_000)) for _ in range(10)]
-        await asyncio.sleep(0.2)
+        bulk = [asyncio.create_task(Flow(link).send(shared, 50_000)) for _ in range(100)]
+        await asyncio.sleep(2)
         assert await Flow(link).send(shared, 200_000, prompt=True) < 0.35
         endless = [asyncio.create_task(Flow(link).send(shared, 10**9, prompt=True)) for _ in range(10)]
         await every(bulk)

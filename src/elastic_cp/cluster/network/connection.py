@@ -6,19 +6,22 @@ import math
 import ssl
 import weakref
 from collections.abc import Sequence
-from typing import cast
+from typing import Any, cast
 
 from elastic_cp.cluster.network import frames, sockets
 from elastic_cp.cluster.network.frames import Kind, Message
 from elastic_cp.cluster.network.handshake import Handshake
+from elastic_cp.cluster.network.slices import Slices
 from elastic_cp.cluster.network.tls import Tls
-from elastic_cp.protocol.core.budget import SMALL_BYTES, Backlog, Budget
+from elastic_cp.protocol.core.budget import Backlog, Budget, is_bulk, is_prompt
+from elastic_cp.protocol.core.ports import Request
 
 HANDSHAKE_S = 60.0
 """Long, because a machine packed with nodes may not run one for many seconds."""
 
-_budgets: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, Budget] = weakref.WeakKeyDictionary()
-"""A process's requests and replies draw on the same one."""
+_shared = weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, tuple[Budget, Slices]]()
+"""By all of a process's connections, whichever end opened them."""
+
 log = logging.getLogger(__name__)
 
 
@@ -39,10 +42,15 @@ class Connection(asyncio.Protocol):
         self._budget: Budget | None = None
         """Only if the peer is on another machine."""
         self._packet_bytes = self._written_bytes = self._acknowledged_bytes = 0
+        self._deferred = b""
         self._wants_padding = False
         self._padded_from: int | None = None
         self.closed = False
         self.pause_writing()
+
+    @property
+    def is_opening(self) -> bool:
+        return self._stream is None or self._handshake is not None
 
     def on_message(self, message: Message) -> None:
         """A ValueError from here drops the connection."""
@@ -52,12 +60,13 @@ class Connection(asyncio.Protocol):
         raise NotImplementedError
 
     async def send(
-        self, call: int, kind: Kind, method: bytes, body: Sequence[memoryview], *, prompt: bool = False
+        self, call: int, kind: Kind, method: bytes, body: Sequence[memoryview], request: Request[Any] | None
     ) -> None:
         """Returns when all is handed over or the connection has closed. Safe to cancel."""
         if self._room is not None:  # It may not know yet where the peer is.
             await self._wait_for_room()
-        budget = self._budget if self._budget and sum(map(len, body)) > SMALL_BYTES else None
+        size = sum(map(len, body))
+        budget = self._budget if request and is_bulk(request, size) else None
         has_begun = False
         try:
             for frame in frames.split(call, kind, method, body, self._frame_bytes if budget else None):
@@ -65,8 +74,8 @@ class Connection(asyncio.Protocol):
                     await asyncio.sleep(0)
                 if self._room is not None or self._turn.locked():
                     await self._wait_for_room()
-                if budget and not self.closed:
-                    await budget.spend(self, len(frame), prompt=prompt)
+                if budget and request and not self.closed:
+                    await budget.spend(self, len(frame), prompt=is_prompt(request, size))
                 if self.closed:
                     return
                 self._write(frame)
@@ -84,14 +93,11 @@ class Connection(asyncio.Protocol):
 
     def pad(self) -> None:
         """Tries the path with a full packet, now or after the handshake, unless one is on its way."""
-        self._wants_padding = self._stream is None or self._handshake is not None
+        self._wants_padding = self.is_opening
         if not self._wants_padding and self._padded_from is None:
             self._padded_from = self._written_bytes
-            self._write(
-                *frames.split(
-                    frames.NO_CALL, Kind.PADDING, b"", [memoryview(bytes(self._state().packet_bytes))]
-                )
-            )
+            padding = memoryview(bytes(self._state().packet_bytes))
+            self._write(*frames.split(frames.NO_CALL, Kind.PADDING, b"", [padding]))
 
     def take_proof(self) -> bool:
         """True once for each padding, when its first packet has arrived."""
@@ -119,8 +125,9 @@ class Connection(asyncio.Protocol):
         if self.closed:
             self._stream.abort()
             return
+        budget, self._slices = _shared.setdefault(asyncio.get_running_loop(), (Budget(), Slices()))
         if self._tls is not None and self._host("sockname") != self._host("peername"):
-            self._budget = _budgets.setdefault(asyncio.get_running_loop(), Budget())
+            self._budget = budget
         self._handshake = Handshake(self._key, self._channel(transport), is_caller=self._is_caller)
         self._deadline = asyncio.get_running_loop().call_later(
             HANDSHAKE_S, self.close, TimeoutError("the handshake took too long")
@@ -131,6 +138,22 @@ class Connection(asyncio.Protocol):
             self._decrypt(self._tls, b"")
 
     def data_received(self, data: bytes) -> None:
+        if self._tls is None or self._tls.is_established:
+            self._receive(data)
+            return
+        # A handshake takes milliseconds, and a load begins with two for each of hundreds of peers.
+        if not self._deferred:
+            self._slices.add(self._receive_deferred)
+        self._deferred += data
+        if len(self._deferred) > frames.MAX_FRAME_BYTES:
+            self.close(ValueError("the handshake is too long"))
+
+    def _receive_deferred(self) -> None:
+        data, self._deferred = self._deferred, b""
+        if not self.closed:
+            self._receive(data)
+
+    def _receive(self, data: bytes) -> None:
         try:
             if self._tls is not None:
                 data = self._decrypt(self._tls, data)
@@ -145,6 +168,8 @@ class Connection(asyncio.Protocol):
             self.close(error)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        if self._deferred:  # It may say why.
+            self._receive_deferred()
         self.close(exc or ConnectionError("the peer closed the connection"))
 
     def pause_writing(self) -> None:
@@ -178,10 +203,8 @@ class Connection(asyncio.Protocol):
 
     def _moved_s_ago(self, state: sockets.TcpState) -> float:
         """Infinite if bytes are on their way, and none has arrived since it was last asked."""
-        before, self._acknowledged_bytes = (
-            self._acknowledged_bytes,
-            self._written_bytes - state.unacknowledged_bytes,
-        )
+        before = self._acknowledged_bytes
+        self._acknowledged_bytes = self._written_bytes - state.unacknowledged_bytes
         if not state.unacknowledged_bytes:
             return 0.0
         return state.quiet_s if self._acknowledged_bytes > before else math.inf

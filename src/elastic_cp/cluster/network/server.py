@@ -89,7 +89,7 @@ class _Caller(Connection):
             request = codec.loads(message.body, Request.kinds[method])
             self._is_ordinary = not request.urgent
             reply = await self._handler(request)
-            await self._reply(message.call, Kind.REPLY, reply, prompt=request.urgent or request.prompt)
+            await self._reply(message.call, Kind.REPLY, reply, request)
             return
         except (Exception, asyncio.CancelledError) as error:
             # A handler that awaited something cancelled must still answer, or its caller waits for ever.
@@ -98,11 +98,11 @@ class _Caller(Connection):
             refusal = refusal_of(error, method)
         await self._reply(message.call, Kind.REFUSAL, (refusal.code, str(refusal)))
 
-    async def _reply(self, call: int, kind: Kind, value: object, *, prompt: bool = False) -> None:
+    async def _reply(self, call: int, kind: Kind, value: object, request: Request[Any] | None = None) -> None:
         self._watch()
         self._replying += 1
         try:
-            await self.send(call, kind, b"", codec.buffers(value), prompt=prompt)
+            await self.send(call, kind, b"", codec.buffers(value), request)
         finally:
             self._replying -= 1
 
@@ -127,7 +127,7 @@ class _Caller(Connection):
         if verdict is Verdict.CUT:
             sockets.reset_on_close(self._stream.get_extra_info("socket"))
             self.close(TimeoutError("a reply does not get through"))
-        elif state.unacknowledged_bytes or self._replying or self._handshake or self._padded_from:
+        elif state.unacknowledged_bytes or self._replying or self.is_opening or self._padded_from:
             asyncio.get_running_loop().call_later(LOOK_EVERY_S, self._look)
         else:
             self._is_watched = False

@@ -16,6 +16,7 @@ _TCP_INFO = struct.Struct("=xB14xI32xII8xI32xQ36xI76xI")
 """Of `tcp_info`: ca_state, snd_mss, last_data_recv, last_ack_recv, rtt, pacing_rate, min_rtt, snd_wnd."""
 _UNKNOWN = 0xFFFFFFFF
 _NEAR_US = 1000
+_TCP_RTO_MAX_MS = 44
 
 
 class TcpState(NamedTuple):
@@ -57,6 +58,8 @@ def watch(sock: socket.socket, silence_s: float, limit_s: float) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, probe_gap_s)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, probe_gap_s)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * limit_s))
+        with contextlib.suppress(OSError):  # Before Linux 6.15, repeats of a packet get ever rarer.
+            sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
 
 

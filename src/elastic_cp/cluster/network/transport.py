@@ -29,6 +29,8 @@ IDLE_S = 120.0
 SWEEP_S = 2.0
 PROMPT_RESET_S = 2.5
 """A later one is the peer giving up on its reply."""
+OPENED_AT_ONCE, OPENING_GAP_S = 4, 0.01
+"""Further connections begin this far apart. A short queue would drop most of a burst, and of its repeats."""
 SPARE_FILES = 256
 """Of the limit on open files, connections leave this many, or half. 1,024 is too few for two to 512 nodes."""
 
@@ -43,6 +45,7 @@ class TcpNetwork:
         self._key = key
         self._tls = tls
         self._lines: dict[tuple[str, _Lane], _Line] = {}
+        self._opening_turn = asyncio.Lock()
         self._next_look: asyncio.TimerHandle | None = None
         self._next_sweep: asyncio.TimerHandle | None = None
         most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -85,14 +88,22 @@ class TcpNetwork:
     async def _attempt(
         self, address: str, lane: _Lane, request: Request[T], body: list[memoryview]
     ) -> tuple["_Line", Message | None]:
+        if (address, lane) not in self._lines and lane == "ordinary" and self._tls is not None:
+            await self._wait_to_open(address)
         while (address, lane) not in self._lines and 0 < self._most_lines <= len(self._lines):
             await self._make_room()
         line = self._lines.get((address, lane)) or self._open(address, lane)
         if self._tls is not None and not line.is_watched:
             line.watch(self.silence_s)
             self._look_soon()
-        prompt = request.urgent or request.prompt
-        return line, await line.call(type(request).__name__.encode(), body, prompt=prompt)
+        return line, await line.call(request, body)
+
+    async def _wait_to_open(self, address: str) -> None:
+        async with self._opening_turn:
+            latest = itertools.islice(reversed(self._lines.values()), OPENED_AT_ONCE)
+            is_crowded = sum(line.is_opening for line in latest) == OPENED_AT_ONCE
+            if is_crowded and (address, "ordinary") not in self._lines:
+                await asyncio.sleep(OPENING_GAP_S)
 
     async def _make_room(self) -> None:
         if idle := [line for line in self._lines.values() if not line.waiting]:
@@ -121,7 +132,8 @@ class TcpNetwork:
             if line.take_proof() and (doubted := self._lines.get((address, "ordinary"))):
                 doubted.standstill.prove_path()
             verdict = line.judge(self.silence_s)
-            if verdict is Verdict.CUT:
+            # A new trial is sooner than TCP's next repeat of a lost one.
+            if verdict is Verdict.CUT or (lane == "trial" and line.stuck_looks > 1):
                 line.close(TimeoutError("timed out"))
             elif verdict is Verdict.DOUBTED and lane == "ordinary":
                 self._try_path(address)
@@ -167,13 +179,13 @@ class _Line(Connection):
         self.connecting.add_done_callback(self._close_unused_socket)
         self._loop_owns_socket = False
 
-    async def call(self, method: bytes, body: list[memoryview], *, prompt: bool) -> Message | None:
+    async def call(self, request: Request[T], body: list[memoryview]) -> Message | None:
         """The answer, or None if the connection ended first."""
         number = next(self._numbers)
         answer: asyncio.Future[Message | None] = self._loop.create_future()
         self.waiting[number] = answer
         try:
-            await self.send(number, Kind.REQUEST, method, body, prompt=prompt)
+            await self.send(number, Kind.REQUEST, type(request).__name__.encode(), body, request)
             return await answer
         finally:
             del self.waiting[number]
@@ -196,7 +208,7 @@ class _Line(Connection):
 
     def stop_watching(self) -> None:
         """Probing idle connections would cost a large cluster 100,000 packets a second."""
-        is_settled = self.is_watched and self._stream and not (self._handshake or self._padded_from)
+        is_settled = self.is_watched and not (self.is_opening or self._padded_from)
         if is_settled and not self._state().unacknowledged_bytes:
             self._silence_s, self.is_watched, self.stuck_looks = None, False, 0
             with contextlib.suppress(OSError):

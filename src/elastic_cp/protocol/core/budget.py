@@ -12,23 +12,34 @@ import asyncio
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
+from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.tasks import now
 
-SMALL_BYTES = 16 << 10
-"""A message up to this size does not wait. No frame of a larger one is cut smaller."""
+SMALL_BYTES = 4 << 10
+"""A message up to this size does not wait."""
 LEAST_BYTES = 16 << 10
+LEAST_FRAME_BYTES = 16 << 10
 QUEUE_S = 0.05
 """More than the 40 ms by which Linux may delay an acknowledgement, or that would pass for a full link."""
 MOST_GROWTH = 3.0
 FRAMES = 8
 """That the budget is cut into."""
-HEAD_START_S = 0.5
-"""Of a prompt message's frames. It is finite, so that one job's exchanges cannot starve another's loading."""
+MOST_OVERTAKING = 4
+"""Prompt frames in a row, so that one job's exchanges cannot starve another's loading."""
 LATE_S = 1.0
 """A connection whose bytes take longer gets no more until they have arrived, and holds up no other."""
 SOONEST_LOOK_S, LATEST_LOOK_S = 0.001, 0.008
+
+
+def is_bulk(request: Request[Any], size: int) -> bool:
+    """Whether the request, or its reply, draws on the budget."""
+    return size > SMALL_BYTES and not request.urgent
+
+
+def is_prompt(request: Request[Any], size: int) -> bool:
+    return request.prompt or size <= LEAST_FRAME_BYTES
 
 
 class Backlog(NamedTuple):
@@ -63,7 +74,7 @@ class _Account:
 
 
 class _Waiter(NamedTuple):
-    due_at: float
+    prompt: bool
     flow: Flow
     size: int
     turn: asyncio.Future[None]
@@ -77,10 +88,11 @@ class Budget:
         """To waiters that have yet to wake."""
         self._accounts: dict[Flow, _Account] = defaultdict(_Account)
         self._waiters: list[_Waiter] = []
+        self._overtaken = 0
         self._counted_at = 0.0
 
     def frame_bytes(self) -> int:
-        return max(SMALL_BYTES, int(self._earned_bytes / FRAMES))
+        return max(LEAST_FRAME_BYTES, int(self._earned_bytes / FRAMES))
 
     async def spend(self, flow: Flow, size: int, *, prompt: bool) -> None:
         """Returns when so many bytes may be written, which must be done at once. Safe to cancel."""
@@ -91,7 +103,7 @@ class Budget:
             if not self._waiters:
                 loop.call_later(SOONEST_LOOK_S, self._look, SOONEST_LOOK_S)
             turn = loop.create_future()
-            self._waiters.append(_Waiter(now() - prompt * HEAD_START_S, flow, size, turn))
+            self._waiters.append(_Waiter(prompt, flow, size, turn))
             try:
                 await turn
             finally:
@@ -102,22 +114,27 @@ class Budget:
         account.sent_bytes += size
         self._used_bytes += size
 
+    def _has_room(self) -> bool:
+        return self._used_bytes + self._granted_bytes < LEAST_BYTES + self._earned_bytes
+
     def _admits(self, flow: Flow) -> bool:
-        has_room = self._used_bytes + self._granted_bytes < LEAST_BYTES + self._earned_bytes
-        return has_room and not (flow in self._accounts and self._accounts[flow].is_held_up)
+        return self._has_room() and not (flow in self._accounts and self._accounts[flow].is_held_up)
 
     def _look(self, gap_s: float) -> None:
         """Runs while anything waits, since the kernel does not announce acknowledgements."""
         self._count()
-        waiters, self._waiters = sorted(self._waiters, key=lambda waiter: waiter.due_at), []
-        for waiter in waiters:
-            if waiter.turn.done():
-                continue
+        waiters, self._waiters = [waiter for waiter in self._waiters if not waiter.turn.done()], []
+        prompt, others = (deque(each for each in waiters if each.prompt == kind) for kind in (True, False))
+        while (prompt or others) and self._has_room():
+            queue = (prompt or others) if self._overtaken < MOST_OVERTAKING else (others or prompt)
+            waiter = queue.popleft()
             if self._admits(waiter.flow):
+                self._overtaken = self._overtaken + bool(others) if waiter.prompt else 0
                 self._granted_bytes += waiter.size
                 waiter.turn.set_result(None)
             else:
                 self._waiters.append(waiter)
+        self._waiters += (*prompt, *others)
         if self._waiters:
             has_run_dry = self._granted_bytes and not self._used_bytes
             gap_s = SOONEST_LOOK_S if has_run_dry else min(2 * gap_s, LATEST_LOOK_S)
