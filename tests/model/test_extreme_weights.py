@@ -186,6 +186,16 @@ def test_patterns_of_capped_counts_beside_a_vast_label_do_not_pass_for_noise(mea
     assert is_drowned(tensor.problem(Settings(rank=3)), tensor.blocks[0], tensor.block_margins(0))
 
 
+@pytest.mark.parametrize("mode", [0, 1], ids=["giant slices", "a hub"])
+def test_a_trial_on_groups_of_a_large_mode_goes_both_ways(mode):
+    random = np.random.default_rng(0)
+    means = full([random.dirichlet([0.2] * size, 3).T for size in (200, 700, 4)]) * 5000
+    giants = np.moveaxis(means, mode, 0)[:2]
+    giants += 1e6 * random.dirichlet([1] * giants[0].size, 2).reshape(giants.shape)
+    job = Job(partitioned(random.poisson(means), (1, 1, 1)), Settings(rank=4), entry_s=1e-5, searchers=2)
+    assert job.standings.done and [rows.shape for rows in job.found[1:]] == [(700, 4), (4, 4)]
+
+
 def eight_modes(cells):
     cells = np.column_stack([np.unique(each, return_inverse=True)[1] for each in cells.T])
     tensor = Partitioned(cells, np.ones(len(cells)), cells.max(axis=0) + 1, (3, *[1] * 7))

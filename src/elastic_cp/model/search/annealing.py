@@ -78,7 +78,7 @@ class AnnealingSearcher:
         """The gain over the null model on the common sample, and the rows, whose columns sum to 1."""
         if self._alternating:
             return self._alternating.run(trial, parent, stopped)
-        oven = self._grouped if trial.grouped else self._plain
+        oven = self._grouped if trial.grouped and trial.heat else self._plain
         random, rank = np.random.default_rng(trial.seed), self._problem.settings.rank
         cool, oven.effort = min(trial.heat or COOL, COOL), min(1 + trial.generation, MOST_EFFORT)
         oven.precision = self.contrast
