@@ -49,6 +49,8 @@ def test_a_stripped_list_is_not_lifted_by_another(cluster, tmp_path):
     run("strip", tmp_path / "whole", "--omit-mode", "card", "--out", tmp_path / "stripped")
     with pytest.raises(InputError, match="--leave-out card, and that list was stripped"):
         fit(path, warm_start=tmp_path / "stripped", cluster=cluster, leave_out={"stop": ["10"]})
+    again = fit(path, warm_start=tmp_path / "stripped", cluster=cluster, leave_out=STAFF)
+    assert total(again) == 380 and "only the labels that were given now" in again.summary.events[0].text
 
 
 def test_repeated_modes_keep_the_value_and_the_columns(cluster, tmp_path):

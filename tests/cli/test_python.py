@@ -73,7 +73,7 @@ def test_a_fit_of_its_own_works_inside_an_event_loop_and_cleans_up():
 @pytest.mark.parametrize(
     ("data", "options", "cause"),
     [
-        (np.ones((2, 2)), {}, "cannot fit a ndarray"),
+        ({1, 2}, {}, "cannot fit a set"),
         ([], {}, "no input"),
         ({"a": [1], "b": [1, 2]}, {}, "table"),
         ({"a": 1, "b": 2}, {}, "table"),

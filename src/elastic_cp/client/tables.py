@@ -91,7 +91,14 @@ def as_paths(data: Any, parent: Path | None = None) -> Iterator[list[str]]:
 
 
 def as_table(data: Any) -> pa.Table:
-    if _is_a(data, "pyttb", "sptensor"):
+    if _is_a(data, "polars", "LazyFrame"):
+        data = data.collect()
+    elif isinstance(data, np.ndarray):
+        data = _from_numpy(data)
+    elif _is_a(data, "scipy.sparse", "sparray") or _is_a(data, "scipy.sparse", "spmatrix"):
+        entries = data.tocoo()
+        data = Coordinates(np.column_stack(entries.coords), _as_values(entries.data), entries.shape)
+    elif _is_a(data, "pyttb", "sptensor"):
         data = Coordinates(data.subs, data.vals, data.shape)
     elif isinstance(data, tuple) and len(data) in (2, 3):
         data = Coordinates(*data)
@@ -116,8 +123,25 @@ def as_table(data: Any) -> pa.Table:
         raise InputError(f"the data cannot be made into a table: {cause}") from error
     raise InputError(
         f"cannot fit a {type(data).__name__}; give paths, a pandas, Polars or Arrow table, Coordinates, "
-        "or a pyttb sptensor"
+        "a NumPy or SciPy array, or a pyttb sptensor"
     )
+
+
+def _from_numpy(array: np.ndarray) -> Coordinates | dict[str, np.ndarray]:
+    """Records are a table. Any other array is the tensor itself."""
+    if array.dtype.names:
+        return {name: array[name] for name in array.dtype.names}
+    if array.ndim < 2 or array.dtype.kind not in "biuf":
+        raise InputError(
+            f"an array needs real numbers along two or more axes, not {array.dtype} of shape {array.shape}"
+        )
+    cells = np.ma.masked_array(np.asarray(array), np.ma.getmask(array))  # No `matrix`, whose rows stay rows.
+    indices = np.nonzero(cells.filled(1))
+    return Coordinates(np.column_stack(indices), _as_values(cells[indices]), array.shape)
+
+
+def _as_values(cells: np.ndarray) -> np.ndarray:
+    return cells.astype(np.float64) if cells.dtype.kind in "bf" else cells
 
 
 def _writable(table: pa.Table) -> pa.Table:

@@ -223,7 +223,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         slice_mode=layout.grid.slice_mode,
         layer_sizes=[list(sizes) for sizes in layout.layer_sizes],
         history=[saved for saved in history if saved.version <= manifest.version],
-        events=events_of(record),
+        events=[*warm_start.events_in(record), *events_of(record)],
         inputs=msgspec.convert(files, list[Fingerprint], from_attributes=True),
         dates=[EPOCH + datetime.timedelta(day) for day in layout.days],
         dated_by=dated.name if (dated := layout.schema.dated_mode) else None,

@@ -43,8 +43,8 @@ def fit(
     rank, the modes and the loss, unless they are given.
 
     `data` is a file, folder or glob, or a list of them; a pandas, Polars or Arrow table, or a dict of
-    columns; `Coordinates`, or a tuple of its fields; or a pyttb `sptensor`. Without `out`, the result's
-    files last as long as the returned object. Raises InputError, Stalled or JobFailed.
+    columns; `Coordinates`, or a tuple of its fields; or a NumPy, SciPy or pyttb tensor. Without `out`, the
+    result's files last as long as the returned object or a copy. Raises InputError, Stalled or JobFailed.
     """
     began = time.monotonic()
     ranks = None if rank is None and warm_start is not None else checked_ranks(rank)

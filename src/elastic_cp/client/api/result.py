@@ -1,15 +1,15 @@
 """A result as users get it: its folder, and what can be made from it."""
 
 import copy
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Self
+from typing import TYPE_CHECKING, Self
 
 from msgspec.structs import replace
 
 from elastic_cp import objects
 from elastic_cp.client.options import Location, several
-from elastic_cp.client.results import remote, stripping
+from elastic_cp.client.results import frames, remote, stripping
 from elastic_cp.client.results.changes import with_told_changes
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import REPORT, is_report
@@ -17,6 +17,11 @@ from elastic_cp.client.results.privacy import hidden_modes
 from elastic_cp.client.results.staging import write_whole
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import ElasticError, InputError
+
+if TYPE_CHECKING:
+    import pandas as pd
+    import xarray as xr
+    from matplotlib.figure import Figure
 
 
 class Result(ResultFolder):
@@ -28,6 +33,27 @@ class Result(ResultFolder):
     def __init__(self, path: Location) -> None:
         super().__init__(path)
         self.summary = with_told_changes(self)
+
+    def _repr_html_(self) -> str:
+        from elastic_cp.client.pages import notebook
+
+        return notebook.table(self)
+
+    def to_pandas(self, mode: str) -> "pd.DataFrame":
+        """A mode's factor, with its sorted labels as the index."""
+        return frames.as_frame(self, mode)
+
+    def to_xarray(self, modes: Sequence[str] = ()) -> "xr.Dataset":
+        """`weights`, and `<mode>_factor` for each of these modes, or of all that the result holds."""
+        return frames.as_dataset(self, several(modes or self.exported_modes))
+
+    def plot(self, modes: Sequence[str] = (), components: Iterable[int] | None = None) -> "Figure":
+        """A row of panels for each component, with these modes or else the public ones."""
+        from elastic_cp.client.pages import notebook
+
+        return notebook.figure(
+            self, several(modes), list(range(self.rank) if components is None else components)
+        )
 
     def hidden_modes(
         self, show: Sequence[str] = (), hide: Sequence[str] = (), *, public: Sequence[str] = ()

@@ -13,12 +13,12 @@ from elastic_cp.client.options import Options
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days
 from elastic_cp.client.results.privacy import is_public_by_name
-from elastic_cp.client.results.summary import Origin, Spread
+from elastic_cp.client.results.summary import Event, Origin, Spread
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search.continuing import Earlier
-from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.tensor import left_out
 from elastic_cp.tensor.calendar import MOST_DATES
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -30,7 +30,7 @@ _SPELLING = (
     *("exact_labels", "strip_zeros", "allow_overlap", "key", "multiline"),
 )
 _COLUMNS = ("modes", "columns", "first_index", "shape")
-_NOTE = "warm_start"
+_NOTE, _RELISTED = "warm_start", "relisted"
 
 
 def continued(earlier: ResultFolder, options: Options) -> Options:
@@ -127,7 +127,18 @@ def notes_on(earlier: ResultFolder) -> dict[str, str]:
     origin = replace(origin, total=summary.total, weekdays=summary.weekdays, may_be_cut=summary.may_be_cut)
     origin = replace(origin, weekday_hours=summary.weekday_hours, weekday_bounds=summary.weekday_bounds)
     origin = replace(origin, spread={mode: Spread(own.effective) for mode, own in summary.spread.items()})
-    return {_NOTE: msgspec.json.encode(origin).decode()}
+    notes = {_NOTE: msgspec.json.encode(origin).decode()}
+    if any(not listed for _, listed in summary.reading().leave_out):
+        notes[_RELISTED] = (
+            "the warm start was stripped of its lists, so only the labels that were given now are left out"
+        )
+    return notes
+
+
+def events_in(record: JobRecord) -> list[Event]:
+    assert record.spec
+    text = record.spec.notes.get(_RELISTED)
+    return [Event(record.submitted_at, "note", text)] if text else []
 
 
 def origin_in(spec: Spec) -> Origin | None:
