@@ -1,6 +1,6 @@
 # One row from a reset clock hid a week's dates
 
-Status: fixed.
+Status: fixed. [A simpler rule](../private-until-named.md) has replaced the one below.
 Cases: a later find
 
 **Found by** independent testing of the clients and connectors (model-run). The last release did this right.
@@ -19,4 +19,4 @@ People's dates are scattered, or make a run of years.
 
 The report's period still begins at the stray date, as in the last release.
 
-**Test.** `a_row_from_a_reset_clock_does_not_hide_a_weeks_dates` and `peoples_dates_do_not_pass_for_a_run_with_strays` in `tests/cli/test_private_dates.py`.
+**Test.** `a_period_is_shown_also_beside_a_reset_clock...` in `tests/cli/test_public.py`.

@@ -15,6 +15,6 @@ A report beside a failed replacement's mark now counts as the result's own: it u
 
 A second tester (model-run) found that the same version, exported again without a mode, passed for unchanged, so a slow report put that mode's labels into the stripped folder. The check now compares the omitted modes too.
 
-**Tests.** `tests/cli/test_private_dates.py`; `tests/client/test_open_results.py`; the tests of reports in `tests/cli/test_object_trouble.py`; `test_an_export_that_is_overtaken_does_not_answer_with_the_other_job`.
+**Tests.** `tests/cli/test_public.py`; `tests/client/test_open_results.py`; the tests of reports in `tests/cli/test_object_trouble.py`; `test_an_export_that_is_overtaken_does_not_answer_with_the_other_job`.
 
 **Cost.** One `fstat` for each row group, and one more reading of `result.json` for each factor and each export.

@@ -9,6 +9,6 @@ Cases: pages-2
 
 **Fix.** Every such mode is checked, at any size.
 
-**Test.** `test_a_few_cards_are_pointed_out_whatever_the_sizes` in tests/client/test_privacy.py.
+**Test.** `test_a_component_of_a_handful_of_riders_is_left_out` in tests/client/test_stripping.py.
 
-**Cost.** A short mode with a name that says nothing, such as `mode4`, marks most components.
+**Cost.** A short mode with a name that says nothing, such as `mode4`, marked most components. [Now that most modes are private](../private-until-named.md), one of up to 20 labels counts only if it is called card or rider.

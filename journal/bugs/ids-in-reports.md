@@ -1,6 +1,6 @@
 # Ids reached a report and a stripped result
 
-Status: open in part.
+Status: fixed by [keeping labels private until they are named](../private-until-named.md), which deleted the rules and tests below. Contacts in a column called `line` or `station` are shown again.
 Cases: pages-5, analyst-3, analyst-8, analyst-19
 
 **Found by** independent testing of the pages and of the analyst's figures (model-run). All 3,000 ids of a mode called `card_day_id` were in the report and in the stripped result. An e-mail address that had hidden last week's stations was printed this week under "Vanished stations". 400 omitted birth dates stayed in `dates`. `07700 900005` and `2001:db8::1:5` were shown.
@@ -44,11 +44,11 @@ Conversely, over 20 stops like `Cardiff Bay stand 7` or `Ticket gate 12` were hi
 
 **Cost.** More modes are hidden by default, such as stop codes of nine digits or more that begin with 0, stops with UUIDs or codes of ten digits, over 20 numbered fares, and `Datum:date`. `--show-mode` and `--omit-mode` overrule that.
 
-**Still open, and no fix exists.** A year of cards' start dates and a year of trips' dates are the same labels under the same name, and cards numbered from 5000 under `origin` are the labels of stations.
+**What no such rule could fix.** A year of cards' start dates and a year of trips' dates are the same labels under the same name, and cards numbered from 5000 under `origin` are the labels of stations.
 Counting in the load whether each card has one label would not settle it. It holds for harmless modes, such as a card's fare or a weekly ticket's origin. And it fails for ids: with no other mode of people there is no card to count by.
 A table of stations' counts and one of people's can be the same file, byte for byte, so any rule that shows the first shows the second. Only hiding every mode by default would be safe, and would leave no report.
 Likewise `06011975`, in a job without a format, is as good a number as any.
-`test_cards_that_are_numbered_and_named_as_stations_are` and `test_peoples_dates_that_fill_a_calendar_under_a_plain_name_are_kept_back` are expected to fail.
+`test_cards_that_are_numbered_and_named_as_stations_are` and `test_peoples_dates_that_fill_a_calendar_under_a_plain_name_are_kept_back` were expected to fail.
 
 ## Reading dates by the job's format made two faults
 

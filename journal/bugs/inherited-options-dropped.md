@@ -14,6 +14,6 @@ Two more of the kind turned up on the way:
 - `--columns`, `--first-index` and `--shape` were dropped if week 1 had found its modes by itself and week 2 named the same ones. Modes that equal the result's now count as the same.
 - In Python, `drop_incomplete=False` was taken for "not given", because the command line passed every absent switch as False. It now leaves them out.
 
-**Test.** tests/cli/test_options_take_effect.py, from `test_lists_are_inherited_mode_by_mode` to `test_a_switch_is_inherited_unless_it_is_turned_off`.
+**Test.** tests/cli/test_options_take_effect.py, from `test_lists_add_to_the_earlier_ones` to `test_a_switch_is_inherited_unless_it_is_turned_off`.
 
 **Cost.** Raw rows after an aggregated week are now refused. A warm start can say `--count-rows`; `assign` and `anomalies` have no such option, so their input needs the column. We could not tell that week from one whose column was renamed without a guess.

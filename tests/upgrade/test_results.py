@@ -90,6 +90,15 @@ def test_results_and_parts_keep_every_figure(stored, tmp_path):
     assert warm["converged"] and min(warm["similarities"]) > 0.95
 
 
+def test_a_stored_result_is_shared_as_before_once_its_modes_are_named(stored, tmp_path):
+    run(
+        "strip", stored / "poisson", "--omit-mode", "fare", "--public", "card", "--out", tmp_path / "stripped"
+    )
+    assert elastic_cp.Result(tmp_path / "stripped").summary.omitted_modes == ["fare"]
+    run("report", stored / "poisson", "--public", "card", "--out", tmp_path / "page.html")
+    assert "C000001" in (tmp_path / "page.html").read_text()
+
+
 FILLED_IN = (("members", None), ("heavy", None), ("member_share", None))
 
 

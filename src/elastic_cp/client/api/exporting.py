@@ -95,11 +95,10 @@ async def export_into(
         record = (await export(control, job, version, destination, stall_timeout_s)).record
     except ExportStalled as error:
         raise Stalled(str(error)) from None
-    assert summary is not None and record.spec and record.layout
+    assert summary is not None
     if summary.changes:
         summary.write(folder)
-        is_rescaled = record.layout.rescaling(record.spec.earlier) is not None
-        summary = await asyncio.to_thread(with_told_changes, ResultFolder(folder), is_rescaled=is_rescaled)
+        summary = await asyncio.to_thread(with_told_changes, ResultFolder(folder))
 
     seconds = {
         "load": sum(record.seconds.get(phase, 0.0) for phase in LOAD_PHASES),

@@ -1,7 +1,7 @@
 """What a notebook shows of a result: a table of its components, and a matplotlib figure."""
 
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 import numpy as np
 
@@ -52,7 +52,7 @@ def figure(result: ResultFolder, modes: Sequence[str], numbers: Sequence[int]) -
                 _draw(profile, axes)
             name = ": ".join(filter(None, names[number]))
             row[0].set_title(f"{result.components[number]} {name}", loc="left", weight="bold")
-    return drawn
+    return cast("Figure", drawn)
 
 
 def _profiles(result: ResultFolder, modes: Sequence[str]) -> list[list[Profile]]:

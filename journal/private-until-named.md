@@ -1,0 +1,54 @@
+# Labels are private until they are named
+
+## The problem
+
+The report and `strip` showed a mode if the last noun of its name was a time, a place or a kind, unless a list of words for people, or of patterns in its labels, objected.
+[Four rounds of patches](bugs/ids-in-reports.md) had each met a new name. Independent testing (model-run) then found five more: `pass_day_id`, `uid_day`, `oyster_day`, `pan_date` and `id_week` each gave away all 3,000 cards.
+Two expected failures asked for different answers from the same bytes: cards numbered under `origin`, and people's dates under `start_date`.
+
+## The options
+
+| Rule | Outcome |
+|---|---|
+| More words and patterns | It fails toward a leak at every name that the lists lack. Not tried again. |
+| Hide everything until it is named | Safe, but the tutorial's report would be empty |
+| Hours, weekdays and five whole names; the rest by `--public` | Chosen. A mistake hides too much, and the message says what to type. |
+
+`client/results/privacy.py` is the rule. With `names.py` and `people.py` it has 200 lines, where the lists had 332.
+The names travel in the job's notes, so no record of the ledger changed. A warm start inherits each with its column, so that `time:date` does not speak for a later `born:date`.
+
+**What it gives up.** The labels of a public mode are no longer examined. Telephone numbers in a column called `line` (analyst-19), and one e-mail address among the stations (analyst-3), were hidden and are now shown.
+Only a pattern can tell those, and the patterns also hid stops with long codes. pages-1 needs `--public start_station,end_station`, and is right with it.
+
+## The period
+
+`born:weekday` is a public mode, and leaves every day of birth in the result's `dates`. Hiding all such dates would take the period from the tutorial's report.
+So they are shown if the column also gives hours and most dates follow each other; an unbroken run says only where it begins and ends. That is a guess, but the only one left, and it asks no name.
+It still shows the span of a dense column such as `signed_up:hour`, with any stray dates in it.
+
+## Components of a handful
+
+Without its cards, a component that three staff made still says when and where those three work. `strip` now leaves it out.
+
+| Choice | Why |
+|---|---|
+| Remove its columns, and number the rest anew | Zeros would keep the numbers, but give a warm start a dead component. Gaps in `c0`, `c1`, ... would break programs that pair them with `weights`. |
+| Drop the comparison with the warm start too | The earlier factors hold the same pattern, also after the staff were left out of this week. So the origin records its `spread`. |
+| Signed factors are judged by their squares | They had no such figure, and so no warning either |
+| At most 20 riders, who make every component, are copied whole | The first version refused them. That stopped over 40 tests of small inputs, and such a fit has no crowd to keep. |
+
+| Input | Left out |
+|---|---|
+| 400 cards, and a depot of 1, 3 or 8 staff | The depot's component alone |
+| The same with 12 or 30 staff | None |
+| 5,000 generated riders: `poisson` at ranks 10 and 32, `gaussian` at 10, `poisson-log` at 5 | None |
+| Bay Area bike trips, rank 10: half a year with `--public start_station,subscription_type` | None |
+| Their whole year, with no mode named | 7 components, with 48% of the trips |
+| The Hangzhou metro, rank 8, with `day` and `slot` not named | 2 components, with 25% |
+
+The last two are the price of not guessing: a private mode of 70 stations looks like one of 70 drivers. Judging only the longest private mode would spare the bikes, and miss 303 cards beside 400 validators.
+
+## Lists to leave out
+
+A warm start's list replaced the earlier one, so erasing card B brought back card A. Their hashes are now merged. An empty file used to lift the list; a week without erasures would have done that by accident, so now only a fresh fit does.
+A stripped result has no hashes, since ids can be guessed from them. It needs the whole list again, and nothing can check that it is whole, so the result notes that.
