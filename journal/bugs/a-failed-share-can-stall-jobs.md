@@ -1,6 +1,6 @@
 # A machine whose share failed to mount can stall jobs that could go on
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** independent testing of the fixes for missing mounts (model-run). Nothing is lost or wrong: the job waits, and names the machine.
@@ -14,3 +14,5 @@ Cases: none
 Mounting the share, removing the stale line, or `cluster forget` ends the stall.
 
 **Tests.** The last two in `tests/cluster/test_noted_mounts.py` are expected to fail.
+
+**Fixed later** by [declared folders](../declared-folders.md): one machine with a shared folder's stamp is enough, and `/etc/fstab` is no longer read. The tests are now `a_failed_share_behind_a_link_stalls_nothing` and `one_machine_with_the_stamp_is_enough` in `tests/listing/`.

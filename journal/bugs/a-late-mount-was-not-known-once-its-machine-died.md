@@ -26,3 +26,5 @@ its fellows counted: the job stalled, or with a late own disk, converged on half
 **Test.** `tests/cluster/test_late_mounts.py` and `test_noted_mounts.py`. The tester's script passes on four real machines.
 
 **Cost.** One ledger write for each machine's start and each late mount or link, and one read for each listing that misses a machine. A machine that dies within 2 s of a mount, or while the ledger is out, is judged as it was before that mount.
+
+**For the input, this fix and its tests have been replaced** by [declared folders](../declared-folders.md).

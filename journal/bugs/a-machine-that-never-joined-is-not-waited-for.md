@@ -1,6 +1,6 @@
 # The files of a machine that has never joined are left out
 
-Status: no fix exists.
+Status: fixed.
 Cases: none; the project's records had it as known and left
 
 **Found by** the simulator's author (model-run).
@@ -15,3 +15,5 @@ hosts, and those may rightly run no node. Waiting for a quiet time would only mo
 [compared](the-clients-files-were-not-compared.md) with the machines'. `status` lists the machines, and `result.json` the files.
 
 **Test.** `a_machine_that_has_never_joined_is_waited_for` in `tests/simulation/test_machine_faults.py` is expected to fail.
+
+**Fixed later,** by the fact from outside: `--local-folder DIR --on MACHINES` names the machines ([declared folders](../declared-folders.md)). That test now passes, as does `a_machine_that_never_joined_is_waited_for` in `tests/listing/`.

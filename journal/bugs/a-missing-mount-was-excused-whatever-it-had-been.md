@@ -47,3 +47,5 @@ So is one whose failed share lies behind a link *within* a searched folder of it
 
 **A share that was unmounted while the machine ran** had the same result, in the last recorded check (model-run), and in b34adea. The note kept the point as a server's for the whole start. Once such a point holds a file, it and the links to that server are noted as the machine's own (`test_a_share_that_goes_during_a_run_may_leave_own_files`).
 The same check found that a link to a folder did not count as a file there, and that a file which was removed again went on holding jobs. Both are noted now, with tests beside that one.
+
+**For the input, this fix and its tests have been replaced** by [declared folders](../declared-folders.md).

@@ -1,6 +1,6 @@
 # A hung share that is mounted anew keeps a job stalled for minutes
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** the last recorded check (model-run). Nothing is lost or wrong.
@@ -13,3 +13,6 @@ Where the old mount itself comes back, [it takes 5 to 7 s](a-mended-listing-was-
 **Why it is open.** No fix was built. A change of the mount table could allow one new try at once.
 
 **Test.** `test_a_hung_share_that_is_mounted_anew_ends_the_stall_within_a_minute` in `tests/simulation/test_hung_reads.py` is expected to fail.
+
+**Fixed later.** When a mount point shows another mount than before, reads that began earlier no longer bar a new try (`protocol/listing/reads.py`). Mounts that only come or go, as containers' do, do not count, since each try can cost a thread.
+That test now passes. On real processes, a job whose FUSE mount had hung for 48 s converged 1 s after `umount -l` uncovered a sound one (one run).

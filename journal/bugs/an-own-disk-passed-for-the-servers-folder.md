@@ -1,6 +1,6 @@
 # A silent machine's own disk passed for the folder that the others mount from a server
 
-Status: open in part.
+Status: fixed.
 Cases: none; a lead from reading the census
 
 **Found by** independent reading of the census (model-run).
@@ -44,3 +44,6 @@ A listing that has looked into any folder of an own disk now says so, and is not
 
 A link is known by the mount to which it leads, without the folder. If each machine's link leads to its own depot's folder on one server, and all machines of a depot are down or lack the mount, the job does without that depot: 67,028 of 100,541 nonzeros on real machines.
 `test_a_machine_whose_link_led_to_another_folder...` is expected to fail. Comparing the folders was not built: a link such as `current`, which is moved each week, would then differ on every machine that is down, and the note would have to keep links across starts.
+
+**All of that was later replaced** by [declared folders](../declared-folders.md), with its tests. Another folder of the server lacks the stamp, and links that differ between machines are refused until their folder is declared local.
+Tests: `a_link_to_another_folder_of_the_server_is_refused_and_remembered` and `links_to_different_folders_of_a_server_are_refused_until...` in `tests/listing/`.

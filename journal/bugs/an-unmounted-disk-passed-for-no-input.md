@@ -44,3 +44,5 @@ A local cluster does not look, since its user sees the same folder.
 **Tests.** `tests/cluster/test_mount_points.py`, and `a_disk_that_is_not_mounted_is_waited_for...` in `tests/simulation/test_census.py`.
 
 **Cost.** A disk that is taken out for good stalls jobs on a folder above it until its mount point is removed or holds a file.
+
+**For the input, this fix and its tests have been replaced** by [declared folders](../declared-folders.md).

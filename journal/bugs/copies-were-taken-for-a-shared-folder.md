@@ -37,3 +37,5 @@ If all answers come from one computer's disk, a machine without an answer is don
 Test: `test_one_computers_disk_is_shared_only_with_machines_that_have_it` in `tests/simulation/test_census.py`.
 The cost: a machine that has been away since before the computer's last boot, or since before the upgrade, is waited for. So is a network client, while only its server's machines answer.
 A volume that is mounted for one container of the same computer after its node has started is not seen.
+
+**For the input, this fix and its tests have been replaced** by [declared folders](../declared-folders.md).

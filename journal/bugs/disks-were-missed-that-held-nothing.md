@@ -18,3 +18,5 @@ Cases: later finds
 
 **The fix let a folder that is bound onto itself pass for another disk.** A test of it (model-run) made such a bind under a bare mount point, as systemd's `ReadWritePaths` does, and a lone host founded a second ledger.
 A mount that shows just what lay there anyway no longer counts, for the ledger or for input. Test: `test_a_folder_that_is_bound_onto_itself_hides_no_missing_disk`.
+
+**For the input, this fix and its tests have been replaced** by [declared folders](../declared-folders.md).

@@ -31,10 +31,10 @@ def unstamped(path: str, machines: Iterable[str]) -> str:
     )
 
 
-def different(path: str, having: Iterable[str], odd: list[str]) -> str:
+def different(path: str, machines: Iterable[str], odd: list[str]) -> str:
     return (
         f"{path} is declared as shared, but the machines show different folders there. Mend its mount on "
-        f"{some(odd)}. If it is on their own disks, name all that have a part: {as_local(path, having)}"
+        f"{some(odd)}. If it is on their own disks, name all that have a part: {as_local(path, machines)}"
     )
 
 

@@ -128,7 +128,7 @@ class Verdict:
         # Machines that show the very same stamp can differ only by files that came while they listed.
         if (len(contents) > 1 and not share.is_one) or (share.has_rivals and len(share.having) == 1):
             odd = sorted(share.strangers or share.sharers)
-            self.refusals.append(advice.different(path, self._machines - share.empty, odd))
+            self.refusals.append(advice.different(path, self._machines, odd))
             self.awaited |= self._machines - self._listed
             return replace(finding, strangers=tuple(sorted({*finding.strangers, *odd})))
         finding = replace(finding, had_input=finding.had_input or bool(share.having))
