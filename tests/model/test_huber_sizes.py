@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from tests.model.counts import cosines
 from tests.model.inprocess import Job, Partitioned
@@ -15,18 +16,22 @@ def readings(random):
     return means, means + random.normal(0, 0.3, means.shape)
 
 
-ALONE = pytest.mark.xfail(strict=True, reason="the loss itself is far lower where the slice takes components")
-
-
-@pytest.mark.parametrize("scattered", [0.1, pytest.param(0, marks=ALONE)])
-def test_huber_keeps_its_patterns_beside_a_slice_of_outliers(scattered):
+def test_huber_keeps_its_patterns_beside_a_slice_of_outliers_among_scattered_ones():
     random = np.random.default_rng(1)
     means, data = readings(random)
-    wild = random.random(data.shape) < scattered
+    wild = random.random(data.shape) < 0.1
     wild[700] = True
     data[wild] = 1e4 * random.choice([-1, 1], wild.sum()) * random.uniform(0.5, 1.5, wild.sum())
     found = full(fitted(data, (2, 1, 1), most_exchanges=100, loss="huber", rank=4).factors())
     assert np.median(np.abs(found - means)) < 1
+
+
+def test_a_lone_slice_of_outliers_takes_components_only_because_the_loss_is_lower_there():
+    random = np.random.default_rng(1)
+    means, data = readings(random)
+    data[700] = 1e4 * random.choice([-1, 1], (15, 10)) * random.uniform(0.5, 1.5, (15, 10))
+    job = fitted(data, (2, 1, 1), most_exchanges=100, loss="huber", rank=4)
+    assert job.fit() > 1.2 * fit_of(job, data, means)
 
 
 @pytest.mark.parametrize("seed", [3, 5, 6])
@@ -84,6 +89,14 @@ def test_huber_on_scattered_counts_in_a_large_unit_does_not_freeze_below_a_model
     cells, values = events((300, 40, 60), [1000] * 20, spread=0.3)
     tensor = Partitioned(cells, 1e9 * values, (300, 40, 60), (2, 1, 1))
     assert Job(tensor, Settings(rank=4, loss="huber"), entry_s=1e-5, searchers=2).run(300).fit() > 0.001
+
+
+@pytest.mark.parametrize(("unit", "verdict"), [(3, Verdict.CONVERGED), (1e9, Verdict.STOPPED)])
+def test_a_rest_on_scattered_counts_far_above_the_threshold_is_not_called_converged(unit, verdict):
+    cells, values = events((60, 16, 20), [150] * 10, spread=0.3)
+    tensor = Partitioned(cells, unit * values, (60, 16, 20), (2, 1, 1))
+    job = Job(tensor, Settings(rank=2, loss="huber"), entry_s=1e-5, searchers=1).run(1000)
+    assert job.exchanges < 1000 and job.verdict is verdict
 
 
 def test_a_threshold_that_is_raised_late_is_not_taken_for_divergence():

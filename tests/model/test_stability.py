@@ -48,10 +48,11 @@ def test_few_searchers_go_on_for_longer_at_a_low_rank_and_many_do_not(rank, sear
     assert standings.generations == generations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three other lineages may all agree by chance")
-def test_no_component_that_varies_between_seeds_is_called_stable():
+def test_one_in_eight_of_the_components_that_half_of_all_seeds_find_is_called_stable():
     """Each model has 16 of 32 patterns, so another has any one of them half of the time."""
-    random = np.random.default_rng(0)
-    for _ in range(20):
+    random, figures = np.random.default_rng(0), []
+    for _ in range(100):
         model, *others = ([np.eye(32)[:, random.permutation(32)[:16]]] for _ in range(KEPT))
-        assert max(stability([matched(model, other)[1] for other in others])) < 0.8
+        figures += stability([matched(model, other)[1] for other in others])
+    assert np.mean(figures) == pytest.approx(0.5, abs=0.03)
+    assert np.mean(np.array(figures) >= 0.8) == pytest.approx(1 / 8, abs=0.03)

@@ -31,9 +31,10 @@ from elastic_cp.model.control.quorum import Quorum
 from elastic_cp.model.control.stationarity import MANY_SLICES, SHORT_FIT, Stationarity, Trend
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
-from elastic_cp.model.losses import loss_of
+from elastic_cp.model.losses import Huber, loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.steps import LEAST_STEP, are_listed
+from elastic_cp.model.solvers.thresholds import came_from_far
 from elastic_cp.model.training.budget import REFIT_SHARE, first_share
 from elastic_cp.model.training.groups import gauged_part
 from elastic_cp.model.training.merging import center_rate
@@ -74,6 +75,7 @@ MOST_PASSES = 3000
 MOST_UNGAUGED_PASSES = 4
 LEAST_MASS = 1e-9
 """Of the total. A count that is kept up by differences cannot be told from zero below this."""
+CLOSE_FIT = 0.5
 DROWNED = "a few labels hold nearly all counts, so the fit may rest far short of the others' patterns"
 
 
@@ -250,6 +252,7 @@ class Controller:
                 memory.step /= 2
                 gauges.restart()
         elif (residual := gauges.residual) <= 1 and memory.whole > 1:  # A share can miss a few busy slices.
+            self._doubt = self._doubt or self._doubt_of_threshold()
             memory.stage, memory.converged = Stage.FINISH, not self._doubt
         elif math.isfinite(residual):
             self._status["residual"] = residual
@@ -263,6 +266,21 @@ class Controller:
             return gauges.gain < PLATEAU
         is_level = gauges.residual <= NEAR_LEVEL or gauges.mean_gain(LEVEL_ROUNDS) < PLATEAU
         return gauges.gain < PLATEAU and is_level
+
+    def _doubt_of_threshold(self) -> str | None:
+        """Far above its threshold, Huber's loss has a kink at every absent cell. A step moves a cell by about
+        the threshold, so a model that lies across many such cells stands still well short of its optimum.
+        """
+        totals, gauges = self._problem.totals, self._gauges
+        if not isinstance(self._loss, Huber) or 2 * totals.nnz > math.prod(self._problem.shape):
+            return None
+        is_far = came_from_far(self._loss.parameter, totals.largest, self._memory.step)
+        if not is_far or gauges.explained > CLOSE_FIT * gauges.null:
+            return None
+        return (
+            "the values are scattered and far above huber's threshold, so the fit may rest well short of its "
+            f"optimum; try one of their own size, such as --loss huber:{totals.absolute / totals.nnz:.2g}"
+        )
 
     def _grow_share(self, share: float) -> None:
         share = max(share, self._memory.share)
