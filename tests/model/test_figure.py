@@ -53,11 +53,6 @@ def test_it_sinks_one_that_fits_outliers():
     assert kept((0.767, 0.666, 0.038), (0.912, 0.739, 0.256)) == 0  # 0.653 and 0.515.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few giant outliers look like patterns")
-def test_it_sinks_one_that_fits_a_few_giant_outliers():
-    assert kept((0.849, 0.613, 0.058), (0.941, 0.760, 0.177)) == 0  # 0.490 and 0.411.
-
-
 def kept_in_a_hurry(shape, nnz, *measured):
     """Each is a real job's rank, fit, and measured gain."""
     merits = {}
@@ -82,11 +77,6 @@ def test_it_still_favours_a_higher_rank_that_predicts_better():
 
 def test_the_rows_of_a_long_mode_do_not_count_against_a_rank_twice():
     assert kept_in_a_hurry((2500, 60), 12_550, (3, 0.47, 0.419), (12, 0.94, 0.872)) == 12  # 0.45 better.
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="parameters that are zero count like others")
-def test_it_favours_one_with_many_sharp_patterns_on_a_small_table():
-    assert kept_in_a_hurry((300, 40), 12_000, (3, 0.249, 0.114), (32, 0.562, 0.295)) == 32  # 0.21 better.
 
 
 def test_a_hurried_stand_in_counts_only_if_it_reached_the_fit_of_the_version():

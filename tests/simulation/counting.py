@@ -55,6 +55,7 @@ def numerics(witness, spend):
         objective=objective,
         held_out=held_out,
         gain_afresh=gain_afresh,
+        held_out_deviances=held_out_deviances,
     )
 
 
@@ -65,6 +66,17 @@ def held_out(problem, *_):
 
 def gain_afresh(problem, *_):
     return held_out(problem)
+
+
+def held_out_deviances(problem, tensor, factors, folds, stopped):
+    assert (
+        tensor.sizes == problem.shape == tuple(map(len, factors)) and len(tensor.values) == problem.totals.nnz
+    )
+    return (1 - held_out_score(problem.settings.seed, problem.settings.rank)) * len(folds), float(len(folds))
+
+
+def held_out_score(seed, rank):
+    return predictive_fit(seed, rank)
 
 
 def predictive_error(rank):

@@ -56,16 +56,16 @@ def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> Estima
     if are_missing := _are_missing(loss, tensor, held, factors):
         factors = _filled(loss, tensor, held, factors, fit)
     margins = whole if are_missing else margins_of(rest)
-    m = _predicted(problem, factors, _sums(factors), held)
+    m = predicted_at(problem, factors, held.cells)
     gains = _gains(loss, tensor, held, m, margins) * held.part
 
     # Measured against the held entries' own deviance, it depends less on which those are.
-    deviances = _deviances(loss, x, null)
-    sizes = deviances[held.entries] * held.part
-    scale = float(deviances.sum() / sizes.sum()) if sizes.sum() > 0 else np.nan
+    to_explain = deviances(loss, x, null)
+    sizes = to_explain[held.entries] * held.part
+    scale = float(to_explain.sum() / sizes.sum()) if sizes.sum() > 0 else np.nan
     if is_full(tensor):
         seen = fit(with_values(tensor, held, held.whole), factors)
-        pulls = _pulls(loss, held, _predicted(problem, seen, _sums(seen), held), m)
+        pulls = _pulls(loss, held, predicted_at(problem, seen, held.cells), m)
         variance = float(scatter(gains + pulls, sizes).sum()) * scale**2
         return Estimate(float((gains + pulls).sum()) * scale, variance, doubt=float(pulls.sum()) * scale / 2)
     null_cost = 0 if loss.signed else _sample(margins).null_cost(loss, margins[0].sum())
@@ -91,7 +91,7 @@ def optimism(
     def gains(m: Array, of_slices: Array) -> Array:
         return np.asarray(_gains(loss, block, held, m, _with(margins, own, of_slices), problem) * weights)
 
-    smoothed = gains(_predicted(problem, factors, sums, held), margins[own])
+    smoothed = gains(predicted_at(problem, factors, held.cells, sums), margins[own])
     lost, absent = gains(_at(factors, held.cells), margins[own]) - smoothed, 0.0
     if loss.nonnegative and not is_full(block):
         absent = _absent(loss, margins, _smoothed(problem, factors, sums)).loss
@@ -101,16 +101,16 @@ def optimism(
     is_own = problem.has_private_slices and not is_faint
     seen = factors if is_own else refit(with_values(block, held, held.whole), None)
     rest = _rest(loss, block, held, null)
-    with_it = _predicted(problem, seen, sums, held)
+    with_it = predicted_at(problem, seen, held.cells, sums)
     unseen, of_rest = refit(rest, None), margins[own]
     if _are_missing(loss, block, held, factors):
         unseen = _filled(loss, block, held, unseen, refit)
     else:
         of_rest = of_rest * margins_of(rest)[own] / (margins_of(block)[own] + TINY)
-    without = _predicted(problem, unseen, sums, held)
+    without = predicted_at(problem, unseen, held.cells, sums)
     pulls = _pulls(loss, held, with_it, without) * weights if is_full(block) else np.zeros(len(weights))
     fitting = gains(with_it, margins[own]) - gains(without, of_rest) - pulls
-    sizes = _deviances(loss, held.whole, null) * weights
+    sizes = deviances(loss, held.whole, null) * weights
     share = (smoothed - fitting).sum() / (sizes.sum() + TINY)
     if is_full(block) and not loss.signed:
         # The null model has been fitted to the cell too, so there is more to explain in one that it has not.
@@ -201,8 +201,8 @@ def _divergences(loss: Loss, x: Array, m: Array, other: Array) -> Array:
     return np.asarray(loss.value(x := _expected(loss, m), other) - loss.value(x, m))
 
 
-def _deviances(loss: Loss, x: Array, null: Array) -> Array:
-    return np.asarray(loss.value(x, null) - (0 if loss.signed else np.where(x > 0, loss.saturated(x), 0)))
+def deviances(loss: Loss, x: Array, m: Array) -> Array:
+    return np.asarray(loss.value(x, m) - (0 if loss.signed else np.where(x > 0, loss.saturated(x), 0)))
 
 
 def _null(loss: Loss, margins: Sequence[Array], cells: Sequence[Array], of: Problem | None = None) -> Array:
@@ -269,13 +269,15 @@ def _sums(factors: Sequence[Array]) -> Array:
     return np.array([rows.sum(axis=0, dtype=np.float64) for rows in factors])
 
 
-def _predicted(problem: Problem, factors: Sequence[Array], sums: Array, held: Held) -> Array:
-    """What `predict_smoothed` gives at the held entries."""
+def predicted_at(
+    problem: Problem, factors: Sequence[Array], cells: Sequence[Array], sums: Array | None = None
+) -> Array:
+    """What `predict_smoothed` gives. `sums` are the whole factors' column sums, if these are only layers."""
     loss, nnz = loss_of(problem), problem.totals.nnz
     are_odds = loss.binary and loss.nonnegative
     if are_odds and not is_sparse(nnz, problem.shape):
-        return smoothed_odds(_at(factors, held.cells), nnz / math.prod(problem.shape))
-    return _at(_smoothed(problem, factors, sums), held.cells)
+        return smoothed_odds(_at(factors, cells), nnz / math.prod(problem.shape))
+    return _at(_smoothed(problem, factors, _sums(factors) if sums is None else sums), cells)
 
 
 def _smoothed(problem: Problem, factors: Sequence[Array], sums: Array) -> list[Array]:

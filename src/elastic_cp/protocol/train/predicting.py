@@ -6,10 +6,14 @@ If it was cut short of the job's fit, ranks are not compared by it, but by a qui
 """
 
 import asyncio
+from typing import Any
 
-from elastic_cp.model.block import Array
+from msgspec.structs import replace
+
+from elastic_cp.model.block import Array, Block
 from elastic_cp.model.prediction import held_out
 from elastic_cp.model.prediction.figure import Figure, HeldOut, figure, quick_merit
+from elastic_cp.model.problem import Problem
 from elastic_cp.model.search import samples
 from elastic_cp.model.training.budget import REFIT_SHARE
 from elastic_cp.protocol.core.records import Layout
@@ -27,7 +31,7 @@ GRACE_S = 3.0
 async def terms(view: View, layout: Layout, step: int, sums: Array) -> list[HeldOut]:
     """For the version of a pinned step, whose factors have these column sums. Empty if time ran out."""
     if held_out.is_fitted_afresh(layout.problem):
-        return await first(fit_afresh(view, layout), _given_up(view)) or await _without_a_figure(view)
+        return await first(fit_afresh(view, layout), given_up(view)) or await _without_a_figure(view)
     return await _of_own_rows(view, layout, step, sums, is_quick=False)
 
 
@@ -38,7 +42,7 @@ async def concluded(
     found = figure(layout.baseline, loss, measured)
     if not measured or found.merit is not None or len(view.writer.record.ranks) == 1:
         return found
-    own = await first(_of_own_rows(view, layout, step, sums, is_quick=True), _given_up(view))
+    own = await first(_of_own_rows(view, layout, step, sums, is_quick=True), given_up(view))
     return found._replace(rough=quick_merit(layout.problem, layout.baseline, loss, own))
 
 
@@ -48,7 +52,7 @@ async def _of_own_rows(view: View, layout: Layout, step: int, sums: Array, is_qu
     return await view.calls([(view.blocks[b], m.CrossValidate(view.epoch, step, b, whole)) for b in blocks])
 
 
-async def _given_up(view: View) -> list[HeldOut]:
+async def given_up(view: View) -> list[Any]:
     limit_s = view.spec.time_limit_s
     if limit_s is None:
         await asyncio.Future()
@@ -79,7 +83,6 @@ async def fit_afresh(view: View, layout: Layout) -> list[HeldOut]:
 async def gather_and_fit(session: Session, request: m.FitAfresh) -> HeldOut:
     """A node's side."""
     problem, is_out_of_time = request.problem, False
-    cuts = [samples.Cut(block, 1.0, 0, whole=True) for block in range(problem.blocks)]
 
     async def keep_time(left_s: float) -> None:
         nonlocal is_out_of_time
@@ -87,11 +90,10 @@ async def gather_and_fit(session: Session, request: m.FitAfresh) -> HeldOut:
         is_out_of_time = True
 
     def fit() -> HeldOut:
-        tensor = samples.assemble(problem, request.layer_sizes, False, list(zip(cuts, parts, strict=True)))
         return session.numerics.gain_afresh(
             problem,
             request.block,
-            tensor.block,
+            tensor,
             request.baseline,
             request.counts_rows,
             lambda: is_out_of_time or session.scope.closed,
@@ -99,8 +101,23 @@ async def gather_and_fit(session: Session, request: m.FitAfresh) -> HeldOut:
 
     if request.time_left_s is not None:
         session.scope.spawn(keep_time(request.time_left_s))
-    parts = await every(
-        session.peers.insist(request.addresses[cut.block], GetExcerpt(session.epoch, problem, cut))
-        for cut in cuts
-    )
+    tensor = await whole_tensor(session, problem, request.layer_sizes, request.addresses, interleaved=True)
     return await session.threads.compute(fit)
+
+
+async def whole_tensor(
+    session: Session,
+    problem: Problem,
+    layer_sizes: tuple[tuple[int, ...], ...],
+    addresses: tuple[str, ...],
+    interleaved: bool,
+) -> Block:
+    """From the blocks at these addresses. Layers follow each other, unless their slices are mixed."""
+    cuts = [samples.Cut(block, 1.0, 0, whole=True) for block in range(problem.blocks)]
+    parts = await every(
+        session.peers.insist(addresses[cut.block], GetExcerpt(session.epoch, problem, cut)) for cut in cuts
+    )
+    placed = [
+        (cut, replace(part, places=interleaved * part.places)) for cut, part in zip(cuts, parts, strict=True)
+    ]
+    return await session.threads.compute(lambda: samples.assemble(problem, layer_sizes, False, placed).block)
