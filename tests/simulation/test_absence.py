@@ -130,4 +130,5 @@ def test_a_block_that_is_placed_without_regard_to_its_copies(plant):
         return place_blocks(count, workers, in_memory, {})
 
     with pytest.raises(AssertionError, match="without a copy"):
-        test_a_holder_takes_over_the_block_and_the_machine_returns_unnoticed(7, "pause", None)
+        for victim in (0, 1, 4, 7):
+            test_a_holder_takes_over_the_block_and_the_machine_returns_unnoticed(victim, "pause", None)

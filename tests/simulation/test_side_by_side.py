@@ -137,9 +137,9 @@ async def test_a_new_leader_leaves_each_job_on_its_machines(world):
 
 @shared(8)
 async def test_a_file_on_one_machine_is_read_there(world):
-    world.input_holders = [["m7"]] * inputs.FILE_COUNT
+    world.input_holders = [["m6"]] * inputs.FILE_COUNT
     record = await finished(world, await users.submit(world))
-    assert "m7" in record.machines and len(record.machines) == 5
+    assert "m6" in record.machines and len(record.machines) == 5
 
 
 @shared(10)

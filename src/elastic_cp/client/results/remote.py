@@ -192,7 +192,10 @@ def staged(url: str, overwrite: bool) -> Iterator[Path]:
 
 
 def _abort_strays(hidden: str, is_stray: Callable[[str], bool]) -> None:
-    """Uploads whose names have no series, and whose writers may have died before they noted them."""
+    """Uploads whose names have no series, and whose writers may have died before they noted them.
+
+    Raises FileNotFoundError if this export has been stopped.
+    """
     url = hidden.rpartition("/")[0]
     strays = [draft for draft in _unfinished(url) if is_stray(draft.name)]
     drafts.opening(hidden)  # So none is of an export that has overtaken this one.
@@ -219,7 +222,6 @@ def _claim(url: str, hidden: str) -> list[str]:
     objects.put(f"{hidden}/{_CLAIM}", b"")
     others = _others(url, hidden, _CLAIM)
     _abort_strays(hidden, lambda name: scratch.is_scratch(name.partition("/")[0]))
-    drafts.opening(hidden)
     for other in others:
         _stop(other)
     return others

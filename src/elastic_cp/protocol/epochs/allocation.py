@@ -5,6 +5,7 @@ busy nodes. Each kind starts in order: loaded jobs first, then the rest as they 
 """
 
 import asyncio
+import bisect
 import itertools
 import math
 from collections import Counter
@@ -36,7 +37,7 @@ CROWDED_FOR_S = 30.0
 """How long jobs that ran side by side count. A job cannot give nodes back, so it leaves room in a lull."""
 LOAN_S = 10.0
 WORKERS_A_FAR_KEEPER = 3
-"""So that it has as many copies to write as any worker."""
+"""So that it has about as many copies to write as any worker."""
 
 
 class Loan(msgspec.Struct, frozen=True):
@@ -341,8 +342,14 @@ def _around(workers: list[Member], ranked: Sequence[Member], claim: Claim) -> Sh
                 places.add(place(node))
                 keepers.add(node)
     if not (topology := Topology(ranked)).are_spread(keepers):
+        # Workers in the middle of the names may need an idle node on each side, to spare a busy one.
+        enough = bisect.bisect(
+            range(len(ranked)), False, key=lambda at: topology.are_spread([*keepers, *ranked[: at + 1]])
+        )
+        if not topology.are_spread([*keepers, ranked[enough]]):
+            keepers.add(ranked[enough])
         far = [node for node in ranked if topology.are_spread([*keepers, node])]
-        keepers.update(far[: math.ceil(len(workers) / WORKERS_A_FAR_KEEPER)])
+        keepers.update(far[: max(1, len(workers) // WORKERS_A_FAR_KEEPER)])
     members = set(keepers)
     for source in claim.sources:
         holders, machines = source.upload.stored.holders if source.upload else (), source.machines or ()

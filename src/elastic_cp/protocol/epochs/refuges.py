@@ -51,10 +51,7 @@ def choose(room: Room, workers: Sequence[Member], had: Sequence[Member]) -> list
 
 
 def keepers(
-    nodes: Sequence[Member],
-    known: Sequence[Member],
-    refuges: Sequence[Member],
-    topology: Topology | None = None,
+    nodes: Sequence[Member], known: Sequence[Member], refuges: Sequence[Member], topology: Topology
 ) -> dict[str, list[Member]]:
     """Each node's usual keepers among `nodes`, and then a few of the refuges, which take turns."""
     chosen, turns = placement.keepers(nodes, known, topology), itertools.cycle(refuges)

@@ -181,9 +181,11 @@ async def _say_loaded(view: View) -> None:
     waiting = AwaitCopies((layout.dictionaries.path, layout.blocks.path))
     await every(ask(peers, node.address, waiting, SPARE_COPIES_S) for node in view.members)
     warm = view.writer.record.warm_start
-    files = layout.dictionaries.saved() | layout.blocks.saved() | (warm.rows.saved() if warm else {})
-    keepers, holders = view.share.keepers, {holder for file in files.values() for holder in file.holders}
+    fixed = layout.dictionaries.saved() | layout.blocks.saved() | (warm.rows.saved() if warm else {})
+    keepers = view.share.keepers
     while True:
+        files = fixed | (latest.shards.saved() if (latest := view.writer.record.latest) else {})
+        holders = {holder for file in files.values() for holder in file.holders}
         # A warm start was sent before the job had its nodes, so its copies may lie on others.
         others = [node for node in members.alive() if node.id in holders and node.id not in view.by_id]
         mended, complete = await inventory.repair(
