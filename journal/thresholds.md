@@ -25,12 +25,6 @@ From a dense tensor (5% nonzero or more) it is cells, zeros included, unless the
 The smoothing adds a quarter of a mean nonzero to each slice, in the tensor's own mix of components, and takes 3% from the product of the margins.
 Under `bernoulli-odds` no weight counts there for more than the nonzeros, and a dense tensor only takes 3% of each chance from their share.
 
-## People's dates
-
-[Why](bugs/ids-in-reports.md). Dates that are shown follow each other over at most 15 years, strays aside. Under the name of a time, labels count as dates if most are dates or timestamps, in a usual spelling or the job's `--time-format`.
-Format 1 does not name the mode that `dates` come from, so there they go with any that is made from times or has as many labels as there are dates.
-Where the mode is shown without its dates, the report names up to 14 missing days by weekday alone.
-
 ## Closures
 
 [Why](closures.md). Where counts come in lumps, a closure needs about 21 lost parties. The cell that holds its worst hour takes the score if it has lost half as much.
@@ -47,21 +41,6 @@ A close fit's loss may also differ by what rounding the factors to float32 can d
 
 For `poisson` and `bernoulli-odds` above 10 million nonzeros, `null_loss` leaves out `epsilon` where that changes it by under 1e-4 for each nonzero. That is why parts can give it there.
 Under a log link a part has the row numbers of up to about 500 cells for each block.
-
-## Files that share rows
-
-[Why](files-that-share-rows.md).
-
-| A file is found in another by | It needs |
-|---|---|
-| 128 of its first entries, which follow each other there | 64 of them distinct and not zero |
-| 24 of its first entries, anywhere there | Times of single events, which hardly repeat |
-| The same, near each other in any order | That the other file lies above its partitions and has their columns |
-| The 24 earliest or latest of its first 2,048, near each other | Dates, and entries that hardly repeat. Slots of five minutes or more must not differ in another column, dates apart if they have eight distinct values, and need those values if they are in order of time. |
-
-Among the columns that are not fitted, a running number sets no rows apart, nor do a number's digits after the twelfth, nor Parquet's fractions.
-Of the first 32 such columns 12 are kept, first those that are alike in the landmark's first and last row and have digits.
-Files that begin with the same 256 entries are refused whatever their other columns hold, unless they are small files that are read together: 16 or more CSV files in a row with one header and partition.
 
 ## Delimited text
 

@@ -81,7 +81,7 @@ def test_outages_remove_just_the_taps_that_their_file_lists(tmp_path):
     lost = taps.merge(outages).query("start <= time < end").transaction
     assert 0 < len(lost) == generated.lost == len(taps) - generated.taps
     assert settled(rows_of(generated)).equals(taps[~taps.transaction.isin(lost)].reset_index(drop=True))
-    assert len(read(tmp_path / "dark", modes=MODES, key=["transaction"]).rows) == generated.rows
+    assert len(read(tmp_path / "dark", modes=MODES, key=["transaction"]).rows) == generated.taps
 
 
 @pytest.mark.parametrize(

@@ -135,6 +135,7 @@ def strip(
     if stripped.omitted_components:
         names = ", ".join(f"c{number}" for number in stripped.omitted_components)
         say(f"left out {names}, which a handful of private labels make; the others are numbered anew")
+        say("if those labels name nobody, --public for their mode keeps these components")
     answer(f"{out}: without {', '.join(stripped.omitted_modes) or 'its report, and with every mode'}")
 
 
