@@ -61,6 +61,7 @@ class Following:
         self._pause: asyncio.Timeout | None = None
         """Until the next heartbeat."""
         self._heard_at = self._given_at = -math.inf
+        self._leaders_followed = 0
         self._answered: Lease | None = None
         self._silent_parent: str | None = None
         self._lines: tuple[Line, ...] = ()
@@ -70,6 +71,11 @@ class Following:
     @property
     def has_joined(self) -> bool:
         return self.pulse.lease is not None
+
+    @property
+    def is_newcomer(self) -> bool:
+        """One that two leaders have not answered is cut off, and may have to lead in their place."""
+        return not self.has_joined and self._leaders_followed < 3
 
     @property
     def parent(self) -> str | None:
@@ -105,6 +111,7 @@ class Following:
             self.lease, self.failure, self._heard_at = lease, None, now()
             self._new_lease.set()
             if lease is not None:
+                self._leaders_followed += 1
                 log.info("%s leads in term %d", lease.leader.id, lease.term)
 
     def hurry(self) -> None:
