@@ -36,5 +36,8 @@ From week 3, which nothing was tuned on. A pattern is set apart if the error is 
 | In the morning peak | 7 of 16 | 13 of 14 |
 | New cards that follow the margins | 0 of 8 | 0 of 7 |
 
-**Limits.** Those misses are counted as growth of the earlier patterns. Among real trips a thin pattern mends too little of an ordinary period's misfit.
+**Cost.** Only a warm fit that is searched looks for new patterns. On 3 cores of a busy machine at rank 32, alternating three times, its search took 2.6, 2.7 and 3.7 s without and 3.0, 3.1 and 4.4 s with them for 3 million nonzeros,
+and 2.6, 2.9 and 4.5 s against 2.8, 3.1 and 4.6 s for 15 million. That is 1 to 9% of the whole fit.
+
+**Limits.** With 12,000 stations the sample is thin: a new fare of old riders was counted in their old patterns. The misses above are counted as growth of the earlier patterns. Among real trips a thin pattern mends too little of an ordinary period's misfit.
 A part of a merged component that grows alone can be taken for a new pattern. In a large tensor, one near the threshold may be admitted by only some searchers, and is then set apart in part.

@@ -11,6 +11,7 @@ Rules:
 - A closure is never a habit. Against a model alone, it counts as far as its label's total bears it out.
 """
 
+from collections.abc import Sequence
 from itertools import combinations
 from statistics import NormalDist
 
@@ -111,20 +112,29 @@ def ordinary_score(seen: Array, expected: Array, days: Array, lump: float) -> fl
     return _beyond_the_spared(openings) if np.count_nonzero(openings) > MOST_OPENINGS else 0.0
 
 
-def are_borne_out(seen: Array, model: Array, gaps: Array, chance: float) -> Array:
+def are_borne_out(seen: Array, model: Array, gaps: Array, chance: float, shape: Sequence[int]) -> Array:
     """Whether each label's total has moved with its `gaps`, by half of them and by more than totals vary.
 
     A Poisson fit matches every label's total, so its own errors leave that as it is. `chance` is that of
-    bearing out one of them all the same.
+    bearing out one of them all the same. The labels may be cells of several modes, of this `shape`, whose
+    totals a fit does not match. One mode's total must then have moved too.
     """
-    now, before, gap = (each.sum(axis=(1, 2)) for each in (seen, model, gaps))
+    totals, modes = [each.sum(axis=(1, 2)).reshape(shape) for each in (seen, model, gaps)], range(len(shape))
+    in_any = np.zeros(shape, bool)
+    for others in combinations(modes, len(shape) - 1):
+        in_any |= _have_moved([each.sum(axis=others, keepdims=True) for each in totals], chance)
+    return np.asarray(in_any & _have_moved(totals, chance)).reshape(-1, 1, 1)
+
+
+def _have_moved(totals: list[Array], chance: float) -> Array:
+    now, before, gap = totals
     moved, noise = (now - before) * np.sign(gap.sum()), np.sqrt(now + before + 1)
     least = NormalDist().inv_cdf(1 - chance / max(1, int(np.count_nonzero(gap))))
     if (is_telling := before >= LEAST_TELLING_COUNT).sum() >= LEAST_TELLING_COUNT:
         least *= max(1, np.median(np.abs(moved / noise)[is_telling]) / _MEDIAN_DEVIATION)
-    least = max(least, _beyond_the_spared(-moved / noise))
+    least = max(least, _beyond_the_spared((-moved / noise).ravel()))
     explained = np.minimum(moved, 2 * np.abs(gap))  # A far larger move has another cause.
-    return np.asarray((moved >= np.abs(gap) / 2) & (explained > least * noise))[:, None, None]
+    return np.asarray((moved >= np.abs(gap) / 2) & (explained > least * noise))
 
 
 def after_a_holiday(seen: Array, scaled: Array, day: int) -> tuple[Array, Array]:

@@ -97,9 +97,9 @@ def judge(
         repeats = _scores(asked, shape, seen, expected, model, "scored")
         repeats *= (repeats >= least) & (found == 0)
         is_doubtful = is_moved | (repeats > 0) | (shut > 0)
-        found, shut = found * ~is_moved, shut * are_borne_out(*sums, -lost, CHANCE_FOR_A_CLOSURE)
+        found, shut = found * ~is_moved, shut * are_borne_out(*sums, -lost, CHANCE_FOR_A_CLOSURE, shape)
         for own in (repeats * (gaps < 0), repeats * (gaps > 0)):
-            found += own * are_borne_out(*sums, gaps * (own > 0), CHANCE_FOR_A_HABIT)
+            found += own * are_borne_out(*sums, gaps * (own > 0), CHANCE_FOR_A_HABIT, shape)
     found = np.maximum(found, shut)
 
     is_after = ~is_ordinary[:, 0] & ((levels > 1) | ~is_compared[:, 0])

@@ -6,6 +6,7 @@ places every day, and because real counts vary more than Poisson's. Both are mea
 
 import bisect
 import functools
+import itertools
 from collections.abc import Sequence
 from statistics import NormalDist
 from typing import Literal
@@ -49,7 +50,9 @@ def day_levels(seen: Array, model: Array, shape: Sequence[int] = ()) -> tuple[Ar
         )
         now, before = observed[is_open], expected[is_open]
         is_like = plain_scores(now, _at_the_median(now, before)) < LEAST_SCORE
-        sums.append((now[is_like].sum(), before[is_like].sum()))
+        of_like, of_all = (now[is_like].sum(), before[is_like].sum()), (observed.sum(), expected.sum())
+        # The far labels may make up for the others, as a model's own errors do.
+        sums.append(of_all if 2 * abs(np.subtract(*of_all)) < abs(np.subtract(*of_like)) else of_like)
     observed, expected = np.transpose(sums)
     levels = np.divide(observed, expected, out=np.ones_like(observed), where=expected > 0)
     return levels, plain_scores(observed, expected)
@@ -152,9 +155,10 @@ def only_moved(seen: Array, model: Array, is_far: Array) -> Array:
     is_moved |= is_far & ~is_shut & ((now - before) * np.sign(gaps) < 3 * noise)
     for now, before, _ in map(totals, range(seen.ndim - 1)):
         is_moved &= (plain_scores(now, before) < LEAST_SCORE) | ((now - before) * gaps <= 0)
-    if seen.shape[-1] >= DAYS:  # A day without any count is never excused.
-        has_counts = seen.reshape(*seen.shape[:-1], DAYS, -1).any(axis=-1)
-        is_moved &= np.repeat(has_counts, seen.shape[-1] // DAYS, axis=-1)
+    if seen.shape[-1] >= DAYS:  # A label's day without any count is never excused.
+        has_counts = np.asarray(seen.reshape(*seen.shape[:-1], DAYS, -1).any(axis=-1))
+        for others in itertools.combinations(range(seen.ndim - 1), seen.ndim - 2):
+            is_moved &= np.repeat(has_counts.any(axis=others, keepdims=True), seen.shape[-1] // DAYS, axis=-1)
     return np.asarray(is_moved)
 
 

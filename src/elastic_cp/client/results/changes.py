@@ -42,7 +42,7 @@ def matters(
     return np.asarray(np.abs(now - before) > np.maximum(LEAST_CHANGE * before, noise))
 
 
-def with_told_changes(result: ResultFolder, *, is_rescaled: bool = False) -> Summary:
+def with_told_changes(result: ResultFolder) -> Summary:
     """Its summary, without the counts that cannot be told. One that has been judged stays as it is."""
     summary = result.summary
     if not summary.changes or _is_judged(summary):

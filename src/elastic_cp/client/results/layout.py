@@ -29,6 +29,8 @@ class Stamp(msgspec.Struct):
     job: str
     modes: list[str]
     omitted_modes: list[str] = []
+    public: list[str] = []
+    slice_mode: int | None = None
     warm_start: object = msgspec.UNSET
     series: str | None = None
     """In object storage, what ends the names of its parts."""
@@ -37,8 +39,11 @@ class Stamp(msgspec.Struct):
         return mode in self.modes and mode not in self.omitted_modes
 
     def has_previous(self, mode: str) -> bool:
-        is_warm = self.warm_start is not None
-        return is_warm and self.has_factor(mode)
+        from elastic_cp.client.results.privacy import is_public_by_name
+
+        if self.warm_start is None or not self.has_factor(mode):
+            return False
+        return self.modes.index(mode) != self.slice_mode or is_public_by_name(mode, self.public)
 
 
 def stamp_in(folder: Path) -> Stamp | None:
