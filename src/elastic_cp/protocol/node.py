@@ -48,6 +48,7 @@ from elastic_cp.protocol.train import messages as train
 from elastic_cp.protocol.train.announcing import Announcing
 from elastic_cp.protocol.train.owner import Rows
 from elastic_cp.protocol.train.predicting import gather_and_fit
+from elastic_cp.protocol.train.rank_scores import ScoreFolds, score_folds
 from elastic_cp.protocol.train.serving import Serving
 from elastic_cp.protocol.train.worker import Working
 
@@ -134,6 +135,7 @@ class Roles:
             train.ScoreBlock: (working.score, ("step", "block")),
             train.CrossValidate: (working.cross_validate, ("step", "block")),
             train.FitAfresh: (functools.partial(gather_and_fit, session), ("block",)),
+            ScoreFolds: (functools.partial(score_folds, session), ("step",)),
         }
 
     async def handle(self, request: Request[Any]) -> Any:

@@ -533,18 +533,10 @@ class Lease(msgspec.Struct, frozen=True):
 
 
 class Mounts(msgspec.Struct, frozen=True):
-    """What a machine has had mounted. All tables are by mount point or link."""
+    """Where a machine has had mounts below the data folders."""
 
-    incarnation: str = ""
-    """Of its first node. `disks` and `servers` hold for that start alone, as folders get new uses."""
-    disks: dict[str, str] = {}
-    """As in `Member`."""
-    servers: dict[str, str] = {}
-    """Which server's folder, as `whereabouts.sources` names it."""
     sources: dict[str, str] = {}
-    """The latest at each mount point, be it a server or a disk, in any start."""
-    bare: tuple[str, ...] = ()
-    """The mount points of fstab that had neither their mounts nor any file, at the last look."""
+    """Only its keys count, which are the mount points."""
 
 
 class Roster(msgspec.Struct, frozen=True):
