@@ -192,6 +192,29 @@ def test_once_loaded_a_job_outlives_any_two_machines_and_their_input(pair):
     play(story, World(0, BLOCKS))
 
 
+@pytest.mark.parametrize("slow", range(BLOCKS))
+def test_a_loaded_job_outlives_the_two_machines_on_which_a_version_was_just_saved(slow):
+    async def story(world):
+        job = await loaded_from_own_disks(world)
+        await asyncio.sleep(2)
+        world.wires.delays.append(
+            lambda each: each.kind == "Put" and each.callee is world.places[slow] and 0.4
+        )
+        before = world.records[job].version
+        record = (await world.when(written(lambda record: record.version != before))).detail
+        assert not record.ended
+        shards = record.latest.shards
+        first = min(range(len(shards.files)), key=lambda index: len(world.written[shards.name(index)]))
+        lost = [world.place(holder) for holder in shards.files[first].holders[:2]]
+        for place in lost:
+            place.lose_power()
+        await finished(world, job, within_s=90)
+        for place in lost:
+            place.start()
+
+    play(story, World(0, BLOCKS))
+
+
 def copied(record):
     return len(record.layout.blocks.saved()) if record.layout and record.layout.blocks else 0
 

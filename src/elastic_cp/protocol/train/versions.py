@@ -21,12 +21,15 @@ from msgspec.structs import replace
 from elastic_cp.model.exchange import Score, Verdict
 from elastic_cp.model.scoring.objective import CLEARLY_WORSE, is_clearly_short
 from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.epochs.messages import Confirm
 from elastic_cp.protocol.epochs.view import View, some
 from elastic_cp.protocol.load import room
+from elastic_cp.protocol.storage.messages import AwaitCopies
+from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import predicting, ranks
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
@@ -44,6 +47,8 @@ LONGEST_GAP_S = 120.0
 SAVE_AGAIN_S = 1.0
 SLOWEST_SAVE_BYTES_PER_S = 0.25e6
 """Of a host's rows. They cross its link twice, which other jobs may be filling."""
+THIRD_COPIES_S = 1.0
+"""How long a version waits for them. A slower disk must not keep a job from saving."""
 SLOWEST_SAVE_BASE_S = 20.0
 SAME_REST = 0.005
 """Objectives within this part of the gain on the null model belong to one optimum. "Converged" allows 1%."""
@@ -71,7 +76,7 @@ class Versions:
         self._pin: Pin | None = None
         self._overdue: str | None = None
         self._pinned = Signal()
-        self._pinned_at = now()
+        self._pinned_at, self._idle_s = now(), 0.0
         expected_s = placement.copy_count(view.members) * self._bytes_a_host() / EXPECTED_SAVE_BYTES_PER_S
         self._gap_s = _gap_s(expected_s, FIRST_SAVE_AFTER_S)
         self._first_step = (latest.step if (latest := view.writer.record.latest) else 0) + FIRST_SAVE_AT_STEP
@@ -122,7 +127,7 @@ class Versions:
                 return await self._end(manifest, pin.verdict)
             await self._commit(manifest)
             if self._pin is pin:
-                self._gap_s = _gap_s(now() - self._pinned_at, SHORTEST_GAP_S)
+                self._gap_s = _gap_s(now() - self._pinned_at - self._idle_s, SHORTEST_GAP_S)
                 self._pin, self._steps.saved_at, self._steps.saving = None, now(), False
 
     async def _note(self, text: str) -> None:
@@ -166,6 +171,8 @@ class Versions:
         if layout.problem.sampling == "model":
             score = layout.baseline.possible(score)
         predicted = await predicting.concluded(view, layout, pin.step, sums, score.loss, validated)
+        if pin.verdict not in FINAL_STATES and placement.copy_count(view.members) > SAVED_AT_COPIES:
+            await self._await_third_copies(path)
         await view.confirm()
         latest, found = view.writer.record.latest, view.writer.record.searches.get(len(sums[0]), Found())
         return Manifest(
@@ -185,6 +192,13 @@ class Versions:
             undone_exchanges=latest.undone_exchanges if latest else 0.0,
             stability=(latest or found).stability,
         )
+
+    async def _await_third_copies(self, path: str) -> None:
+        """The job depends on a version from its commit on. Training goes on meanwhile, so this is free."""
+        view, began = self._view, now()
+        owners = dict.fromkeys(view.owners)
+        await every(ask(view.down, node.address, AwaitCopies((path,)), THIRD_COPIES_S) for node in owners)
+        self._idle_s = now() - began
 
     async def _save_shards(self, pin: Pin, path: str) -> m.SavedShards:
         view = self._view
