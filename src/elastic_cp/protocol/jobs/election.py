@@ -154,7 +154,7 @@ class Election:
             return LEASE_IF_GONE_S + self._slack_s() - stood_still_s
         if not pulse.fit_to_lead and following.silent_s < INTERVAL_S + GRACE_S:
             return pulse.patience_s * 2 / 3 + self._slack_s() - stood_still_s
-        silence_s = pulse.silence_s if following.has_joined else NEWCOMERS_LEASE * pulse.patience_s
+        silence_s = NEWCOMERS_LEASE * pulse.patience_s if following.is_newcomer else pulse.silence_s
         return max(silence_s * 2 / 3 - stood_still_s, silence_s - following.silent_s)
 
     def _deference_s(self) -> float:

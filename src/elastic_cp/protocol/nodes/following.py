@@ -69,13 +69,9 @@ class Following:
         self._acknowledged: dict[tuple[str, bool], int] = {}
 
     @property
-    def has_joined(self) -> bool:
-        return self.pulse.lease is not None
-
-    @property
     def is_newcomer(self) -> bool:
         """One that two leaders have not answered is cut off, and may have to lead in their place."""
-        return not self.has_joined and self._leaders_followed < 3
+        return self.pulse.lease is None and self._leaders_followed < 3
 
     @property
     def parent(self) -> str | None:
