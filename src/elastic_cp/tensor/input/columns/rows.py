@@ -186,6 +186,7 @@ class _Rows:
         self._columns = {name: column.take(as_arrow(rows)) for name, column in self._columns.items()}
         self._kept, self._count = rows if self._kept is None else self._kept[rows], len(rows)
         self._known_labels.clear()
+        self._seconds.clear()
 
     def _labels(self, mode: Mode) -> pa.Array:
         if mode not in self._known_labels:
