@@ -56,8 +56,9 @@ class LocalInput:
             return order, sample_of(batches, schema, order.share, seeks_ids=order.seeks_ids)
 
         equals = CellSample.union(self._samples).equals(share_of(self._rows))
-        found = list(self._pool.map(sample, verdict.orders(self.files, equals, schema, options)))
-        verdict.refuse_repeats(self.files, found, schema)
+        orders = verdict.orders(self.files, equals, schema, options)
+        while orders:
+            orders = verdict.refuse_repeats(self.files, list(self._pool.map(sample, orders)), schema)
 
     def _all_rows(self, piece: Piece, schema: Schema) -> Iterator[Placed]:
         how = schema, self._options, self._first_bad

@@ -177,9 +177,10 @@ async def _sum_unless_repeated(
     request = replace(request, sampled_share=share * verdict.is_needed(schema, options))
     margin, cells = await control.network.call(request.shares[0].address, request)
     orders = verdict.orders(files, cells.equals(share), schema, options)
-    sampling = SampleRows(tuple((sources[order.file], order) for order in orders), schema, options)
-    found = await sample_rows(sampling, lambda source: [readers[source.name]], control.network.call)
-    verdict.refuse_repeats(files, found, schema)
+    while orders:
+        sampling = SampleRows(tuple((sources[order.file], order) for order in orders), schema, options)
+        found = await sample_rows(sampling, lambda source: [readers[source.name]], control.network.call)
+        orders = verdict.refuse_repeats(files, found, schema)
     return margin
 
 

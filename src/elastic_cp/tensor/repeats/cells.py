@@ -5,6 +5,7 @@ Nobody has said how to read such a column, so no cell is an error: what cannot b
 """
 
 import contextlib
+from typing import Literal
 
 import numpy as np
 import pyarrow as pa
@@ -22,11 +23,10 @@ _UNREADABLE = (BadCell, UnicodeDecodeError, pa.ArrowInvalid, pa.ArrowNotImplemen
 _DAY_NS = timestamps.DAY_S * 10**9
 
 
-def cell_hashes(cells: pa.Array) -> tuple[Array, bool]:
-    """And whether they are dates with times of day."""
+def cell_hashes(cells: pa.Array) -> tuple[Array, Literal["times", "dates", "other"]]:
     cells, blank = decoded(cells), text_array([""])
     if pa.types.is_integer(cells.type):
-        return row_hashes([pc.coalesce(cells.cast(pa.string()), blank[0])]), False
+        return row_hashes([pc.coalesce(cells.cast(pa.string()), blank[0])]), "other"
     if not (is_time := pa.types.is_timestamp(cells.type) or pa.types.is_date(cells.type)):
         cells = pc.coalesce(_as_text(cells), blank[0])
     is_filled = cells.is_valid() if is_time else pc.not_equal(cells, blank[0])
@@ -39,11 +39,11 @@ def cell_hashes(cells: pa.Array) -> tuple[Array, bool]:
             instants = timestamps.instants(filled, order, _AS_WRITTEN)
             hashes = np.repeat(row_hashes([blank]), len(cells))
             hashes[as_numpy(is_filled)] = Labels(instants).hashes()
-            return hashes, bool((instants % _DAY_NS).any())
+            return hashes, "times" if (instants % _DAY_NS).any() else "dates"
     words = pc.ascii_lower(pc.coalesce(_as_text(cells), blank[0]) if is_time else cells)
     if (letters := Labels.from_arrow(words).text) is not None and ord(".") in letters:
         words = pc.replace_substring_regex(words, r"^(-?\d+)\.\d*$", r"\1")
-    return row_hashes([words]), False
+    return row_hashes([words]), "other"
 
 
 def _as_text(cells: pa.Array) -> pa.Array:

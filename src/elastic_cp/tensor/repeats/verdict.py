@@ -3,24 +3,24 @@
 Rules:
 - Whole rows are compared only where over `SUSPECT_SHARE` of a file's rows repeat in the fitted columns.
 - A column that is constant in each file, such as the time of an export, is left out, unless folders give it.
-- Two files are refused if they share more rows than the repeats within each explain.
+- Two files are refused if they share more rows than the repeats within each explain. So are one and the rest.
+- If the sample is too thin to judge two files, they are sampled again by themselves.
 - Cells may recur in tables of counts. So with a value, nearly all cells that both have must agree in it.
 - Where a column would be unique but for the repeats, they need no such proof, and one file is refused too.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple, NoReturn
 
-import msgspec
 import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labels import offsets_of
 from elastic_cp.tensor.repeats.counts import Equals, share_of
-from elastic_cp.tensor.repeats.whole_rows import RowSample
+from elastic_cp.tensor.repeats.whole_rows import NEARLY_UNIQUE, RowSample, count_distinct
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 
 SUSPECT_SHARE = 0.001
@@ -32,6 +32,8 @@ FILES_SEARCHED_FOR_IDS = 3
 PAIRS_COMPARED = 64
 MOST_MEETINGS = 1_000_000
 """Of two files in one row, by which those pairs are chosen."""
+LEAST_GAIN = 2
+"""Two files are sampled again only if so many times more of their rows are taken."""
 
 _ADVICE = (
     "Name the columns that identify a row with --key{key}, and the last of each key counts; "
@@ -76,55 +78,104 @@ def orders(files: Sequence[InputFile], equals: Equals, schema: Schema, options: 
 
 def refuse_repeats(
     files: Sequence[InputFile], found: Sequence[tuple[Order, RowSample]], schema: Schema
-) -> None:
+) -> list[Order]:
+    """Returns what to sample for another call, if a larger share of two files may decide."""
     pieces = defaultdict(list)
     for order, sample in found:
         pieces[0 if schema.is_one_table else order.file].append(sample)
     by_file = {at: sample for at in sorted(pieces) if len((sample := RowSample.union(pieces[at])).rows)}
     if not by_file:
-        return
-    paths, whole = [files[at].path for at in by_file], RowSample.union(sample for _, sample in found)
-    samples = _without_constants(list(by_file.values()), [files[at] for at in by_file])
+        return []
+    paths, ids = [files[at].path for at in by_file], RowSample.union(sample for _, sample in found).ids
+    constant = set.intersection(*(set(sample.constants) for sample in by_file.values()))
+    constant -= {name.lower() for at in by_file for name, _ in files[at].partitions}
+    samples = [sample.without(constant) for sample in by_file.values()]
     rows = [sample.with_values() for sample in samples]
-    advice = _ADVICE.format(key=f", as in --key {whole.ids[0]}" if whole.ids else "")
-    has_times = bool(schema.dated_mode or whole.has_times)
+    advice = _ADVICE.format(key=f", as in --key {ids[0]} if that is unique through all files" if ids else "")
 
-    for one, other in _likest_pairs(rows):
-        a, b = _multiplicities(rows[one], rows[other])
-        shared, fewer = int(np.minimum(a, b).sum()), min(len(rows[one]), len(rows[other]))
-        is_proven = _excess(a, b) > DEVIATIONS or bool(whole.ids and shared > SUSPECT_SHARE * fewer)
-        if schema.value is not None and not (is_proven and whole.ids and has_times):
-            agreeing, telling, disagreeing = _values(samples[one], samples[other])
-            if telling >= FEWEST_TELLING_VALUES and disagreeing <= DISAGREEING_SHARE * telling:
-                is_proven |= bool(a.max() == b.max() == 1)
-            else:  # The values tell nothing, as with a flat fare, or they tell against it.
-                is_proven &= disagreeing <= SUSPECT_SHARE * agreeing and (has_times or shared == fewer)
-        if is_proven or (len(a) > 1 and np.array_equal(a, b)):
-            raise InputError(
-                f"{paths[one]} and {paths[other]} share rows ({_percent(shared / fewer)} of the smaller), "
-                f"which would count twice. {advice}"
-            )
-    for path, own in zip(paths, rows, strict=True) if whole.ids else ():
-        if (share := 1 - len(np.unique(own)) / len(own)) > SUSPECT_SHARE:
+    def refuse(one: str, other: str, share: float, apart: Sequence[str] = ()) -> NoReturn:
+        but = f" They differ only in {', '.join(apart)}, which is constant in each." if apart else ""
+        raise InputError(
+            f"{one} and {other} share rows ({_percent(share)} of the smaller), "
+            f"which would count twice.{but} {advice}"
+        )
+
+    distinct, numbers, excesses = [np.unique(own) for own in rows], list(by_file), {}
+    for one, other in _likest_pairs(distinct):
+        a, b = samples[one], samples[other]
+        share, excesses[numbers[one], numbers[other]] = _copied(a, b, schema, bool(ids))
+        if share:
+            apart = sorted(name for name in constant if a.constants[name] != b.constants[name])
+            refuse(paths[one], paths[other], share, apart)
+    if len(rows) > 2 and excesses and (schema.dated_mode or samples[0].times):
+        one = _most_shared(distinct)
+        rest = RowSample.union([*samples[:one], *samples[one + 1 :]])
+        is_like_one_file = count_distinct(rest.rows) >= NEARLY_UNIQUE * len(rest.rows)
+        if is_like_one_file and (share := _copied(samples[one], rest, schema, bool(ids))[0]):
+            refuse(paths[one], "the other files", share)
+    for path, own, once in zip(paths, rows, distinct, strict=True) if ids else ():
+        if (share := 1 - len(once) / len(own)) > SUSPECT_SHARE:
             raise InputError(
                 f"{path}: {_percent(share)} of its rows repeat another in every column, "
                 f"and would count twice. {advice}"
             )
+    return _closer_look(files, excesses, found[0][0].share)
 
 
-def _without_constants(samples: Sequence[RowSample], files: Sequence[InputFile]) -> list[RowSample]:
-    names = set.intersection(*(set(sample.constants) for sample in samples))
-    names -= {name.lower() for file in files for name, _ in file.partitions}
-    terms = (np.uint64(sum(sample.constants[name] for name in names) % 2**64) for sample in samples)
-    return [
-        msgspec.structs.replace(own, rows=own.rows - term) for own, term in zip(samples, terms, strict=True)
-    ]
+def _copied(one: RowSample, other: RowSample, schema: Schema, has_ids: bool) -> tuple[float, float]:
+    """The share of the smaller that is in the other, or 0 if chance explains it; and their `_excess`."""
+    a, b = _multiplicities(one.with_values(), other.with_values())
+    shared, fewer = int(np.minimum(a, b).sum()), min(len(one.rows), len(other.rows))
+    excess, (agreeing, telling, disagreeing) = _excess(a, b), _values(one, other)
+    is_proven = excess > DEVIATIONS or (has_ids and shared > SUSPECT_SHARE * fewer)
+    has_times = bool(schema.dated_mode or one.times or other.times)
+    if (
+        not (has_times or one.dates or other.dates)
+        and one.has_each_cell_once()
+        and other.has_each_cell_once()
+    ):
+        # The other columns of such a table are further values, as the revenue is beside the taps.
+        disagreeing = len(np.intersect1d(one.cells, other.cells, assume_unique=True)) - agreeing
+        is_proven &= disagreeing <= agreeing
+    if schema.value is not None and not (is_proven and has_ids and has_times):
+        if telling >= FEWEST_TELLING_VALUES and disagreeing <= DISAGREEING_SHARE * telling:
+            is_proven |= bool(a.max() == b.max() == 1)
+        elif has_times:  # Some rows may have been corrected.
+            is_proven &= disagreeing <= max(telling, DISAGREEING_SHARE * agreeing)
+        else:  # The values tell nothing, as with a flat fare, or they tell against it.
+            is_proven &= disagreeing <= SUSPECT_SHARE * agreeing and shared == fewer
+    is_proven |= len(a) > 1 and np.array_equal(a, b)
+    return is_proven * shared / fewer, excess
+
+
+def _closer_look(
+    files: Sequence[InputFile], excesses: Mapping[tuple[int, int], float], sampled: float
+) -> list[Order]:
+    """At the likeliest pair, if its excess would pass in a sample of its own."""
+    if not excesses:
+        return []
+    pair = max(excesses, key=excesses.__getitem__)
+    share = share_of(sum(files[at].rows for at in pair))
+    gain = share / sampled
+    if gain < LEAST_GAIN or not excesses[pair] <= DEVIATIONS < excesses[pair] * math.sqrt(gain):
+        return []
+    return [Order(at, piece, share, False) for at in pair for piece in range(files[at].pieces)]
+
+
+def _most_shared(distinct: Sequence[Array]) -> int:
+    """The file with the most rows that another has."""
+    hashes, files = _with_files(distinct)
+    _, codes, holders = np.unique(hashes, return_inverse=True, return_counts=True)
+    return int(np.bincount(files, holders[codes] > 1).argmax())
+
+
+def _with_files(rows: Sequence[Array]) -> tuple[Array, Array]:
+    return np.concatenate(rows), np.repeat(np.arange(len(rows)), list(map(len, rows)))
 
 
 def _likest_pairs(rows: Sequence[Array]) -> Iterator[tuple[int, int]]:
     """By the cosine of their distinct rows, of which those in few files weigh most and are taken first."""
-    distinct = [np.unique(own) for own in rows]
-    hashes, files = np.concatenate(distinct), np.repeat(np.arange(len(rows)), list(map(len, distinct)))
+    hashes, files = _with_files(rows)
     order = np.argsort(hashes, kind="stable")
     _, firsts, sizes = np.unique(hashes[order], return_index=True, return_counts=True)
     files, norms, room = files[order], np.zeros(len(rows)), MOST_MEETINGS

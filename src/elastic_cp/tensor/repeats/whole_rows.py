@@ -1,6 +1,6 @@
 """A sample of a piece's whole rows, as hashes that are the same in any format."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -22,25 +22,43 @@ class RowSample(msgspec.Struct, frozen=True, eq=False):
     rows: np.ndarray
     """uint64: a hash of all but the value. It is a sum, with a term for each column that is not fitted."""
     values: np.ndarray
+    cells: np.ndarray
+    """uint64: the term of the fitted columns."""
     constants: dict[str, int] = {}
     """The terms of the columns that have one cell in all these rows."""
-    has_times: bool = False
-    """In a column that is not fitted."""
+    times: tuple[str, ...] = ()
+    """The columns that are not fitted, and have dates with times of day."""
+    dates: tuple[str, ...] = ()
+    """Those that have dates, with times or without."""
     ids: tuple[str, ...] | None = None
     """The columns that are unique but for repeated rows, where that was looked into."""
 
     @staticmethod
     def union(parts: Iterable["RowSample"]) -> "RowSample":
-        parts = [RowSample(np.empty(0, np.uint64), np.empty(0)), *parts]
+        parts = [RowSample(np.empty(0, np.uint64), np.empty(0), np.empty(0, np.uint64)), *parts]
         constants = [set(part.constants.items()) for part in parts if len(part.rows)]
         ids = [set(part.ids) for part in parts if part.ids is not None]
         return RowSample(
             np.concatenate([part.rows for part in parts]),
             np.concatenate([part.values for part in parts]),
+            np.concatenate([part.cells for part in parts]),
             dict(sorted(set.intersection(*constants))) if constants else {},
-            any(part.has_times for part in parts),
+            tuple(sorted({name for part in parts for name in part.times})),
+            tuple(sorted({name for part in parts for name in part.dates})),
             tuple(sorted(set.intersection(*ids))) if ids else None,
         )
+
+    def without(self, constant: Collection[str]) -> "RowSample":
+        """It still lists their terms."""
+        return msgspec.structs.replace(
+            self,
+            rows=self.rows - np.uint64(sum(self.constants[name] for name in constant) % 2**64),
+            times=tuple(name for name in self.times if name not in constant),
+            dates=tuple(name for name in self.dates if name not in constant),
+        )
+
+    def has_each_cell_once(self) -> bool:
+        return count_distinct(self.cells) == len(self.cells)
 
     def with_values(self) -> Array:
         return row_hashes([as_arrow(each.view(np.int64)) for each in (self.rows, self.values)])
@@ -60,28 +78,31 @@ def sample_of(batches: Iterable[Batch], schema: Schema, share: float, *, seeks_i
 
 
 def _sample(batch: Batch, at: Array, hashes: Array) -> tuple[RowSample, dict[str, Array]]:
-    terms, has_times = {}, False
+    terms, kinds = {}, {}
     for name, column in batch.others.items() if len(at) else ():
-        cells, are_times = cell_hashes(column.take(as_arrow(at)))
+        cells, kinds[name] = cell_hashes(column.take(as_arrow(at)))
         salt = Labels.from_strings([name]).hashes()
         terms[name] = Labels((cells ^ salt).view(np.int64)).hashes()
-        has_times |= are_times
     constants = {name: int(own[0]) for name, own in terms.items() if (own == own[0]).all()}
     values = batch.values[at].astype(np.float32).astype(np.float64)  # One copy may have had fewer digits.
-    return RowSample(sum(terms.values(), hashes), values, constants, has_times), terms
+    times = tuple(name for name, kind in kinds.items() if kind == "times")
+    dates = tuple(name for name, kind in kinds.items() if kind != "other")
+    return RowSample(sum(terms.values(), hashes), values, hashes, constants, times, dates), terms
 
 
 def _ids(searched: Sequence[tuple[RowSample, Mapping[str, Array]]]) -> tuple[str, ...] | None:
-    distinct = _distinct(RowSample.union(sample for sample, _ in searched).with_values())
-    if distinct < FEWEST_ROWS_WITH_IDS:
+    """Times are none, since a few meet by chance, and a key of them would remove real rows."""
+    whole = RowSample.union(sample for sample, _ in searched)
+    if (distinct := count_distinct(whole.with_values())) < FEWEST_ROWS_WITH_IDS:
         return None
     terms = [own for _, own in searched if own]
     return tuple(
         name
         for name in (terms[0] if terms else ())
-        if _distinct(np.concatenate([own[name] for own in terms])) >= NEARLY_UNIQUE * distinct
+        if name not in whole.dates
+        and count_distinct(np.concatenate([own[name] for own in terms])) >= NEARLY_UNIQUE * distinct
     )
 
 
-def _distinct(hashes: Array) -> int:
+def count_distinct(hashes: Array) -> int:
     return int(np.count_nonzero(np.diff(np.sort(hashes)))) + bool(len(hashes))

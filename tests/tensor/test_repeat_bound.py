@@ -1,0 +1,79 @@
+"""Without a key, repeats above the manual's bound are refused, and rows that meet by chance are not."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.repeats import counts
+
+from .test_counted_once import TIMED, TWICE, look
+
+
+def taps(rows, *, days=7, prices=(2.5,)):
+    rng = np.random.default_rng(rows)
+    times = np.datetime64("2025-03-03", "s") + np.sort(rng.integers(0, days * 86400, rows))
+    labels = {"card": rng.integers(0, 20_000, rows), "station": rng.integers(0, 6, rows)}
+    return pa.table(labels | {"time": times, "fare": labels["card"] % 2, "price": rng.choice(prices, rows)})
+
+
+def cut(table, files):
+    return [table.take(own) for own in np.array_split(np.arange(len(table)), files)]
+
+
+def save(folder, tables):
+    for number, table in enumerate(tables):
+        pq.write_table(pa.table(table), folder / f"{number:02}.parquet")
+
+
+def test_two_of_many_files_are_sampled_again_where_the_sample_is_thin(tmp_path, monkeypatch):
+    monkeypatch.setattr(counts, "SAMPLED_ROWS", 10_000)
+    parts = cut(taps(100_000), 20)
+    save(tmp_path, parts)
+    assert look(tmp_path, modes=TIMED) == 100_000
+    save(tmp_path, [pa.concat_tables([parts[at - 1][-60:], own]) for at, own in enumerate(parts)])
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, modes=TIMED)
+
+
+@pytest.mark.parametrize("value", [None, "price"])
+def test_a_file_that_repeats_a_few_rows_of_each_other_is_refused(tmp_path, value):
+    table = taps(20_000)
+    save(tmp_path, [*cut(table, 20), table[::100]])
+    with pytest.raises(InputError, match=r"20\.parquet and the other files share rows \(100%"):
+        look(tmp_path, modes=TIMED, value=value)
+
+
+@pytest.mark.parametrize(("prices", "step"), [((2.5,), 100), ((1.5, 2.5, 3.0), 10)])
+def test_an_overlap_is_refused_though_some_of_its_values_were_corrected(tmp_path, prices, step):
+    table = taps(6000, prices=prices)
+    corrected = np.where(np.arange(6000) % step, table["price"], 9.0)
+    save(tmp_path, [table[:4000], table.drop_columns("price").append_column("price", [corrected])[3000:]])
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, modes=TIMED, value="price")
+
+
+@pytest.mark.parametrize("mean", [0.3, 40])
+def test_weekly_counts_may_have_their_revenue_beside_them(tmp_path, mean):
+    rng, cells = np.random.default_rng(0), np.arange(2000)
+    weeks = [
+        pa.table({"station": cells // 20, "hour": cells % 20, "count": own, "cents": 250 * own})
+        for own in 1 + rng.poisson(mean, (4, 2000))
+    ]
+    save(tmp_path, weeks)
+    assert look(tmp_path, modes=["station", "hour"]) == 8000
+    save(tmp_path, [*weeks, weeks[1][500:]])
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, modes=["station", "hour"])
+
+
+def test_a_time_that_is_nearly_unique_is_no_id(tmp_path):
+    save(tmp_path, [taps(7000, days=1).drop_columns("card")])
+    assert look(tmp_path, modes=["station", "fare"]) == 7000
+
+
+def test_a_refusal_names_the_constant_column_that_it_left_out(tmp_path):
+    save(tmp_path, [taps(500)[bus:].append_column("bus", [[bus] * (500 - bus)]) for bus in range(2)])
+    with pytest.raises(InputError, match="differ only in bus, which is constant in each"):
+        look(tmp_path, modes=TIMED)
