@@ -159,10 +159,11 @@ class LogLinkSteps(NewtonSteps):
         rest += self._prior.slice_gradient(rows)
         if self.tilts and not self._private:
             rest += self.tilts[0][chunk.first : chunk.first + len(rows)]
-        move = max(step, LEAST_STEP) * self._slice_move(chunk, rows, gradient + rest, surplus)
+        holds = self._prior.holds(rows)
+        move = max(step, LEAST_STEP) * self._slice_move(chunk, rows, gradient + rest, surplus, holds)
         # The nonzeros understate the curvature of a slice whose rates are too high.
         move /= np.maximum(1, costs / counts / (LARGEST_ODDS_COST if self._loss.binary else 1))[:, None]
-        bend = penalty * move + self._prior.times_hessian(move)
+        bend = penalty * move + self._prior.times_hessian(move, holds)
         return self._backtracked(tiles, rows, move, costs, row_dots(rest - bend / 2, move))
 
     def _first_rows(self, chunk: Chunk, level: Array) -> Array:
@@ -286,7 +287,7 @@ class LogLinkSteps(NewtonSteps):
         drawn, stands_for = sampler.draw(guide, np.array([min(draws, MOST_POOL_NUMBERS // rows.shape[1])]))
         return Pool.of_draws(drawn, stands_for, self.others, self._loss, _of_shortest(chunk.nonzeros, run))
 
-    def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array, surplus: Array) -> Array:
+    def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array, surplus: Array, holds: Array) -> Array:
         nonzeros, hessian, weights = chunk.nonzeros, self._slice_hessian, chunk.x
         if self._loss.binary:
             weights = 1 - self._loss.derivative(NO_VALUE, nonzeros.predict(rows, self.others))
@@ -294,12 +295,12 @@ class LogLinkSteps(NewtonSteps):
 
         def times_hessian(move: Array) -> Array:
             own = nonzeros.sum_into_slices(weights * nonzeros.predict(move, self.others), self.others)
-            own = own + self._prior.times_hessian(move)
+            own = own + self._prior.times_hessian(move, holds)
             return np.asarray(own + hessian.times(move, self.slice_prior * curvatures + surplus))
 
         return conjugate_gradients(
             times_hessian,
-            lambda rest: hessian.solve(rest, curvatures + surplus + self._prior.weight),
+            lambda rest: hessian.solve(rest, curvatures + surplus + holds[:, 0]),
             gradient,
             ITERATIONS,
             row_dots,

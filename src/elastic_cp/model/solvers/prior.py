@@ -13,12 +13,14 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.solvers.arithmetic import all_but_each, column_sums, moment, row_chances, row_dots
+from elastic_cp.model.solvers.arithmetic import all_but_each, row_chances, row_dots
 from elastic_cp.model.solvers.steps import LISTED_CELLS_PER_ENTRY
 from elastic_cp.model.solvers.units import values_unit
 
-COUNTS_PER_PARAMETER = 0.1
+COUNTS_PER_PARAMETER = 0.2
 """The prior holds the model as firmly as so many counts would."""
+SHARP = 2.0
+"""The variance at which it holds a slice half as firmly. So sharp patterns cost little."""
 LEAST_MARGIN = 0.01
 """Of the mean one, so that each has a logarithm."""
 
@@ -49,29 +51,37 @@ class Prior:
         self._moments = [(rows.T * chances) @ rows for rows, chances, _ in self._modes]
         self._with_logs = [(chances * logs) @ rows for rows, chances, logs in self._modes]
         mean = np.prod(self._means, axis=0)
-        self._hessian = self.weight * (np.prod(self._moments, axis=0) - np.outer(mean, mean))
-        self._pull = self.weight * _covariances(self._with_logs, self._means)
+        self._covariance = np.prod(self._moments, axis=0) - np.outer(mean, mean)
+        self._with_null = _covariances(self._with_logs, self._means)
 
     def costs(self, rows: Array) -> Array:
-        return np.asarray(
-            row_dots(rows @ self._hessian / 2 - self._pull, rows) + self.weight * self._variance / 2
-        )
+        return np.asarray(self.weight * SHARP / 2 * np.log1p(self._variances(rows) / SHARP))
 
-    def times_hessian(self, moves: Array) -> Array:
-        return np.asarray(moves @ self._hessian.astype(np.float32))
+    def holds(self, rows: Array) -> Array:
+        """For each slice, as a column: the weight of the normal prior that touches this one at its row."""
+        return np.asarray(self.weight / (1 + self._variances(rows) / SHARP), np.float32)[:, None]
+
+    def times_hessian(self, moves: Array, holds: Array) -> Array:
+        return np.asarray(holds * (moves @ self._covariance.astype(np.float32)))
 
     def slice_gradient(self, rows: Array) -> Array:
-        return np.asarray(self.times_hessian(rows) - self._pull.astype(np.float32))
+        return np.asarray(self.holds(rows) * (rows @ self._covariance - self._with_null), np.float32)
+
+    def _variances(self, rows: Array) -> Array:
+        return np.asarray(
+            np.maximum(row_dots(rows @ self._covariance - 2 * self._with_null, rows) + self._variance, 0)
+        )
 
     def other_gradients(self, rows: Array) -> list[Array]:
-        gram, sums, found = len(rows) * moment(rows, None), column_sums(rows), []
+        held = self.holds(rows) * rows.astype(np.float64)
+        gram, sums, found = held.T @ rows, held.sum(axis=0), []
         levels = gram @ np.prod(self._means, axis=0)
         rests = zip(self._modes, all_but_each(self._moments), all_but_each(self._means), strict=True)
         for n, ((other, chances, logs), moments, means) in enumerate(rests):
             with_logs, its_means = (each[:n] + each[n + 1 :] for each in (self._with_logs, self._means))
             slopes = other @ (gram * moments) - np.outer(logs, sums * means)
             slopes -= levels * means + sums * _covariances(with_logs, its_means)
-            found.append((self.weight * chances[:, None] * slopes).astype(np.float32))
+            found.append((chances[:, None] * slopes).astype(np.float32))
         return found
 
 
