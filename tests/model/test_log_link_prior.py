@@ -6,8 +6,10 @@ import pytest
 from benchmarks import suite
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
+from elastic_cp.model.solvers import steps
 from elastic_cp.model.solvers.arithmetic import row_chances
-from elastic_cp.model.solvers.prior import LEAST_MARGIN, Prior
+from elastic_cp.model.solvers.prior import LEAST_MARGIN, SHARP, Prior
+from elastic_cp.model.training import gauging
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import full, partitioned
 
@@ -23,7 +25,7 @@ def test_its_closed_forms_agree_with_sums_over_every_cell(shape):
 
     def costs(factors):
         apart = (full(factors) - null).reshape(shape[0], -1)
-        return prior.weight / 2 * (apart**2 @ chances - (apart @ chances) ** 2)
+        return prior.weight * SHARP / 2 * np.log1p((apart**2 @ chances - (apart @ chances) ** 2) / SHARP)
 
     rows, *others = factors = [random.normal(size=(size, 3)) for size in shape]
     prior.begin(others)
@@ -62,8 +64,18 @@ def test_it_does_not_memorise_with_more_parameters_than_nonzeros(loss):
     assert_rests_and_predicts(fitted(FEW, (1, 1, 1), rank=12, loss=loss), FEW)
 
 
-@pytest.mark.parametrize(("grid", "method"), [((6, 1, 1), "elastic"), ((2, 2, 1), "tied")])
-def test_unlike_blocks_rest_where_one_block_does(grid, method):
+def test_unlike_blocks_stay_where_one_block_rests():
     whole = fitted(FEW, (1, 1, 1), rank=5, loss="poisson-log")
-    split = fitted(FEW, grid, rank=5, loss="poisson-log", method=method)
-    assert split.verdict is Verdict.CONVERGED and split.fit() > 0.98 * whole.fit()
+    earlier = [rows / np.linalg.norm(rows, axis=0) for rows in whole.factors()]
+    tensor = Partitioned(FEW.coords, FEW.values, FEW.shape, (8, 1, 1))
+    assert Job(tensor, whole.settings, earlier, entry_s=1e-5, searchers=0).run(80).fit() > 0.99 * whole.fit()
+
+
+def test_tied_converges_where_blocks_share_sparse_slices(monkeypatch):
+    monkeypatch.setattr(steps, "LISTED_TENSOR_CELLS", 0)
+    drawn = suite.riders(np.random.default_rng(0), 100, (20, 12), 2, 20, spread=0.5)
+    monkeypatch.setattr(gauging, "LEAST_LOG_DRAWS", 1 << 15)
+    tied, usual = (
+        fitted(drawn, (1, 2, 1), rank=3, loss="poisson-log", method=m) for m in ("tied", "elastic")
+    )
+    assert tied.verdict is Verdict.CONVERGED and tied.fit() > 0.98 * usual.fit()

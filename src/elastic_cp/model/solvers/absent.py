@@ -55,8 +55,14 @@ class Sampler:
         arrays = starts, chances, tables, lengths, cells.indices
         library = libraries.load("model", "cells")
         libraries.call(library, "draw_cells", *chances.shape, len(tables), seed, *arrays)
-        expected = cells.predict(chances * counts[:, None].astype(np.float32), self._chances)
-        return cells, 1 / np.maximum(expected, 1e-30)
+        return cells, 1 / np.maximum(self._expected(cells, chances, counts), 1e-30)
+
+    def expected(self, cells: Cells, rows: Array, counts: Array) -> Array:
+        """How often such a draw gives each of these cells."""
+        return self._expected(cells, _chances(rows, axis=1), counts)
+
+    def _expected(self, cells: Cells, chances: Array, counts: Array) -> Array:
+        return cells.predict(chances * counts[:, None].astype(np.float32), self._chances)
 
     def _table(self, chances: Array) -> Array:
         """For each component, a list in which each row appears in proportion to its chance."""

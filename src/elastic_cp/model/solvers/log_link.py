@@ -1,7 +1,7 @@
 """Local steps for the losses whose model is a logarithm: of a rate, or of odds.
 
 A slice's rates gather on a few cells, which its own few draws would seldom meet, and its Hessian is unlike
-any other's. So a run of slices shares one large pool of cells, where the model is a matrix product. A block
+any other's. So alike slices share one large pool of cells, where the model is a matrix product. A block
 that is small or nearly dense has all its cells in the pool. The Hessian is taken from the nonzeros, which lie
 where the rates do, and solved with by conjugate gradients. `prior.py` keeps the optimum finite.
 """
@@ -21,7 +21,7 @@ from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import ENTRIES_PER_LABEL, Chunk, other_sizes
 from elastic_cp.model.solvers.linear import conjugate_gradients
 from elastic_cp.model.solvers.newton import NewtonSteps, System, Term
-from elastic_cp.model.solvers.pool import Pool, other_gradients
+from elastic_cp.model.solvers.pool import Pool, alike_groups, chances_of_mixing, labels_mixed, other_gradients
 from elastic_cp.model.solvers.prior import Prior
 from elastic_cp.model.solvers.steps import LEAST_STEP, NO_VALUE
 from elastic_cp.model.solvers.units import ridge_in_units
@@ -96,6 +96,7 @@ class LogLinkSteps(NewtonSteps):
         if not self._private:
             # One block in many may know of a slice's steepest direction. A firm hold lets its tilt keep up.
             self.exact, self.momentum, self.slice_prior = True, 0.8, 10.0
+            self.largest_growth = math.inf  # A step that is cut short would let its tilt wind up.
 
     def adapt(self, worse: bool, caution: float) -> None:
         super().adapt(worse, caution)
@@ -134,10 +135,14 @@ class LogLinkSteps(NewtonSteps):
         self._pools: list[Pool] = []  # The last chunk's, which would otherwise double the peak.
         level = self._level_rows(chunk)
         rows = rows.copy() if rows.any() else self._first_rows(chunk, level)
-        runs = [range(len(rows))[first : first + POOL_SLICES] for first in range(0, len(rows), POOL_SLICES)]
-        self._pools = [self._draw_pool(chunk, rows, run, pool_scale) for run in runs]
+        groups = (
+            [np.arange(len(rows))] if self.listed else alike_groups(self._prior.whitened(rows), POOL_SLICES)
+        )
+        self._pools = [self._draw_pool(chunk, rows, group, pool_scale) for group in groups]
         tiles = [
-            (pool, tile) for pool, run in zip(self._pools, runs, strict=True) for tile in pool.tiles(run)
+            (pool, tile)
+            for pool, group in zip(self._pools, groups, strict=True)
+            for tile in pool.tiles(group)
         ]
         surplus = self._surplus(chunk)
         counts = self._counts(chunk, chunk.x) + surplus
@@ -185,8 +190,10 @@ class LogLinkSteps(NewtonSteps):
         """The rows of a few slices near their optimum, and the sum of each one's rates."""
         for effort in EXAMPLE_POOLS:
             rows = self.refit(chunk, rows, FULL_REFIT_STEP, effort)
-        pool, self._pools = self._draw_pool(chunk, rows, range(len(rows)), FULL_REFIT_POOLS[-1]), []
-        return rows, np.concatenate([pool.evaluate(rows[tile])[0] for tile in pool.tiles(range(len(rows)))])
+        pool, self._pools = self._draw_pool(chunk, rows, np.arange(len(rows)), FULL_REFIT_POOLS[-1]), []
+        return rows, np.concatenate(
+            [pool.evaluate(rows[tile])[0] for tile in pool.tiles(np.arange(len(rows)))]
+        )
 
     def _level_rows(self, chunk: Chunk) -> Array:
         """Rows that give each slice about its best constant everywhere. Rows of zeros would give it 1."""
@@ -275,17 +282,24 @@ class LogLinkSteps(NewtonSteps):
             self._rebuild_at = max(self._rebuild_at, least)
         return sampler
 
-    def _draw_pool(self, chunk: Chunk, rows: Array, run: range, scale: int) -> Pool:
+    def _draw_pool(self, chunk: Chunk, rows: Array, group: Array, scale: int) -> Pool:
         self.check()
         if self._whole_slice:
             return Pool.of_all(self._whole_slice, self.others, self._loss)
-        sampler = self._current_sampler(int(np.ptp(chunk.nonzeros.starts[[run.start, run.stop]])))
-        guide = self._slice_guide(rows[run.start : run.stop], sampler.mass).mean(axis=0, keepdims=True)
+        nonzeros, sure = _nonzeros_of(chunk.nonzeros, group)
+        sampler = self._current_sampler(len(nonzeros))
+        guide = self._slice_guide(rows[group], sampler.mass).mean(axis=0, keepdims=True)
         least = np.clip(AFFORDABLE_CELLS / self._tensor_slices, *LEAST_POOL_DRAWS)
         cautious = LEAST_POOL_DRAWS[0] * min(1 / self._caution, MOST_CAUTIOUS_POOLS)
         draws = scale * max(POOL_DRAWS_PER_ENTRY * self._mean_entries, least, cautious)
-        drawn, stands_for = sampler.draw(guide, np.array([min(draws, MOST_POOL_NUMBERS // rows.shape[1])]))
-        return Pool.of_draws(drawn, stands_for, self.others, self._loss, _of_shortest(chunk.nonzeros, run))
+        count = np.array([min(draws, MOST_POOL_NUMBERS // rows.shape[1]) // 2])
+        drawn, stands_for = sampler.draw(guide, count)
+        if len(nonzeros):
+            indices = np.vstack([drawn.indices, labels_mixed(nonzeros, int(count[0]), self._random)])
+            drawn = Cells(np.array([0, len(indices)]), indices)
+            expected = sampler.expected(drawn, guide, count) + count * chances_of_mixing(nonzeros, indices)
+            stands_for = (1 / np.maximum(expected, 1e-30)).astype(np.float32)
+        return Pool.of_draws(drawn, stands_for, self.others, self._loss, sure)
 
     def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array, surplus: Array, holds: Array) -> Array:
         nonzeros, hessian, weights = chunk.nonzeros, self._slice_hessian, chunk.x
@@ -322,7 +336,7 @@ class LogLinkSteps(NewtonSteps):
                 if not len(worse):
                     break
                 moved[worse] = rows[worse] - part * move[worse]
-                new_costs, slopes[worse - tile[0]] = pool.evaluate(moved[worse])
+                new_costs, slopes[np.searchsorted(tile, worse)] = pool.evaluate(moved[worse])
                 worse = worse[~(new_costs <= costs[worse] + part * gains[worse])]
             pool.add(slopes, moved[tile])
         return np.asarray(moved)
@@ -368,14 +382,15 @@ class LogLinkSteps(NewtonSteps):
         return np.split(move, cuts)
 
 
-def _of_shortest(nonzeros: Cells, run: range) -> Array:
-    """The indices of those slices' cells, as far as they fit a pool."""
-    starts = nonzeros.starts[run.start : run.stop + 1]
-    lengths = np.diff(starts)
+def _nonzeros_of(nonzeros: Cells, slices: Array) -> tuple[Array, Array]:
+    """The indices of those slices' cells, and of the shortest slices' as far as they fit a pool."""
+    lengths = nonzeros.starts[slices + 1] - nonzeros.starts[slices]
     order = np.argsort(lengths, kind="stable")
-    chosen = np.zeros(len(lengths), bool)
-    chosen[order[np.cumsum(lengths[order]) <= MOST_OWN_CELLS]] = True
-    return np.asarray(nonzeros.indices[starts[0] : starts[-1]][np.repeat(chosen, lengths)])
+    ends = np.cumsum(lengths[order])
+    indices = nonzeros.indices[
+        np.repeat(nonzeros.starts[slices[order] + 1] - ends, lengths[order]) + np.arange(ends[-1])
+    ]
+    return indices, indices[: ends[ends <= MOST_OWN_CELLS].max(initial=0)]
 
 
 def _wright_omega(z: Array) -> Array:

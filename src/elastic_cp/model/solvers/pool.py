@@ -1,4 +1,4 @@
-"""Cells that a run of slices shares, so that the model at them is one matrix product."""
+"""Cells that a group of slices shares, so that the model at them is one matrix product."""
 
 import math
 from collections.abc import Iterator, Sequence
@@ -11,6 +11,7 @@ from elastic_cp.model.solvers.cells import Cells
 
 TILE_CELLS = 1 << 17
 """Slices times cells of the pool that are modelled at once, which stay in the cache."""
+POWER_STEPS = 3
 KEY_MULTIPLIERS = np.random.default_rng(0).integers(0, 2**64, 7, dtype=np.uint64)
 
 
@@ -47,9 +48,9 @@ class Pool:
         weights = np.concatenate([np.ones(len(indices) - len(weights), weights.dtype), weights])
         return cls(indices[kept], weights[kept], others, loss)
 
-    def tiles(self, run: range) -> Iterator[Array]:
+    def tiles(self, slices: Array) -> Iterator[Array]:
         size = max(8, TILE_CELLS // len(self._indices))
-        return (np.arange(first, min(first + size, run.stop)) for first in run[::size])
+        return (slices[first : first + size] for first in range(0, len(slices), size))
 
     def evaluate(self, rows: Array) -> tuple[Array, Array]:
         """What each slice would cost if it were empty, and its slope at each cell."""
@@ -61,6 +62,33 @@ class Pool:
 
     def add(self, slopes: Array, rows: Array) -> None:
         self._sums += slopes.T @ rows
+
+
+def alike_groups(points: Array, size: int) -> list[Array]:
+    """The points' numbers, in groups of `size` that lie close together: the leaves of a k-d tree."""
+    groups, waiting = [], [np.arange(len(points))]
+    while waiting:
+        if len(group := waiting.pop()) <= size:
+            groups.append(np.sort(group))
+            continue
+        some = points[group[:: len(group) // size]]
+        some = some - some.mean(axis=0)
+        widest = some[0]
+        for _ in range(POWER_STEPS):
+            widest = (some @ (widest / (np.abs(widest).max() + np.float32(1e-20)))) @ some
+        half = size * -(-len(group) // (2 * size))
+        waiting += np.split(group[np.argsort(points[group] @ widest)], [half])
+    return groups
+
+
+def labels_mixed(nonzeros: Array, draws: int, random: np.random.Generator) -> Array:
+    """Cells that take each of their labels from another of these nonzeros."""
+    return np.take_along_axis(nonzeros, random.integers(len(nonzeros), size=(draws, nonzeros.shape[1])), 0)
+
+
+def chances_of_mixing(nonzeros: Array, cells: Array) -> Array:
+    pairs = zip(nonzeros.T, cells.T, strict=True)
+    return np.asarray(math.prod(np.bincount(own, minlength=at.max() + 1)[at] / len(own) for own, at in pairs))
 
 
 def other_gradients(pools: Sequence[Pool], others: Sequence[Array]) -> Iterator[list[Array]]:

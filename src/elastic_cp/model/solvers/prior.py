@@ -2,8 +2,8 @@
 
 The loss alone rewards a model for going to minus infinity at absent cells, which a slice of few entries can
 do without end. So each slice pays for the variance, over its cells, of the model's distance from the null
-model. That is a normal prior on its row, centred on the margins, like Zellner's g-prior. It leaves the
-slice's level free, and it has a closed form. See journal/log-link-prior.md.
+model. That is a prior on its row, centred on the margins, like Zellner's g-prior but with Student's tails.
+It leaves the slice's level free, and it has a closed form. See journal/log-link-prior.md.
 """
 
 import math
@@ -19,7 +19,7 @@ from elastic_cp.model.solvers.units import values_unit
 
 COUNTS_PER_PARAMETER = 0.2
 """The prior holds the model as firmly as so many counts would."""
-SHARP = 2.0
+SHARP = 3.5
 """The variance at which it holds a slice half as firmly. So sharp patterns cost little."""
 LEAST_MARGIN = 0.01
 """Of the mean one, so that each has a logarithm."""
@@ -66,6 +66,11 @@ class Prior:
 
     def slice_gradient(self, rows: Array) -> Array:
         return np.asarray(self.holds(rows) * (rows @ self._covariance - self._with_null), np.float32)
+
+    def whitened(self, rows: Array) -> Array:
+        """Points that lie as far apart as the slices' patterns do, whatever their levels."""
+        values, vectors = np.linalg.eigh(self._covariance)
+        return np.asarray(rows @ (vectors * np.sqrt(np.maximum(values, 0))).astype(np.float32))
 
     def _variances(self, rows: Array) -> Array:
         return np.asarray(
