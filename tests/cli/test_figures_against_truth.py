@@ -85,8 +85,9 @@ def test_near_certain_boxes_predict_well_and_have_no_wrong_figure(cluster, chanc
     assert result.predictive_fit is None or result.predictive_fit == pytest.approx(truth, abs=0.02)
 
 
-def test_a_rank_that_fits_outliers_is_not_kept(cluster):
-    random, shape = np.random.default_rng(1), (30, 10, 8)
+@pytest.mark.parametrize(("seed", "grid"), [(1, None), (2, (1, 2, 1))])
+def test_a_rank_that_fits_outliers_is_not_kept(cluster, seed, grid):
+    random, shape = np.random.default_rng(seed), (30, 10, 8)
     means = 3 * full([random.gamma(1, 1, (size, 3)) + 0.05 for size in shape])
     seen = random.poisson(means * random.gamma(3, 1 / 3, shape)).astype(float)
-    assert fitted(cluster, seen, [3, 16], loss="gaussian").rank == 3
+    assert fitted(cluster, seen, [3, 16], loss="gaussian", grid=grid).rank == 3

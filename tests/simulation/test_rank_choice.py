@@ -81,3 +81,22 @@ def test_a_rank_whose_measure_was_given_up_does_not_beat_one_that_found_no_patte
         assert record.rank == LOWER
 
     play(story, World(0))
+
+
+@pytest.mark.parametrize(("delay_s", "kept"), [(0.0, HIGHER), (200.0, LOWER)])
+def test_scores_on_the_same_cells_decide_if_every_rank_has_one(monkeypatch, delay_s, kept):
+    monkeypatch.setattr("elastic_cp.model.prediction.ranking.folds_of", lambda problem: 10)
+    monkeypatch.setattr(counting, "held_out_score", lambda seed, rank: {LOWER: 0.1, HIGHER: 0.2}[rank])
+    estimated(monkeypatch, (0.4, 0.05), (0.3, 0.05))
+
+    async def story(world):
+        world.wires.delays.append(
+            lambda flight: (
+                flight.kind == "ScoreFolds" and flight.request.problem.settings.rank == HIGHER and delay_s
+            )
+        )
+        record = await finished(world, await users.submit(world, ranks=2, time_limit_s=10))
+        world.wires.delays.clear()
+        assert record.finals[LOWER].held_out_score == pytest.approx(0.1) and record.rank == kept
+
+    play(story, World(0))

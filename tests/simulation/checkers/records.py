@@ -273,6 +273,8 @@ class RecordChecker:
             for rank in record.ranks
             if (finals[rank].predictive_fit, finals[rank].least_predictive_fit) != (None, None)
         }
+        if all(each.held_out_score is not None for each in finals.values()):
+            merits = {rank: counting.held_out_score(record.spec.settings.seed, rank) for rank in record.ranks}
         best = max(merits, key=merits.get, default=record.ranks[0])
         if last.shards.path != finals[best].shards.path:
             self._complain(f"P4: the job ends on rank {last.rank}, not on the final version of rank {best}")

@@ -16,11 +16,11 @@ from elastic_cp.model.block import Array
 class Consensus:
     """Lists have the slice mode first."""
 
-    def __init__(self, mean_cells: Sequence[Array], slice_prior: float, private_slices: bool) -> None:
+    def __init__(self, mean_cells: Sequence[Array], slice_prior: float, private: Sequence[bool]) -> None:
         """A tilt grows as firmly as the Hessian that all rows share holds its row: by the row's mean cell."""
         self._rates = [each[:, None].astype(np.float32) for each in mean_cells]
         self._rates[0] *= slice_prior
-        self._shared = range(private_slices, len(mean_cells))
+        self._shared = [n for n, is_private in enumerate(private) if not is_private]
         self._tilts: list[Array] = []
         self._proposed: dict[int, tuple[Array, Array, Array]] = {}
         self._taken = 1.0
@@ -36,9 +36,9 @@ class Consensus:
         self._taken = taken
 
     def tilts(self, center: Sequence[Array]) -> list[Array]:
-        """`center` is what came of the last proposal. Private rows have no tilts."""
+        """`center` is what came of the last proposal. Private slices have no tilts."""
         self._tilts = self._tilts or [
-            np.zeros_like(rows if n in self._shared else rows[:0]) for n, rows in enumerate(center)
+            np.zeros_like(rows if n or n in self._shared else rows[:0]) for n, rows in enumerate(center)
         ]
         for n, (before, moved, curvature) in self._proposed.items():
             mean = before + (center[n] - before) / self._taken

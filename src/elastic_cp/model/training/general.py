@@ -78,7 +78,8 @@ class GeneralReplica:
 
         steps = self._steps
         is_tilted = steps.mean_cells and problem.blocks > 1
-        self._consensus = Consensus(steps.mean_cells, steps.slice_prior, self._private) if is_tilted else None
+        private = list(map(problem.is_private, self._modes))
+        self._consensus = Consensus(steps.mean_cells, steps.slice_prior, private) if is_tilted else None
         self._travelled = 1.0
         """How many full steps have led the other modes' rows away from the center."""
         self._next_slice = 0

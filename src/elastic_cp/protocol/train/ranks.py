@@ -80,7 +80,6 @@ async def conclude(writer: JobWriter) -> None:
         again = replace(best, version=(record.version or 0) + 1, epoch=record.epoch, repeats=best.version)
         has_converged = all(each.outcome == "converged" for each in record.finals.values())
         is_measured = all(each.predictive_fit is not None for each in record.finals.values())
-        is_measured |= all(each.held_out_score is not None for each in record.finals.values())
         why = "predicts best" if is_measured else "is kept, but not every rank has a predictive fit"
         record = writer.noted(record, f"rank {best.rank} {why}")
         return _ended(writer, record, again, "converged" if has_converged else "stopped")

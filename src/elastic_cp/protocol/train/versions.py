@@ -31,7 +31,7 @@ from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train import predicting, ranks
+from elastic_cp.protocol.train import predicting, rank_scores, ranks
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 
 FIRST_SAVE_AFTER_S = 0.5
@@ -124,7 +124,10 @@ class Versions:
             if pin.verdict in FINAL_STATES:
                 if pin.doubt:
                     await self._note(pin.doubt)
-                return await self._end(manifest, pin.verdict)
+                score = await rank_scores.held_out_score(
+                    self._view, self._layout, pin.step, manifest.score.loss
+                )
+                return await self._end(replace(manifest, held_out_score=score), pin.verdict)
             await self._commit(manifest)
             if self._pin is pin:
                 self._gap_s = _gap_s(now() - self._pinned_at - self._idle_s, SHORTEST_GAP_S)
@@ -187,6 +190,7 @@ class Versions:
             bytes_exchanged=pin.bytes_exchanged,
             objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
             predictive_fit=predicted.value,
+            predictive_interval=predicted.interval,
             least_predictive_fit=predicted.least,
             rough_predictive_fit=predicted.rough,
             undone_exchanges=latest.undone_exchanges if latest else 0.0,
@@ -248,6 +252,7 @@ class Versions:
             epoch=manifest.epoch,
             step=manifest.step,
             bytes_exchanged=manifest.bytes_exchanged,
+            held_out_score=manifest.held_out_score,
             repeats=best.version,
             undone_exchanges=manifest.exchanges - best.exchanges + best.undone_exchanges,
         )
