@@ -12,8 +12,8 @@ from elastic_cp.client.options import Location, several
 from elastic_cp.client.results import frames, remote, stripping
 from elastic_cp.client.results.changes import with_told_changes
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.layout import REPORT, is_report
-from elastic_cp.client.results.privacy import hidden_modes
 from elastic_cp.client.results.staging import write_whole
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import ElasticError, InputError

@@ -9,8 +9,8 @@ from elastic_cp.client.pages.profiles import Profile, profiles_by_component
 from elastic_cp.client.pages.rendering import render
 from elastic_cp.client.pages.titles import leaders_of, names_of
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.modes import DAYS
-from elastic_cp.client.results.privacy import hidden_modes
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.calendar import HOURS_A_DAY
 

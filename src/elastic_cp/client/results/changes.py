@@ -14,9 +14,9 @@ from msgspec.structs import replace
 
 from elastic_cp.client.results.comparison import compare
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.hidden import why_hidden
 from elastic_cp.client.results.modes import mode_of_days
 from elastic_cp.client.results.periods import Periods, extremes, periods
-from elastic_cp.client.results.privacy import why_hidden
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array

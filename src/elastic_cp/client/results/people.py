@@ -9,9 +9,10 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.hidden import why_hidden
 from elastic_cp.client.results.modes import time_of
 from elastic_cp.client.results.names import is_among
-from elastic_cp.client.results.privacy import is_public_by_name, why_hidden
+from elastic_cp.client.results.privacy import is_public_by_name
 from elastic_cp.client.results.spread import HEAVY_SHARE
 from elastic_cp.client.results.summary import Spread
 

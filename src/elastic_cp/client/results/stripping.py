@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from elastic_cp.client.results.changes import with_own_calendar
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
+from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.people import handfuls
-from elastic_cp.client.results.privacy import hidden_modes, how_to_show
+from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.results.summary import Summary
