@@ -4,12 +4,12 @@ import os
 import re
 import subprocess
 
-from elastic_cp.cluster.storage import mounts
+from elastic_cp.tensor.input import mounts
 
 STAND_IN = """
 from pathlib import Path
-from elastic_cp.cluster.storage import mounts
-mounts.TABLE = Path({!r})
+from elastic_cp.tensor.input import mounts
+mounts._TABLE = Path({!r})
 """
 
 
@@ -21,7 +21,7 @@ class Mounts:
         with open(folder / "sitecustomize.py", "a") as file:
             file.write(STAND_IN.format(str(self._table)))
         monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
-        monkeypatch.setattr(mounts, "TABLE", self._table)
+        monkeypatch.setattr(mounts, "_TABLE", self._table)
 
     def mount(self, *points):
         """Each point's own disk, which is empty at first."""

@@ -6,8 +6,9 @@ import shutil
 import pytest
 
 from elastic_cp.cluster.setup import init
-from elastic_cp.cluster.storage import disk_ids, files, mounts
+from elastic_cp.cluster.storage import disk_ids, files
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input import mounts
 from tests.cluster.mounting import Mounts, hidden
 
 
@@ -61,10 +62,12 @@ def test_an_empty_folder_is_missing_only_at_another_place(
     tmp_path, config, monkeypatch, then, now, is_missing
 ):
     def look(mount):
-        mounts.TABLE.write_text("2 1 " + mount.format(str(folder).replace(" ", r"\040")) + " rw - xfs a rw\n")
+        mounts._TABLE.write_text(
+            "2 1 " + mount.format(str(folder).replace(" ", r"\040")) + " rw - xfs a rw\n"
+        )
         return disk_ids.Records(config, folder, "m").of_node(folder)
 
-    monkeypatch.setattr(mounts, "TABLE", tmp_path / "mounts")
+    monkeypatch.setattr(mounts, "_TABLE", tmp_path / "mounts")
     folder = tmp_path / "the data"
     (first := look(then)).stamp()
     first.release()

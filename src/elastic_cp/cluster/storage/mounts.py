@@ -1,28 +1,16 @@
 """Which mount a path lies on, by the kernel's table. Nothing here touches a disk, since one may hang."""
 
 import os
-import re
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
 
-TABLE = Path("/proc/self/mountinfo")
-
-
-class Mount(NamedTuple):
-    number: bytes
-    device: bytes
-    root: Path
-    """The folder of its file system that it shows."""
-    point: Path
-
-
-_ROOT = Mount(b"", b"", Path("/"), Path("/"))
+from elastic_cp.tensor.input.mounts import Mount as Mount
+from elastic_cp.tensor.input.mounts import rows
 
 
 def table() -> list[Mount]:
-    rows = (line.split(b" ") for line in (TABLE.read_bytes().split(b"\n")[:-1] if TABLE.exists() else ()))
-    return [_ROOT, *(Mount(row[0], row[2], _unescaped(row[3]), _unescaped(row[4])) for row in rows)]
+    """With a root, which the kernel leaves out in a chroot."""
+    return [Mount("", Path("/"), Path("/")), *rows()]
 
 
 def holding(real_path: Path, mounts: Sequence[Mount]) -> Mount:
@@ -34,7 +22,3 @@ def holding(real_path: Path, mounts: Sequence[Mount]) -> Mount:
 def real(path: Path) -> Path:
     """Unlike the others here, it may block. A link that leads nowhere is followed as far as it goes."""
     return Path(os.path.realpath(path))
-
-
-def _unescaped(path: bytes) -> Path:
-    return Path(os.fsdecode(re.sub(rb"\\([0-3][0-7]{2})", lambda code: bytes([int(code[1], 8)]), path)))

@@ -4,16 +4,30 @@ import os
 import re
 from collections.abc import Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 _TABLE = Path("/proc/self/mountinfo")
 
 
+class Mount(NamedTuple):
+    identity: str
+    """It changes when something is mounted at the point anew."""
+    root: Path
+    """The folder of its file system that it shows."""
+    point: Path
+
+
+def rows() -> list[Mount]:
+    lines = (line.split(b" ") for line in _TABLE.read_bytes().split(b"\n")[:-1]) if _TABLE.exists() else ()
+    return [
+        Mount(os.fsdecode(number + b" " + device), Path(_unescaped(root)), Path(_unescaped(point)))
+        for number, _, device, root, point, *_ in lines
+    ]
+
+
 def table() -> dict[str, str]:
-    """By mount point, a text that changes when something is mounted there anew."""
-    rows = (line.split(b" ") for line in _TABLE.read_bytes().split(b"\n")[:-1]) if _TABLE.exists() else ()
-    return {
-        _unescaped(point): os.fsdecode(number + b" " + device) for number, _, device, _, point, *_ in rows
-    }
+    """Each mount's identity, by its point."""
+    return {str(each.point): each.identity for each in rows()}
 
 
 def holding(path: str, mounts: Mapping[str, str]) -> str | None:
