@@ -1,6 +1,6 @@
 # A short `--time-limit` gives a far worse fit under `poisson-log`
 
-Status: open.
+Status: fixed. Rows now [start from solved slices](../log-link-prior.md#a-short-limit), and the expected failure passes.
 Cases: fits-20
 
 Found by independent testing of the fits (model-run): 0.278 after 5 s, and 0.552 after 40 s. The manual said that a limit loses little. The result does say that it has not converged.

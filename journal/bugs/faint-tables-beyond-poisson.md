@@ -1,6 +1,6 @@
 # A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice
 
-Status: open in part.
+Status: fixed. [Hubs](../hubs.md) ends what is called open below, and its expected failures pass.
 Cases: fits-12 (other forms)
 
 **Found** while [mending it for `poisson`](faint-tables-converged-at-the-null-model.md), by trying other losses and scales. An independent test (model-run) found the giant slice.

@@ -1,6 +1,6 @@
 # `huber` said "converged" at the null model where values were far above its threshold
 
-Status: open in part.
+Status: open in part. A short rest is no longer called converged, but the fit still first falls below zero.
 Cases: fits-2
 
 **Found by** independent testing of the fits (model-run). Four blocks with values near 1e9: status 0 and a fit of 0.000000, where the planted model has 0.920.
@@ -56,7 +56,19 @@ At first that held for all imprecise steps, raised or not. An independent review
 
 **Open.** Scattered counts of 64 `δ` or more are still raised, so the fit first falls below zero. It takes hundreds of exchanges to come back, and may end as `stopped`, or short of what a nearer threshold reaches: by about 10% on the real trips at 1e9 `δ`. Where there is next to nothing to explain, the last fix helps only in part. On the real programs two seeds of the scattered counts at 1e9 `δ` converge at 0.0035 and 0.0015 after over 2,000 exchanges, where about 0.011 can be reached. Before, they ended at -0.045 and 0.0051, and b34adea at 0. A job that is stopped early is therefore below b34adea's. One that ran on was above it in ten comparisons at 67 to 1,000 `δ`, over 600 or 3,000 exchanges, with 0.024 against 0.003 on the real trips at 200 `δ`. That is no rule: amounts near 64 `δ` ended far below it, as told above. Starting 16 times lower lessened the fall from -0.78 to -0.07, but ended lower on six of seven sparse fits of counts, and left one slice in a large unit at 0.86 of 0.99. With 64 times, or unraised, it was worse still. `test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum` is expected to fail at a `δ` of 0.005.
 
-A lone slice of outliers still takes one to three of four components, as at b34adea. That is no fault of the steps: the loss is lower there (a fit of 0.49, against 0.29 for the planted model), so keeping the patterns would mean ending 40% short on purpose. It needs another loss, such as one that bounds a slice's term. `test_huber_keeps_its_patterns_beside_a_slice_of_outliers[0]` is expected to fail.
+**Exact zeros are no cure.** The guess was that the sampled zeros made the fit rest short. On scattered counts at 1e9 `δ`, 300 x 40 x 60 at rank 4, one seed:
+
+| Zeros, and when the threshold falls | Fit | Exchanges | Seconds |
+|---|---|---|---|
+| Sampled, near rest (the product) | 0.0091, at rest | 1,789 | 26 |
+| Exact, at each flat round | 0.0088, at rest | 161 | 21 |
+| Exact, near rest | 0.0106, cut off | 1,504 | 130 |
+
+At 200 `δ` both kinds of zeros reached 0.0108. So it takes exact zeros and a slow fall together, at over five times the time, and only a small tensor has that choice. It was not built.
+Such a rest now ends as `stopped`, with advice, where most cells are absent, the thresholds began 256 times higher, and under half is explained. That also stops fits which happen to be right, as the one at 200 `δ` may be.
+The test is `test_a_rest_on_scattered_counts_far_above_the_threshold_is_not_called_converged`.
+
+A lone slice of outliers still takes one to three of four components, as at b34adea. That is no fault of the steps: the loss is lower there (a fit of 0.49, against 0.29 for the planted model), so keeping the patterns would mean ending 40% short on purpose. It needs another loss, such as one that bounds a slice's term. It is a stated limit, and `test_a_lone_slice_of_outliers_takes_components_only_because_the_loss_is_lower_there` checks its cause.
 
 **Test.** `test_huber_fits_values_far_above_its_threshold` in tests/model/test_magnitudes.py: sampled and listed, up to 1e30, and rows in mixed units. The others are in tests/model/test_huber_sizes.py.
 

@@ -1,6 +1,6 @@
 # `poisson-log` failed as diverging on ordinary sparse counts, and gave no result
 
-Status: open in part.
+Status: fixed. [A prior](../log-link-prior.md) ends what is called open below.
 Cases: fits-11
 
 **Found by** independent testing of the fits (model-run), on 4,000 riders with 3 taps each and on a real week of bike trips. Good versions had been saved.

@@ -1,6 +1,6 @@
 # A converged fit of a small tensor fails the audit on a 512th of its slices
 
-Status: open in part.
+Status: a limit, stated in docs/convergence.md. Tests of that limit have replaced the expected failures below.
 Cases: fits-14, fits-15, fits-16, fits-17a, fits-17b
 
 **Found by** the suite, and again by independent testing of the fits (model-run). After "converged", 200 passes may gain 25% on any 512th. With 600 to 2,000 slices, that is one to four of them, and they gained from 26% to 1,800%. The whole gained at most 0.2%.

@@ -4,6 +4,8 @@ Each node gathers the whole table and the pinned rows, and takes some of the fol
 as when the time limit gave it up, the job compares all its ranks by their predictive fits.
 """
 
+import math
+
 import numpy as np
 
 from elastic_cp.model.prediction import ranking
@@ -15,6 +17,9 @@ from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.train.messages import ReadPinned
 from elastic_cp.protocol.train.predicting import given_up, whole_tensor
+
+CELLS_PER_S = 16_000
+"""That a node fits for each second of a rank's time limit. They take about a tenth of it."""
 
 
 class ScoreFolds(Request[tuple[float, float]], frozen=True):
@@ -30,10 +35,14 @@ class ScoreFolds(Request[tuple[float, float]], frozen=True):
 
 async def held_out_score(view: View, layout: Layout, step: int, loss: float) -> float | None:
     """Of the version of a pinned step, which has this loss."""
-    folds = tuple(range(ranking.folds_of(layout.problem)))
-    if not folds or len(view.writer.record.ranks) == 1:
+    nodes, ranks = list(dict.fromkeys(view.blocks)), len(view.writer.record.ranks)
+    count, limit_s = ranking.folds_of(layout.problem), view.spec.time_limit_s
+    if not count or ranks == 1:
         return None
-    nodes = list(dict.fromkeys(view.blocks))[: len(folds)]
+    if limit_s is not None:  # Every rank must have the same folds, however many nodes are left for it.
+        each = math.ceil(CELLS_PER_S * limit_s / ranks / math.prod(layout.problem.shape))
+        count = min(count, each * layout.problem.blocks)
+    folds, nodes = tuple(range(count)), nodes[:count]
     blocks, owners = (tuple(node.address for node in each) for each in (view.blocks, view.owners))
     whole = layout.problem, layout.layer_sizes, blocks, owners
     asked = [
