@@ -1,6 +1,6 @@
 # Two stray quotes swallowed every row between them
 
-Status: fixed, by `--multiline`. The rules before the last section are deleted.
+Status: fixed, by `--multiline`. The rules before "Asking instead" are deleted.
 Cases: input-1
 
 Found by independent testing of the readers (model-run). Two ditto marks, two remarks that began with a quote, or Spark's `"gate 36\""`, in a column that was not even a mode: 1,500 of 4,000 taps were fitted, with no row dropped.
@@ -46,3 +46,24 @@ Nothing judges what a cell holds. One check remains under `--multiline`, since i
 - **Stored options.** We first meant to imply the option for editions before the sixth. But `assign` and `anomalies` read *new* files under a result's edition, and would have swallowed rows in silence.
   So the field's default, which only stored options take, is true, and later input takes it only if it was recorded. A job that an earlier release queued and has not yet read is read as with `--multiline`.
 - **Tests.** `test_without_multiline_each_line_is_a_row_or_the_file_is_refused`, seeded. The expected failure and the tests of valid cells of several lines now refuse until told, and are right once told (`read_once_told`).
+
+## Ditto marks, once more
+
+A model that did not write that change read it, and judged the price too high: one true remark of two lines makes the user say `--multiline`, and ditto marks then lose rows that 6a687fa refused to lose.
+
+CSV's grammar cannot choose between the readings, but it can show that there are two. A cell is now refused if both its quotes stand alone between delimiters or line ends, and each of its lines has the header's width by itself.
+Nothing looks at letters, digits or other cells, and there is no threshold. It also holds for jobs that were queued before the upgrade.
+
+- **Its price.** A true cell that begins and ends with a delimiter or a line break, and has just those widths, is refused with no option to overrule it, also in an earlier result's input. The message says to use Parquet.
+  One cell of the tests was such, `", and\n,"` in the middle of three columns, which 6a687fa believed for its space. It has its own test now, and one more comma in the old one. That change has had no second reader.
+- **Not taken.** Judging by the widths alone would also catch `"gate open` above `36"`, but refuses the prose of `test_next_forms.py`, which is what the option is for. Under `--multiline`, and in a queued job, those two quotes still make one cell.
+
+**The replaced tests,** as that reader found them:
+
+| Test | Verdict |
+|---|---|
+| The two ditto tests of `test_ordinary_tables.py`, and the hazard `quotes` | Weaker. They have real line breaks beside the marks again, under `--multiline`. |
+| `test_adjacent_ditto_marks_lose_no_row...` | Unchanged, but empty: any refusal passed, and the real line break now gave one. It demands the marks' line. |
+| `read_once_told`, in three files | Sound: both the refusal and the rows are asserted |
+| `multiline=True` in `test_reading_text.py` and `test_folders.py` | Sound, but needless for coordinates, where it is removed |
+| The adapted script of input-13 | Sound: it differs by that one word |

@@ -45,9 +45,6 @@ def write_table(folder: Path, seed: int) -> Written:
     files = rng.choice([2, 3, 5, 24])
     size = rng.randrange(300, 400) if files > 5 else rng.randrange(700, 1500)
     times = sorted(MONDAY + timedelta(seconds=rng.randrange(7 * 86400)) for _ in range(files * size))
-    hazard = HAZARDS[seed // 2 % len(HAZARDS)] if seed % 2 else None
-    multiline = files <= 5 and hazard != "quotes"
-    remarks = [remark for remark in REMARKS if multiline or "\n" not in remark]
     rows = [
         {
             "card": 12_345_000 + rng.randrange(200),
@@ -55,11 +52,12 @@ def write_table(folder: Path, seed: int) -> Written:
             "time": time,
             "day": time.date(),
             "peak": 7 <= time.hour < 10,
-            "remark": rng.choice(remarks if files <= 5 else ["ok"]),
+            "remark": rng.choice(REMARKS if files <= 5 else ["ok"]),
         }
         for time in times
     ]
     parts = [rows[start : start + size] for start in range(0, len(rows), size)]
+    hazard = HAZARDS[seed // 2 % len(HAZARDS)] if seed % 2 else None
     spoilt = rng.randrange(files)
     for number, part in enumerate(parts):
         # Many small files have one writer, so that they are read together.
@@ -72,7 +70,7 @@ def write_table(folder: Path, seed: int) -> Written:
         write(folder / "rest.csv", "12345001,Elm,2025-03-23 08:00,2025-03-23,true,ok\n")
         rows.append({"card": 12345001, "station": "Elm", "time": datetime(2025, 3, 23, 8), "peak": True})
     options = {"modes": MODES, **({"since": "2025-03-18"} if hazard is None and seed % 3 == 0 else {})}
-    options["multiline"] = multiline
+    options["multiline"] = files <= 5
     kept = [
         row for row in rows if row["time"].date() >= date.fromisoformat(options.get("since", "2025-01-01"))
     ]

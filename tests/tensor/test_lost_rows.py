@@ -60,6 +60,22 @@ def test_without_multiline_each_line_is_a_row_or_the_file_is_refused(tmp_path, m
         assert len(read(path, modes=["card", "station"]).rows) == 400
 
 
+@pytest.mark.parametrize("seed", range(80))
+def test_ditto_marks_swallow_no_rows_even_with_multiline(tmp_path, monkeypatch, seed):
+    rng = random.Random(seed)
+    if seed % 2:
+        cut_finely(monkeypatch)
+    sep, end, names = rng.choice(",;\t|"), rng.choice(["\n", "\r\n", "\r"]), list("abcde")
+    rows = [[rng.choice([str(n), "Elm", ""]) for _ in names] for n in range(200)]
+    rows[3] = ["1", "2", '"one\ntwo"', "4", "5"]
+    last, columns = rng.choice([199, rng.randrange(120, 199)]), rng.sample(range(5), rng.choice([1, 1, 2, 3]))
+    for row in (last - rng.choice([1, 2, 9]), last):
+        rows[row] = ['"' if column in columns else "7" for column in range(5)]
+    path = write(tmp_path / "taps.csv", end.join(map(sep.join, [names, *rows])))
+    with pytest.raises(InputError, match=r"line [12]\d\d: .*(quote|ragged)"):
+        read(path, modes=["a", "b"], multiline=True, drop_incomplete=True, count_rows=True)
+
+
 @pytest.mark.parametrize("lines", [2, 3, 6])
 def test_a_title_of_several_lines_of_prose_is_no_stray_quote(tmp_path, lines):
     title = "\n".join(f"Excludes staff, police, and {n} test cards." for n in range(lines))

@@ -60,34 +60,42 @@ def test_empty_quoted_cells_do_not_vouch_for_ditto_marks(tmp_path):
 def test_adjacent_ditto_marks_lose_no_row_in_a_file_with_line_breaks_in_cells(tmp_path):
     cells = {5: '"one\ntwo"', 20: '"', 21: '"'}
     rows = "".join(f"{n},S1,{cells.get(n, 'ok')},adult\n" for n in range(50))
-    try:
-        found = read(write(tmp_path / "a.csv", "card,stop,note,fare\n" + rows), modes=["card", "stop"])
-    except InputError:
-        return
-    assert len(found.rows) == 50
+    path = write(tmp_path / "a.csv", "card,stop,note,fare\n" + rows)
+    with pytest.raises(InputError, match=r"line 23: .*quote"):
+        read(path, modes=["card", "stop"], multiline=True)
 
 
 @pytest.mark.parametrize("column", range(3))
 @pytest.mark.parametrize(("last", "gate"), [(21, "A"), (22, "A"), (30, '36"" wide')])
-def test_ditto_marks_are_refused_in_any_column(tmp_path, column, last, gate):
+def test_ditto_marks_are_known_in_any_column_whatever_the_other_cells_hold(tmp_path, column, last, gate):
     def text(notes):
         rows = [["card", "gate"], *([str(n), gate if 20 < n < last else "A"] for n in range(50))]
         notes = {-1: "note", 5: '"one\ntwo"'} | notes
         lines = ([*row[:column], notes.get(n, "ok"), *row[column:]] for n, row in enumerate(rows, -1))
         return "".join(",".join(line) + "\n" for line in lines)
 
-    sound = text({20: '""""', last: '""""', 40: '", and\n,"', 41: '"\n"'})
+    commas = '", and,\n,"' if column == 1 else '", and\n,"'  # In the middle, the latter is also two rows.
+    sound = text({20: '""""', last: '""""', 40: commas, 41: '"\n"'})
     assert len(read_once_told(write(tmp_path / "a.csv", sound), modes=["card", "gate"]).rows) == 50
-    with pytest.raises(InputError, match=r"line 22.*quote"):
-        read(write(tmp_path / "a.csv", text({5: "ok", 20: '"', last: '"'})), modes=["card", "gate"])
+    with pytest.raises(InputError, match=r"line 23.*quote"):
+        read(write(tmp_path / "a.csv", text({20: '"', last: '"'})), modes=["card", "gate"], multiline=True)
+
+
+def test_a_cell_that_is_just_as_well_rows_with_ditto_marks_is_read_from_parquet(tmp_path):
+    table, modes = {"card": [1, 2], "note": ["ok", ", and\n,"], "gate": ["A", "B"]}, ["card", "gate"]
+    csv.writer(text := io.StringIO()).writerows([table, *zip(*table.values(), strict=True)])
+    with pytest.raises(InputError, match=r"line 3: .*use Parquet"):
+        read(write(tmp_path / "a.csv", text.getvalue()), modes=modes, multiline=True)
+    assert len(read(save(tmp_path / "a.parquet", table), modes=modes).rows) == 2
 
 
 @pytest.mark.parametrize("ditto", ['" ', ' "'])
 def test_ditto_marks_may_be_padded(tmp_path, ditto):
-    cells = {20: ditto, 21: ditto}
+    cells = {5: '"one\ntwo"', 20: ditto, 21: ditto}
     rows = "".join(f"{n},S1,{cells.get(n, 'ok')},adult\n" for n in range(50))
-    with pytest.raises(InputError, match=r"line 22: .*quote"):
-        read(write(tmp_path / "a.csv", "card,stop,note,fare\n" + rows), modes=["card", "stop"])
+    path = write(tmp_path / "a.csv", "card,stop,note,fare\n" + rows)
+    with pytest.raises(InputError, match=r"line 23: .*quote"):
+        read(path, modes=["card", "stop"], multiline=True)
 
 
 @pytest.mark.parametrize("suffix", ["csv", "parquet"])

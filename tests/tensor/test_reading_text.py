@@ -190,7 +190,7 @@ def test_frostt_in_any_white_space(tmp_path, monkeypatch, seed):
         lines += rng.choice([[line]] * 50 + [[f" {line} "], ["", line], ["# note", line], [f"{line} # note"]])
     text = rng.choice(["\n", "\r\n"]).join(lines)
     name = rng.choice(["a.tns", "a.tns.gz"])
-    result = read(write(tmp_path / name, text), multiline=True)
+    result = read(write(tmp_path / name, text))
     assert result.rows == rows
     assert [mode.name for mode in result.schema.modes] == [f"mode{n + 1}" for n in range(order)]
     with pytest.raises(InputError, match=f"line {len(lines) + 1}: 2 fields"):
@@ -208,7 +208,7 @@ def test_frostt_in_any_white_space(tmp_path, monkeypatch, seed):
 )
 @pytest.mark.parametrize("name", ["a.tns", "a.txt"])
 def test_sptensor_headers_declare_the_shape(tmp_path, text, first, rows, name):
-    result = read(write(tmp_path / name, text), multiline=True)
+    result = read(write(tmp_path / name, text))
     assert result.rows == rows
     assert [mode.declared for mode in result.schema.modes] == [(first, 3), (first, 5)]
 

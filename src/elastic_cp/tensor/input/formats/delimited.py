@@ -187,8 +187,8 @@ class DelimitedTable(Table):
                 is_closed = block.count(b'"', line) > 1
                 cause = _SWALLOWS if is_closed else _NOT_CLOSED
                 raise self._text.error(offset + line, 0, f"{cause}. {_SAY_MULTILINE}")
-        elif (at := quotes.stray_quote(block, self._delimiter)) is not None:
-            raise self._text.error(offset + at, 0, _SWALLOWS)
+        elif (at := quotes.stray_quote(block, self._delimiter, len(self._names))) is not None:
+            raise self._text.error(offset + at, 0, f"{_SWALLOWS}. If those lines are one cell, use Parquet")
 
     def _usual_quotes(self, offset: int, block: bytes) -> bytes:
         """Without the spaces before opening quotes, which Arrow would take for the start of a bare cell."""

@@ -10,6 +10,8 @@ from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.input.formats.lines import RecordStart
 
 _SPACES_BEFORE_A_QUOTE = 64
+_WITHIN_A_LINE = rb' *+"[^"\r\n]*+(?:""[^"\r\n]*+)*+"'
+_LINE_END = re.compile(rb"[\r\n]")
 
 
 def open_lines(text: bytes, delimiter: str) -> list[int]:
@@ -19,17 +21,18 @@ def open_lines(text: bytes, delimiter: str) -> list[int]:
     return _lines_like(text, f"^(?:(?:{cell}){mark})*{opened}$")
 
 
-def stray_quote(text: bytes, delimiter: str) -> int | None:
-    """The offset of the first quote that spans lines and is closed in the middle of a cell.
+def stray_quote(text: bytes, delimiter: str, width: int) -> int | None:
+    """The offset of the first quote that spans lines and cannot be taken to open a cell.
 
-    No writer of CSV does that. `text` starts with a record.
+    Either it is closed in the middle of a cell, which no writer of CSV does, or its lines are just as well
+    rows of `width` cells with ditto marks. `text` starts with a record.
     """
     mark = re.escape(delimiter).encode()
     ends = mark + rb"\r\n"
-    within_a_line = rb' *+"[^"\r\n]*+(?:""[^"\r\n]*+)*+"'
-    passed = rb'(?:%b|(?! *+"))[^%b]*+%b' % (within_a_line, ends, mark)
-    spanning = re.compile(rb'(?:%b)*+(?!%b) *+("[^"]*+(?:""[^"]*+)*+")' % (passed, within_a_line))
+    passed = rb'(?:%b|(?! *+"))[^%b]*+%b' % (_WITHIN_A_LINE, ends, mark)
+    spanning = re.compile(rb'(?:%b)*+(?!%b) *+("[^"]*+(?:""[^"]*+)*+")' % (passed, _WITHIN_A_LINE))
     cell_end, at = re.compile(rb" *+(?:[%b]|\Z)" % ends), 0
+    lone_quotes = re.compile(rb'" *+(?=[%b]).*[%b] *+"' % (ends, ends), re.DOTALL)
     for line in open_lines(text, delimiter):
         if line < at:
             continue
@@ -37,10 +40,21 @@ def stray_quote(text: bytes, delimiter: str) -> int | None:
         while found := spanning.match(text, at):
             if not (end := cell_end.match(text, found.end())):
                 return found.start(1)
+            if lone_quotes.fullmatch(found[1]) and _are_rows(text, line, found.end(), mark, width):
+                return found.start(1)
             at = end.end()
             if not end[0].endswith(delimiter.encode()):
                 break
     return None
+
+
+def _are_rows(text: bytes, start: int, within_last: int, mark: bytes, width: int) -> bool:
+    """Whether each of those lines has `width` cells by itself. `","` may be one cell, or two ditto marks."""
+    end = _LINE_END.search(text, within_last)
+    lines = filter(bytes.strip, text[start : end.start() if end else None].splitlines())
+    cell = rb"(?:^|%b)(?:%b%b *+|[^%b]*+)(?=%b|$)"
+    readings = [re.compile(cell % (mark, ditto, _WITHIN_A_LINE, mark, mark)) for ditto in (b"", b' *+" *+|')]
+    return all(any(len(cells.findall(line)) == width for cells in readings) for line in lines)
 
 
 def _lines_like(text: bytes, pattern: str) -> list[int]:
