@@ -14,3 +14,6 @@ Numbers that are left over are asked about, unless they number the rows or descr
 **The limit.** Counts under an unknown name are passed over beside exact times, in a table of a few dozen rows, in one that repeats cells, and in a sparse one unless most are 1. The progress line says that each row counts 1.
 
 **Test.** `tests/tensor/test_counts.py`, in both directions.
+
+**Independent testing** (model-run) put 13 kinds of unfitted numbers beside 300 and 20,000 single events. Only `passenger_count` was asked about, and, in 300 rows without times, a column that was mostly 1.
+`TapCount` and `numTaps` were passed over in a sparse table, so names are now cut at their capitals. Counts that are named like a time or an id, as `per_day` and `no`, are still passed over.

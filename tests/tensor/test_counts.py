@@ -56,11 +56,12 @@ def test_so_are_those_of_a_sparse_table(saved):
         read(saved(table), modes=["card", "stop", "stunde"])
 
 
-def test_so_are_counts_at_single_events_if_they_are_named_so(saved):
+@pytest.mark.parametrize("name", ["boardings", "TapCount", "numTaps"])
+def test_so_are_counts_at_single_events_if_they_are_named_so(saved, name):
     table, modes = taps(2), ["stop", "time:hour"]
-    assert len(read(saved(table.assign(boardings=1)), modes=modes).rows) == 6000
-    with pytest.raises(InputError, match="--value boardings"):
-        read(saved(table.assign(boardings=table.card % 9)), modes=modes)
+    assert len(read(saved(table.assign(**{name: 1}, TripsId=table.card % 9)), modes=modes).rows) == 6000
+    with pytest.raises(InputError, match=f"--value {name}"):
+        read(saved(table.assign(**{name: table.card % 9})), modes=modes)
 
 
 @pytest.mark.parametrize("rows", [3, 40, 400, 6000])

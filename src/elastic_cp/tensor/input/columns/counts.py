@@ -54,15 +54,14 @@ def among_unfitted(table: Table, fitted: list[str], sample: Sample, options: Inp
         for name in unfitted
         if not _ID_NAME.fullmatch(name)
         and (
-            _COUNT_NAME.fullmatch(name)
-            or (not is_timed and (name in table.untyped or _is_numeric(kinds[name])))
+            _is_named_a_count(name) or (not is_timed and (name in table.untyped or _is_numeric(kinds[name])))
         )
     ]
     own = _first_rows(table, possible, sample)
     texts = {name: _first_texts(own[name], options) for name in possible}
     numbers = [name for name in possible if samples.all_match(texts[name], _NUMBER)]
     numbers = [name for name in numbers if not _is_serial(own[name], table.stored.files)]
-    for name in filter(_COUNT_NAME.fullmatch, numbers):
+    for name in filter(_is_named_a_count, numbers):
         are_ones = samples.all_match(texts[name], "1") and samples.is_constant(table, name, own[name])
         if samples.all_match(texts[name], _WHOLE_NUMBER) and not are_ones:
             yield f"{_question(name)} to count each row as 1"
@@ -70,6 +69,12 @@ def among_unfitted(table: Table, fitted: list[str], sample: Sample, options: Inp
         others = [name for name in unfitted if name not in numbers]
         for name in _measures(fitted, others, numbers, _first_rows(table, list(kinds), sample)):
             yield f"{_question(name)} to count each row as 1"
+
+
+def _is_named_a_count(name: str) -> bool:
+    """`TapCount` is read as `Tap_Count`."""
+    words = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name)
+    return bool(_COUNT_NAME.fullmatch(words)) and not _ID_NAME.fullmatch(words)
 
 
 def _question(name: str) -> str:
