@@ -15,3 +15,9 @@ On 20.4 million raw rows and three cores, one run each: 4.2 s without a key, 9.5
 | Settle within each part, and refuse if the parts have fewer superseded rows than the result | Right only where no key spans machines. Kept, since it needs no further step. |
 | Put each row's key and cell into the part | Parts would hold the whole tensor, and one machine would do all the work |
 | Exchange digests first (`--save-keys`), at 16 bytes a row | Chosen. Each machine reads all machines' digests, which is the limit at full size: 86 GB for 5.4 billion rows (computed, not run). |
+
+## Independent testing
+
+By a model that did not write this. With `--key card,time` over the night on which clocks go back, seven pairs of formats and zones gave pandas' count of superseded rows, and verified; two were also verified in parts.
+Beside timestamps with a zone, a local time in the repeated hour is taken for the later instant. Unix times in one file and timestamps in another are refused as a key.
+The changes to `test_verification_in_parts.py` (the later format is 4) and `test_raw_taps.py` (a keyed read gives the taps) weaken nothing.

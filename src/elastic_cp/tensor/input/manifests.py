@@ -21,6 +21,8 @@ from elastic_cp.tensor.input.formats.parquet import ParquetTable
 from elastic_cp.tensor.input.search import Manifest, Search, matching
 from elastic_cp.tensor.source import InputFile, InputOptions
 
+_IF_FOREIGN = ". If the manifest is meant for another tool, rename it"
+
 
 class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
     path: str
@@ -58,13 +60,13 @@ def claims_on(
         more = f", and so are {len(missing) - 1:,} more" * (len(missing) > 1)
         raise InputError(
             f"{missing[0]}: {claims[missing[0]][0].manifest} lists this file, but it is missing{more}; "
-            "copy or export it again"
+            f"copy or export it again{_IF_FOREIGN}"
         )
     for path in sorted({file.path for file in files if file.rows} - claims.keys() - set(patterns)):
         for folder in filter(path.startswith, folders):
             raise InputError(
                 f"{path}: {folders[folder]} does not list this file, so it may be of another export or "
-                "unfinished; add it to the manifest, or leave it out"
+                f"unfinished; add it to the manifest, or leave it out{_IF_FOREIGN}"
             )
     return {path: claims[path] for path in sorted(paths & claims.keys())}
 
@@ -117,7 +119,9 @@ def _entries(manifest: str, content: bytes) -> list[Entry] | None:
     entries = [Entry(each) if isinstance(each, str) else each for each in listed]
     for entry in entries:
         if objects.is_url(entry.path) or os.path.normpath(entry.path).split(os.sep)[0] in ("", ".", ".."):
-            raise InputError(f"{manifest}: write {entry.path!r} as a path within the manifest's folder")
+            raise InputError(
+                f"{manifest}: write {entry.path!r} as a path within the manifest's folder{_IF_FOREIGN}"
+            )
     return entries
 
 
