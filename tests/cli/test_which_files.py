@@ -166,3 +166,33 @@ def test_a_folder_that_is_newer_than_the_nodes_is_not_sent_in_part(site, tmp_pat
     with pytest.raises(ElasticError, match="leads outside the data folders"):
         submit(site, new)
     assert str(new) not in run(*declare, "--remove", new).stdout + site.machines.path.read_text()
+
+
+@pytest.mark.parametrize("name", ["disk1", "disk*/taps", "**/*.parquet", "short", "links"])
+def test_this_machines_part_of_a_local_folder_is_not_sent_under_another_name(site, tmp_path, name):
+    write_part((taps := tmp_path / "disk1" / "taps") / "0.parquet", 0)
+    if name in ("short", "links"):
+        (tmp_path / "links").mkdir()
+        (tmp_path / "links" / "week").symlink_to(taps)
+        (tmp_path / "short").symlink_to(taps)
+    declare_folders(site.machines.path, local_folders={taps: ["m0", "m1"]})
+    try:
+        with pytest.raises(InputError, match=f"m0, m1.*path within {taps}.*--upload"):
+            submit(site, tmp_path / name)
+    finally:
+        declare_folders(site.machines.path, remove=[taps])
+
+
+def test_a_search_from_above_a_shared_folder_is_sent_only_while_this_machine_has_it(site, tmp_path):
+    write_part(site.data / "week" / "0.parquet", 0)
+    write_part(site.data.with_name("data2") / "week" / "1.parquet", 1)
+    both = site.data.with_name("data*") / "week"
+    submit(site, site.data / "week").wait()
+    assert rows_fitted(submit(site, both), tmp_path / "out") == 2 * ROWS
+    aside = site.data.rename(tmp_path / "unmounted")
+    site.data.mkdir()
+    try:
+        with pytest.raises(InputError, match=f"path within {site.data}"):
+            submit(site, both)
+    finally:
+        aside.replace(site.data)

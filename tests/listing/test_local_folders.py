@@ -71,3 +71,11 @@ def test_a_read_only_folder_is_refused_until_it_has_a_marker(estate, read_only):
         assert estate.waits()[0] == machine
         write(estate[machine] / "README")
     assert estate.names() == list(MACHINES)
+
+
+def test_machines_without_a_file_in_common_each_have_a_marker(estate):
+    estate.spread()
+    estate.declare(local(), markers=[DATA / "mistyped", *(DATA / f"{name}.csv" for name in MACHINES)])
+    assert estate.names() == list(MACHINES)
+    estate.unmount(estate["m2"])
+    assert estate.waits() == ["m2"]

@@ -159,3 +159,26 @@ def test_whatever_is_lost_the_input_is_whole_or_is_not_given(estate, seed):
     for mend in reversed(mends):
         mend()
     assert estate.names(*patterns) == whole
+
+
+@pytest.mark.parametrize("pattern", ["", "*.csv"])
+def test_a_name_that_leads_to_a_local_folder_on_only_some_of_its_machines_is_refused(estate, pattern):
+    estate.declare(local())
+    estate.spread()
+    for machine in MACHINES[:-1]:
+        link(estate[machine].with_name("short"), DATA)
+        with pytest.raises(InputError, match=f"m3.*path within {DATA}"):
+            estate.names(OWN / "short" / pattern)
+    assert estate.names(OWN / "short" / "m0.csv") == ["m0"]
+    link(estate["m3"].with_name("short"), DATA)
+    assert estate.names(OWN / "short" / pattern) == list(MACHINES)
+
+
+def test_one_machines_real_path_of_a_local_folder_is_refused(estate):
+    estate.declare(local())
+    for machine in MACHINES:
+        write(estate[machine].with_name(f"volume-{machine}") / f"{machine}.csv")
+        link(estate[machine], f"volume-{machine}")
+    assert estate.names() == list(MACHINES)
+    with pytest.raises(InputError, match=f"m0, m2, m3.*path within {DATA}"):
+        estate.names(OWN / "volume-m1")

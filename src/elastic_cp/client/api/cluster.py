@@ -265,4 +265,4 @@ class Cluster:
         if self.config.is_local:
             check_present(paths)  # The nodes see what the client does, so a typo can be refused now.
             return []
-        return Comparison(control, self._run, paths).files_to_send(self.config.data_folders or ())
+        return Comparison(control, self._run, paths).files_to_send(self.config)

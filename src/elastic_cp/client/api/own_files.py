@@ -6,22 +6,24 @@ have or may have. Otherwise neither alone is the whole input, and the command is
 
 import os
 import time
+from collections import defaultdict
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
 from elastic_cp import objects
+from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.network import addresses, sockets
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core.folders import FolderRecord
+from elastic_cp.protocol.core.folders import ALL, DataFolder, Declaration, Finding, FolderRecord
 from elastic_cp.protocol.epochs.view import some
-from elastic_cp.protocol.listing import union
+from elastic_cp.protocol.listing import advice, union
 from elastic_cp.protocol.listing.messages import Listing, ListInputs, Shown
 from elastic_cp.protocol.listing.union import Found, differs
 from elastic_cp.tensor.input import access, folder_stamps
 from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.input.search import Search, unmatched
+from elastic_cp.tensor.input.search import Search, fixed_part, may_lead_into, unmatched
 from elastic_cp.tensor.source import InputFile
 
 START_PATIENCE_S = 30.0
@@ -36,7 +38,10 @@ class Comparison:
         self._control, self._run, self._patterns = control, run, patterns
         self._on_disks = tuple(pattern for pattern in patterns if not objects.is_url(pattern))
         self._own: dict[str, os.stat_result] = {}
-        search, self._has_a_broken_link = Search(None), False
+        self._searched: dict[str, set[str]] = defaultdict(set)
+        """By pattern, the real paths of the folders to which it leads on this machine."""
+        self._has_a_broken_link = False
+        search = Search(None, on_folder=lambda folder: self._searched[pattern].add(os.path.realpath(folder)))
         for pattern in self._on_disks:
             try:
                 for path in search.expand(pattern):
@@ -45,9 +50,9 @@ class Comparison:
             except InputError as error:  # The data folders need not be open to a client.
                 self._has_a_broken_link |= isinstance(error, access.Unreadable) and error.is_broken_link()
 
-    def files_to_send(self, data_folders: Sequence[str]) -> list[InputFile]:
+    def files_to_send(self, config: ClusterConfig) -> list[InputFile]:
         """All of the input, or none of it."""
-        urls = filter(objects.is_url, self._patterns)
+        urls, data_folders = filter(objects.is_url, self._patterns), config.data_folders or ()
         seen = {url: self._run(finding.sees_objects(self._control, url)) for url in urls}
         found = self._look_with_own_nodes()
         lacking = [*self._lacking(found), *(url for url in seen if not seen[url])]
@@ -67,7 +72,8 @@ class Comparison:
                 f"{', '.join(data_folders) or 'none'}), and the input cannot be sent from this "
                 f"machine: {error}"
             ) from None
-        self._require_no_more([pattern for pattern in self._on_disks if pattern not in self._own], lacking)
+        searches = [pattern for pattern in self._on_disks if pattern not in self._own]
+        self._require_no_more(searches, lacking, config.file.declaration())
         return files
 
     def require_seen(self) -> None:
@@ -131,7 +137,9 @@ class Comparison:
     def _lacking(self, found: Found) -> list[str]:
         return sorted(self._own.keys() - {source.file.path for source in found.sources})
 
-    def _require_no_more(self, patterns: Sequence[str], lacking: Sequence[str]) -> None:
+    def _require_no_more(
+        self, patterns: Sequence[str], lacking: Sequence[str], declared: Declaration
+    ) -> None:
         """Of folders and globs, the machines may have files that this one lacks."""
         if not patterns:
             return
@@ -139,12 +147,40 @@ class Comparison:
         self._refuse_more(found, lacking)
         if len(patterns) > 1 and found.verdict.troubles and not found.unknown:  # Listings ended early.
             for pattern in patterns:
-                self._require_no_more([pattern], lacking)
+                self._require_no_more([pattern], lacking, declared)
         elif found.unknown or not all(map(_is_seen_here, found.verdict.unseen.values())):
             raise ElasticError(
                 f"the nodes lack {some(lacking, 1)}, but it is not sent, since {some(found.waited_for())} "
                 f"may hold more of the input and cannot tell{found.why()} ; mend that, or choose: {_CHOOSE}"
             )
+        else:
+            self._refuse_unsearched(patterns, declared, found)
+
+    def _refuse_unsearched(self, patterns: Sequence[str], declared: Declaration, found: Found) -> None:
+        """Nodes search neither from above their data folders, nor through this machine's links."""
+        verdict = found.verdict
+        for folder in declared.changed_by(verdict.record.changes).folders:
+            for pattern in sorted(set(patterns).difference(verdict.reached.get(folder.path, ()))):
+                if self._leads_into(pattern, folder) and not self._has_all_of(folder, verdict.record):
+                    words = advice.out_of_reach(pattern, folder.path, folder.on)
+                    raise InputError(f"{words} ; or --upload fits this machine's files alone")
+
+    def _leads_into(self, pattern: str, folder: DataFolder) -> bool:
+        """A shared folder counts only if the search met it, and is not looked at, since it may hang."""
+        path, root = folder.path, fixed_part(pattern)
+        if folder.on:
+            if may_lead_into(pattern, path) or may_lead_into(
+                os.path.realpath(root) + pattern[len(root) :], path
+            ):
+                return True
+            path = os.path.realpath(path)
+        return any(access.is_within(each, path) for each in self._searched[pattern])
+
+    def _has_all_of(self, folder: DataFolder, record: FolderRecord) -> bool:
+        if folder.on and (len(folder.on) > 1 or not self._own_among(set(folder.on))):
+            return False
+        wanted = record.findings.get(folder.path, Finding()).ids.get(min(folder.on, default=ALL), folder.id)
+        return wanted in ("", folder_stamps.look(folder.path, "", (), may_stamp=False).id)
 
     def _refuse_more(self, found: Found, lacking: Sequence[str]) -> None:
         paths = [source.file.path for source in found.sources]

@@ -38,6 +38,13 @@ def different(path: str, machines: Iterable[str], odd: list[str]) -> str:
     )
 
 
+def out_of_reach(pattern: str, path: str, machines: Iterable[str]) -> str:
+    return (
+        f"{pattern} leads into the data folder {path}, but {some(sorted(machines)) or 'the nodes'} cannot "
+        f"search it by that name, and may have more there. Give that input as a path within {path}"
+    )
+
+
 def in_doubt(path: str, is_shared: bool, machines: Iterable[str]) -> str:
     own = f"If it is on their own disks, name all that have a part: {as_local(path, machines)}"
     if is_shared:

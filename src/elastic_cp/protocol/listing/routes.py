@@ -97,7 +97,7 @@ class Routes:
             folder
             for folder in self._declared.folders
             for top in {root, self._real(root)}
-            if is_within(folder.path, top) and _may_lead_into(top + pattern[len(root) :], folder.path)
+            if is_within(folder.path, top) and search.may_lead_into(top + pattern[len(root) :], folder.path)
         ]
 
     def _route(self, path: str) -> tuple[_Home, ...]:
@@ -149,7 +149,8 @@ class Routes:
         points = self._briefing.own_points if folder.on else self._briefing.points
         apart = {*self._mounts, *points, *(each.path for each in self._declared.folders)}
         within = (each for each in self._declared.markers if is_within(each, folder.path))
-        marker = next((each for each in within if _is_directly_in(home, each, apart)), "")
+        markers = [each for each in within if _is_directly_in(home, each, apart)]
+        marker = max(markers, key=os.path.exists, default="")  # Machines may have no file in common.
         is_due = me in folder.on if folder.on else not folder.id
         may_stamp = is_due and (folder.path, me if folder.on else ALL) not in self._briefing.stamped
         # The machines' own copies of a folder of links or mount points serve as well as a shared one.
@@ -172,9 +173,3 @@ class Routes:
 def _is_directly_in(home: _Home, path: str, apart: Iterable[str]) -> bool:
     real = os.path.join(home.real, os.path.relpath(path, home.folder.path))
     return not any(len(each) > len(home.real) and is_within(real, each) for each in apart)
-
-
-def _may_lead_into(pattern: str, folder: str) -> bool:
-    parts = pattern.split(os.sep)[: len(folder.split(os.sep))]
-    parts = parts[: parts.index("**") + 1] if "**" in parts else parts
-    return search.matches(os.sep.join(parts), os.path.join(folder, "any.parquet"))

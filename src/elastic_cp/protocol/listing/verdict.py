@@ -60,9 +60,11 @@ class Verdict:
         """The machines whose listings ended at a link into a folder that they lack."""
         self._blind = dict[str, set[str]]()
         self.refusals, self.advice = list[str](), list[str]()
+        self.reached = dict[str, set[str]]()
+        """By folder, the patterns that lead there, less those that some of its machines cannot follow."""
         self.findings = dict[str, Finding]()
         """What the ledger should now hold."""
-        self._answers, self._record, self._unmatched = answers, record, set(unmatched)
+        self._answers, self.record, self._unmatched = answers, record, set(unmatched)
         self._machines, self._listed = {*machines, *answers}, answers.keys() - self.troubles.keys()
         self._unlisted = set(self.troubles)
         self._paths = {file.path for answer in answers.values() for file in answer.files}
@@ -74,7 +76,7 @@ class Verdict:
             for each in answer.folders:
                 folders[each.folder.path][machine] = each
         for path, shown in sorted(folders.items()):
-            finding = record.findings.get(path, Finding())
+            finding, self.reached[path] = record.findings.get(path, Finding()), _patterns(shown)
             if on := {name for folder in {each.folder for each in shown.values()} for name in folder.on}:
                 self.findings[path] = self._judge_local(path, on, shown, finding)
             else:
@@ -89,11 +91,12 @@ class Verdict:
         return self._unlisted.union(self._blind.get(file, ()))
 
     def _judge_local(self, path: str, on: set[str], shown: Mapping[str, Shown], finding: Finding) -> Finding:
-        on = on - set(self._record.forgotten).difference(self._machines)
+        on = on - set(self.record.forgotten).difference(self._machines)
         ids, is_searched = dict(finding.ids), self._is_searched(shown)
         if is_searched:
             self._named |= on
             self.awaited |= on - self._listed
+            self._require_reached(path, on & self._listed, shown)
             if never := sorted(on - self._machines):
                 self.advice.append(
                     f"{path} is declared on {some(never)}, which never joined. "
@@ -119,6 +122,14 @@ class Verdict:
                 f"Remove them, or run: {advice.as_local(path, [*on, *more])}"
             )
         return replace(finding, ids=ids)
+
+    def _require_reached(self, path: str, on: set[str], shown: Mapping[str, Shown]) -> None:
+        """A name from outside the data folders, such as a link, may mean nothing on the other machines."""
+        whole = {machine: each for machine, each in shown.items() if machine in self._listed}
+        for pattern in sorted(_patterns(whole) - self._paths - self._unmatched):
+            if astray := [m for m in on if all(pattern not in f.patterns for f in self._answers[m].folders)]:
+                self.reached[path].remove(pattern)
+                self.refusals.append(advice.out_of_reach(pattern, path, astray))
 
     def _judge_shared(self, path: str, shown: Mapping[str, Shown], finding: Finding) -> Finding:
         share = _Share(shown, self._listed, finding.ids.get(ALL, ""))

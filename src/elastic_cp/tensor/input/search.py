@@ -224,6 +224,13 @@ def matches(pattern: str, path: str) -> bool:
     return pattern == path or (_is_data(path, pattern) and _is_reached(pattern, path))
 
 
+def may_lead_into(pattern: str, folder: str) -> bool:
+    """Whether listing `pattern` could give a table in or below `folder`. It touches no disk."""
+    parts = pattern.split(os.sep)[: len(folder.split(os.sep))]
+    parts = parts[: parts.index("**") + 1] if "**" in parts else parts
+    return matches(os.sep.join(parts), os.path.join(folder, "any.parquet"))
+
+
 def was_taken(edition: int, patterns: Sequence[str], path: str) -> bool:
     """Whether readers of that edition would have listed a file that today's do."""
     return edition > 2 or any(matches(each, path) and _was_data(edition, each, path) for each in patterns)
