@@ -9,6 +9,7 @@ import argparse
 import asyncio
 import ctypes
 import multiprocessing
+import socket
 import subprocess
 import tempfile
 import time
@@ -91,10 +92,25 @@ async def node(config, address, peers, options, barrier):
     return took_s, len(failures), waits
 
 
-def live(holder, outcomes, *arguments):
+def enter(holder):
     with open(f"/proc/{holder.pid}/ns/net") as namespace:
         assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
+
+
+def live(holder, outcomes, *arguments):
+    enter(holder)
     outcomes.put(uvloop.run(node(*arguments)))
+
+
+def compete(holders):
+    """Another program's endless stream from the first machine to the second."""
+    enter(holders[1])
+    listener = socket.create_server(("10.93.1.2", 0))
+    enter(holders[0])
+    sender = socket.create_connection(listener.getsockname())
+    subprocess.Popen(["cat"], stdin=listener.accept()[0], stdout=subprocess.DEVNULL)
+    while True:
+        sender.sendall(bytes(1 << 16))
 
 
 def measure(config, case, options):
@@ -106,6 +122,8 @@ def measure(config, case, options):
     def address(machine, index):
         return f"10.93.{machine % machines}.2:{21000 + index % nodes}"
 
+    if options.compete:
+        multiprocessing.Process(target=compete, args=(holders,), daemon=True).start()
     for machine, holder in enumerate(holders):
         for index in range(nodes):
             peers = [
@@ -135,6 +153,7 @@ def main():
     parser.add_argument("--peers", type=int, default=2, help="of a node on each other machine")
     parser.add_argument("--bytes", type=int, default=100_000, help="of a message")
     parser.add_argument("--rounds", type=int, default=1, help="of two messages to each peer")
+    parser.add_argument("--compete", action="store_true", help=compete.__doc__)
     options = parser.parse_args()
     if len(run("ip -o link show up")):
         parser.error("run it in a network namespace of its own")

@@ -58,6 +58,8 @@ native code, which release the lock.
 
 ## Who notices a dead peer
 
+The kernel still probes, but the verdict is now [the transport's own](full-links.md#starved-or-cut).
+
 Pings in Python measure how busy the peer's loop is. Keepalive and `TCP_USER_TIMEOUT` are answered by the peer's kernel.
 A test takes the network away inside a namespace: a slow handler is waited for, and a silent machine is not.
 

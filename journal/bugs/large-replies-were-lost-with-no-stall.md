@@ -1,6 +1,6 @@
 # A link that lost only large packets held a job for minutes, with no stall shown
 
-Status: fixed.
+Status: fixed. The count of repeats has since given way to [a trial of the path](../full-links.md#starved-or-cut).
 Cases: none in the first list; `large_replies_lost.py` of the later testing
 
 **Found by** independent testing of the core under faults (model-run), with a firewall rule that drops one machine's packets of over 1,400 bytes.

@@ -63,6 +63,17 @@ def test_a_machines_processes_fill_its_link_and_keep_its_queue_short(processes, 
     run(story)
 
 
+def test_what_was_earned_on_a_free_link_is_not_spent_on_a_full_one_later():
+    async def story():
+        shared, full = Budget(), Link(1e6)
+        await Flow(Link(1e9)).send(shared, 10**8)
+        await asyncio.sleep(10)
+        await Flow(full).send(shared, 2 * 10**6)
+        assert full.longest_wait_s < 0.2
+
+    run(story)
+
+
 def test_a_prompt_message_goes_first_but_starves_no_other():
     async def story():
         link, shared = Link(1e6), Budget()

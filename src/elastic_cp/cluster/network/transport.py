@@ -134,7 +134,7 @@ class TcpNetwork:
             verdict = line.judge(self.silence_s)
             # A new trial is sooner than TCP's next repeat of a lost one.
             if verdict is Verdict.CUT or (lane == "trial" and line.stuck_looks > 1):
-                line.close(TimeoutError("timed out"))
+                line.give_up()
             elif verdict is Verdict.DOUBTED and lane == "ordinary":
                 self._try_path(address)
             self._look_soon()
@@ -205,6 +205,12 @@ class _Line(Connection):
         moved_s_ago = max(self._moved_s_ago(state), state.quiet_s) if self._loop_owns_socket else math.inf
         self.stuck_looks = self.stuck_looks + 1 if moved_s_ago == math.inf else 0
         return self.standstill.judge(now(), moved_s_ago, silence_s)
+
+    def give_up(self) -> None:
+        """With a reset, or the kernel would go on sending what is about to be sent again."""
+        with contextlib.suppress(OSError):
+            sockets.reset_on_close(self._socket)
+        self.close(TimeoutError("timed out"))
 
     def stop_watching(self) -> None:
         """Probing idle connections would cost a large cluster 100,000 packets a second."""

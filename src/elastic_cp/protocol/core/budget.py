@@ -30,6 +30,8 @@ MOST_OVERTAKING = 4
 """Prompt frames in a row, so that one job's exchanges cannot starve another's loading."""
 LATE_S = 1.0
 """A connection whose bytes take longer gets no more until they have arrived, and holds up no other."""
+FORGOTTEN_AFTER_S = 5.0
+"""Without a frame for so long, the budget is earned anew, since others may have filled the link."""
 SOONEST_LOOK_S, LATEST_LOOK_S = 0.001, 0.008
 
 
@@ -89,13 +91,16 @@ class Budget:
         self._accounts: dict[Flow, _Account] = defaultdict(_Account)
         self._waiters: list[_Waiter] = []
         self._overtaken = 0
-        self._counted_at = 0.0
+        self._counted_at = self._spent_at = 0.0
 
     def frame_bytes(self) -> int:
         return max(LEAST_FRAME_BYTES, int(self._earned_bytes / FRAMES))
 
     async def spend(self, flow: Flow, size: int, *, prompt: bool) -> None:
         """Returns when so many bytes may be written, which must be done at once. Safe to cancel."""
+        if now() - self._spent_at > FORGOTTEN_AFTER_S:
+            self._count()
+            self._earned_bytes = 0.0
         if not self._waiters and not self._admits(flow):
             self._count()
         if not self._admits(flow):
@@ -110,7 +115,8 @@ class Budget:
                 if turn.done() and not turn.cancelled():
                     self._granted_bytes -= size
         account = self._accounts[flow]
-        account.frames.append((now(), size))
+        self._spent_at = now()
+        account.frames.append((self._spent_at, size))
         account.sent_bytes += size
         self._used_bytes += size
 
