@@ -234,7 +234,8 @@ class LogLinkSteps(NewtonSteps):
     def _guides(self) -> list[Array]:
         """An exponential of a CP model is no CP model. The first column follows the margins instead."""
         return [
-            chances[:, None] * np.hstack([np.ones((len(other), 1), np.float32), (other / extremes) ** 4])
+            chances[:, None]
+            * np.hstack([np.ones((len(other), 1), np.float32), np.square(other / extremes) ** 2])
             for chances, other, extremes in zip(self._chances, self.others, self._extremes, strict=True)
         ]
 

@@ -12,6 +12,7 @@ from elastic_cp.model.solvers.cells import Cells
 TILE_CELLS = 1 << 17
 """Slices times cells of the pool that are modelled at once, which stay in the cache."""
 POWER_STEPS = 3
+PLACES = np.uint64((1 << 22) - 1)
 KEY_MULTIPLIERS = np.random.default_rng(0).integers(0, 2**64, 7, dtype=np.uint64)
 
 
@@ -42,7 +43,9 @@ class Pool:
         """`sure` has the indices of cells that it holds whether or not they were drawn."""
         indices = drawn.indices if sure is None else np.vstack([sure, drawn.indices])
         keys = indices.astype(np.uint64) @ KEY_MULTIPLIERS[: len(others)]
-        kept = np.unique(keys, return_index=True)[1]
+        # With its place in a key's low bits, one plain sort finds each cell's first, several times as fast.
+        keys = np.sort((keys | PLACES) - PLACES + np.arange(len(keys), dtype=np.uint64))
+        kept = (keys[np.append(True, keys[1:] ^ keys[:-1] > PLACES)] & PLACES).astype(np.int64)
         # One over the chance of being drawn at all, so that a cell that is always drawn adds no noise.
         weights = -1 / np.expm1(-1 / stands_for)
         weights = np.concatenate([np.ones(len(indices) - len(weights), weights.dtype), weights])

@@ -102,7 +102,7 @@ class Versions:
         await asyncio.sleep(SLOWEST_SAVE_BASE_S + self._bytes_a_host() / SLOWEST_SAVE_BYTES_PER_S)
         while True:
             slow = await self._view.laggards(
-                (m.SaveShards, m.ScoreBlock, m.CrossValidate, m.FitAfresh, Confirm)
+                (m.SaveShards, m.ScoreBlock, m.CrossValidate, m.FitAfresh, rank_scores.ScoreFolds, Confirm)
             )
             if slow or not self._overdue:
                 self._overdue = "saving a version is taking too long" + f": waiting for {some(slow)}" * bool(
