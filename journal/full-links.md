@@ -71,13 +71,15 @@ Its budgets had been earned before the links were capped, and closed connections
 
 Seconds until a client is told of the stall. The fault struck 5 s into the load, by `nft` or SIGSTOP. The promise is 5 s.
 
-| Fault | Rows through the mesh | Direct rows, whose handshakes then fill the four cores |
-|---|---|---|
-| A machine is cut off | 4.5 | 4.6 |
-| One node's port is | 3.9 | 5.9 |
-| A machine is paused | 3.3 | 5.9 |
-| Large packets to it are lost | 4.3 | 6.0, 6.7 |
-| Large packets from it are lost | | 4.4 |
+| Fault | Rows through the mesh | Direct rows | Direct rows, on twelve cores |
+|---|---|---|---|
+| A machine is cut off | 4.5 | 4.6 | |
+| One node's port is | 3.9 | 5.9 | 2.8 |
+| A machine is paused | 3.3 | 5.9 | 2.7 |
+| Large packets to it are lost | 4.3 | 6.0, 6.7 | 2.2, 3.4 |
+| Large packets from it are lost | | 4.4 | |
+
+With direct rows, 48 nodes' handshakes fill four cores at that moment, and the promise is missed. On twelve the links were 98% full. There the job takes 24.5 s at 50 ms, with 0 stalls, and its bytes need 18.2 s.
 
 ## Limits
 
