@@ -35,4 +35,4 @@ So 8 to 10% of real periods of over a week now need their names, and so does any
 A list of single dates for `--closed` would have made a year of working days 104 dates to type, so it takes weekdays and ranges, and the refusal prints them.
 A closed date that has rows is a day like any other. Counting it as none would misjudge a standing list of holidays with reduced service.
 
-**Limit.** A missing file is not noticed if its date has other rows, such as the last night's of the day before. The exporter's manifest shows that.
+**Limit.** A missing file is not noticed if other files have daytime rows of its date. [The last night's](bugs/a-missing-day-behind-a-night.md) no longer hide it. The exporter's manifest shows that.

@@ -41,3 +41,11 @@ and 2.6, 2.9 and 4.5 s against 2.8, 3.1 and 4.6 s for 15 million. That is 1 to 9
 
 **Limits.** With 12,000 stations the sample is thin: a new fare of old riders was counted in their old patterns. The misses above are counted as growth of the earlier patterns. Among real trips a thin pattern mends too little of an ordinary period's misfit.
 A part of a merged component that grows alone can be taken for a new pattern. In a large tensor, one near the threshold may be admitted by only some searchers, and is then set apart in part.
+
+## A second reading
+
+By a model that did not write the change. The grid test of tests/cli/test_changes.py had been given other data, **which weakened it**. On the old data, where half of a merged component doubles, 560 of 17,055 taps go to a new pattern and `after` is 4.8% low, on both grids and three seeds.
+Over six draws the worst component was 4.9 to 10.3% off the count without free components. Lowering `ALIKE` from 0.8 as far as 0.4 changed none of the six.
+A kind that doubles has the same taps as a new pattern of the same cards, which is to be set apart, so we left the rule. The old data are back: the old assertion as an expected failure, and a test that the grids agree.
+
+With 12,000 stations, 150,000 cards and four nodes, four planted patterns of 210,000 taps gave `unexplained` of 205,502 to 215,563, and moved no component by over 1.4%. An unchanged week gave 0.

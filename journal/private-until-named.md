@@ -52,3 +52,18 @@ The last two are the price of not guessing: a private mode of 70 stations looks 
 
 A warm start's list replaced the earlier one, so erasing card B brought back card A. Their hashes are now merged. An empty file used to lift the list; a week without erasures would have done that by accident, so now only a fresh fit does.
 A stripped result has no hashes, since ids can be guessed from them. It needs the whole list again, and nothing can check that it is whole, so the result notes that.
+
+## A second reading
+
+By a model that did not write the change. The adapted pages-1 differs only by `--public` on its first fit. That weakens nothing, and also tests that a warm start inherits the names.
+
+Is there a rule without patterns for analyst-3 and analyst-19? We found none that is worth its price.
+
+| Rule | Outcome |
+|---|---|
+| Any that looks at counts and not at spelling | analyst-19's telephone numbers are an ordinary week's 30 stops, renamed one for one. It must treat both alike. |
+| Take `line` from the public names | Passes that script, and the same numbers under `stop` are still shown |
+| Hide a label with under ten counts | Hides analyst-3's address, which has one row, but not one with ten. It also hides 15% of the stations in a week of the bike trips, and a stripped factor would lack their rows. |
+| Hide a mode that has a label with one count | Hides the stations in 44 of those 52 weeks |
+
+**Log links.** Three staff with 900 night taps at a depot, beside 400 cards, got a component under `poisson` and `gaussian`, which `strip` left out. Under `poisson-log` and `bernoulli-logit`, in fits of 8 s, it left none out, and the depot's row remained.

@@ -50,6 +50,29 @@ def test_new_taps_are_counted_in_the_earlier_patterns_on_any_grid(cluster, grid)
     assert [each.after for each in warm.summary.changes] == pytest.approx(counted(earlier, taps), rel=0.005)
 
 
+@pytest.fixture(scope="module")
+def half_doubled(earlier, cluster):
+    """One kind doubles, which rank 3 has merged with another. Gives the taps, and a summary for each grid."""
+    taps = week(1, shares=(2, 1, 0.3, 1)).replace({"station": {3: 99, 14: 15}})
+    return taps, [
+        fit(taps, warm_start=earlier, cluster=cluster, grid=grid).summary for grid in (None, [1, 2, 2])
+    ]
+
+
+def test_grids_agree_on_a_merged_component_and_lose_no_tap(half_doubled):
+    taps, summaries = half_doubled
+    first, second = ([*(each.after for each in own.changes), own.unexplained] for own in summaries)
+    assert first == pytest.approx(second, rel=0.005) and sum(first) == pytest.approx(len(taps))
+
+
+@pytest.mark.xfail(
+    strict=True, reason="some of the growth of a part of a component is taken for a new pattern"
+)
+def test_all_growth_of_a_part_of_a_component_is_counted_in_it(earlier, half_doubled):
+    taps, (summary, _) = half_doubled
+    assert [each.after for each in summary.changes] == pytest.approx(counted(earlier, taps), rel=0.005)
+
+
 def test_weights_that_were_not_counts_give_no_changes(cluster):
     warm = fit(week(0), warm_start=fit(week(0), 3, ridge=0.1, cluster=cluster), cluster=cluster)
     assert warm.summary.changes == [] and "not compared for <bdi>components" in warm.report().read_text()

@@ -4,8 +4,9 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from elastic_cp import CellsLeftOut, anomalies, fit
+from elastic_cp import CellsLeftOut, InputError, anomalies, fit
 from tests.cli.test_repeated_closures import HOURLY, exact_model, stations
+from tests.cli.travellers import BY_HOUR, later, taps
 from tests.client.test_anomalies import HOURS, STATIONS, week
 
 pytestmark = pytest.mark.filterwarnings("ignore::elastic_cp.CellsLeftOut")
@@ -84,3 +85,12 @@ def test_outages_in_daily_counts_are_found_beside_a_sunday_that_most_stations_la
     is_shut = (station < 10) & (day == 1) | (station % 5 < 3) & (day == 6)
     found = anomalies(result, rows[~is_shut], ["station", "weekday"], value_is="count")
     assert {int(each.labels["station"]) for each in found if each.labels["weekday"] == 1} == set(range(10))
+
+
+def test_a_baseline_of_cents_is_refused_beside_counts(cluster):
+    rows = taps(scale=0.2).assign(cents=275)
+    counts = fit(rows, 2, modes=BY_HOUR, cluster=cluster)
+    for kind, words in (("amount", "has amounts, and the input has counts"), (None, "--value-is")):
+        cents = fit(rows, 2, modes=BY_HOUR, value="cents", value_is=kind, cluster=cluster)
+        with pytest.raises(InputError, match=words):
+            anomalies(counts, later(rows), ["station", "weekday"], baselines=[cents])

@@ -81,3 +81,33 @@ def test_the_same_version_without_a_mode_is_another_result(cluster, tmp_path):
         with pytest.raises(InputError, match="overwritten"):
             read()
     assert not (result.path / "report.html").exists()
+
+
+@pytest.mark.parametrize("part", ["hour", "date"])
+def test_the_warm_starts_dates_stay_private_beside_a_public_period(cluster, tmp_path, part):
+    rows = taps(scale=0.2)
+    rows["born"] = rows["time"] - pd.to_timedelta(16_400 + rows["card"] % 5 * 14, "D")
+    rows["born"] -= pd.to_timedelta(rows["born"].dt.day_of_week, "D")
+    first = fit(rows, 2, modes=["card", "station", f"born:{part}"], cluster=cluster)
+    modes = ["card", "station", f"time:{part}"]
+    text = shared(fit(rows, warm_start=first, modes=modes, public=part, cluster=cluster), tmp_path)
+    assert first.summary.dates[0].year == 1980 and "2025-03-03" in text and "1980-" not in text
+
+
+def test_a_report_that_names_the_dates_gives_the_warm_starts_too(cluster, trips):
+    second = fit(later(trips), warm_start=fit(trips, 2, modes=BY_DATE, cluster=cluster), cluster=cluster)
+    assert "against Mon 2025-03-03" in text_of(second, public="date")
+
+
+@pytest.mark.parametrize(("loss", "visits"), [("gaussian", 0), ("poisson", 1)])
+def test_staff_who_were_only_in_the_warm_start_are_not_shared(cluster, tmp_path, loss, visits):
+    """With everybody's visits, the depot is as concentrated as 14 riders, though five have 60% of it."""
+    rides = [(card, f"S{stop}", 8, 3) for card in range(200) for stop in range(4)]
+    depot = [(card, "Depot", 3, visits if card < 200 else 60) for card in range(205)]
+    weeks = [
+        pd.DataFrame(rows, columns=["card", "station", "hour", "count"]) for rows in (rides + depot, rides)
+    ]
+    first = fit(weeks[0], 2, loss=loss, value="count", cluster=cluster)
+    assert "Depot" not in shared(
+        fit(weeks[1], warm_start=first, cluster=cluster).strip(tmp_path / "s"), tmp_path
+    )

@@ -120,3 +120,25 @@ def test_an_earlier_releases_job_is_not_refused():
 def test_closed_dates_that_cannot_be_spelled_out_are_refused(closed):
     with pytest.raises(InputError, match="--closed"):
         read(period(7), closed=[closed])
+
+
+@pytest.mark.parametrize(("nights", "words"), [([6], "1970-01-11"), ([13], "1970-01-18"), ([6, 13], "sun")])
+def test_a_date_with_only_the_end_of_the_last_night_is_refused_until_it_is_closed(nights, words):
+    own = period(14, **{f"d{day}": taps(0b111, 30) for day in nights})
+    span = {"since": date_of(MONDAY), "until": date_of(MONDAY + 13)}
+    with pytest.raises(InputError, match=f"no rows from 05:00 on Sunday .* --closed {words}$"):
+        read(own, **span)
+    assert len(read(own, **span, closed=[words]).days) == 14
+
+
+@pytest.mark.parametrize(
+    "own",
+    [
+        pytest.param(period(0, d0=taps(1, 1000), d1=taps(1, 30)), id="dates without times"),
+        pytest.param(period(2, d1=taps(0b11111, 900)), id="night buses"),
+        pytest.param(period(3, 10, d1=taps(0b100, 1)), id="so few rows that it may be chance"),
+        pytest.param(period(8, d0=taps(ALL_DAY - 0b1111, 970), d7=taps(0b1111, 30)), id="service days"),
+    ],
+)
+def test_other_dates_with_only_small_hours_are_accepted(own):
+    assert len(read(own, since=date_of(MONDAY), until=date_of(own[-1][0])).days) == len(own)

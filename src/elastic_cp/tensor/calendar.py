@@ -22,6 +22,10 @@ DAYS_A_WEEK, HOURS_A_DAY = len(DAY_NAMES), 24
 WORKDAYS = 5
 HOURS_A_WEEK = DAYS_A_WEEK * HOURS_A_DAY
 EPOCH = date(1970, 1, 1)
+MORNING = 5
+DAYTIME = sum(1 << hour for hour in range(MORNING, HOURS_A_DAY))
+THIN = 0.5
+"""A date with under this part of a usual one's amount may not be a whole day."""
 
 MOST_DATES = 100_000
 _DATE = re.compile(r"(\d{4}-\d\d-\d\d|(19|20)\d{6})([ T]00:00:00(\.0+)?)?")
@@ -107,6 +111,12 @@ def joined_hours(days: Iterable[tuple[int, Day]]) -> DayHours:
         known = joined.get(day, Day(0, 0, 0))
         joined[day] = Day(known.hours | own.hours, known.rows + own.rows, known.amount + own.amount)
     return tuple(sorted(joined.items()))
+
+
+def ends_make_one_day(days: DayHours) -> bool:
+    opening, closing, length = days[0][1].hours, days[-1][1].hours, days[-1][0] - days[0][0]
+    runs_on = len(days) > 1 and days[-2][0] == days[-1][0] - 1
+    return runs_on and not length % DAYS_A_WEEK and opening != closing and closing < 2 * (opening & -opening)
 
 
 def weekday_bounds(days: Iterable[int], slight: Iterable[int], partial: Iterable[int]) -> WeekdayBounds:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from datetime import date, timedelta
+from itertools import pairwise
 
 import numpy as np
 
@@ -9,11 +10,15 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.calendar import (
     DAY_NAMES,
+    DAYTIME,
+    MORNING,
+    THIN,
     WEEKDAYS,
     DayHours,
     are_months,
     date_of,
     day_of,
+    ends_make_one_day,
     weekdays_of,
 )
 from elastic_cp.tensor.source import InputOptions
@@ -21,6 +26,8 @@ from elastic_cp.tensor.source import InputOptions
 MOST_CLOSED = 5000
 """They are kept in the job's record."""
 MOST_NAMED = 40
+LEAST_ROWS = 50
+"""Beside a date with fewer, another may lack its daytime by chance."""
 _RANGE = ".."
 
 
@@ -61,11 +68,22 @@ def absent_days(days: DayHours, options: InputOptions, first: int, last: int) ->
     return np.setdiff1d(np.arange(first, last + 1), known)
 
 
+def _without_last_nights(days: DayHours) -> DayHours:
+    """A day's file often runs past midnight, which says nothing for the next day's."""
+    nights = {
+        day
+        for (eve, before), (day, own) in pairwise(days[:-1] if days and ends_make_one_day(days) else days)
+        if eve == day - 1 and before.hours & DAYTIME and before.rows >= LEAST_ROWS
+        if not own.hours & DAYTIME and own.amount < THIN * before.amount
+    }
+    return tuple((day, own) for day, own in days if day not in nights)
+
+
 def missing_days(days: DayHours, options: InputOptions) -> list[int]:
     """Those that the input is refused for. Where dates stand for months, only one in each month is due."""
     if not (options.since and options.until) or options.reader_edition < 6:
         return []
-    absent = absent_days(days, options, day_of(options.since), day_of(options.until))
+    absent = absent_days(_without_last_nights(days), options, day_of(options.since), day_of(options.until))
     if are_months(day for day, _ in days):
         following = (absent + (date_of(days[0][0]).day > 1)).astype("datetime64[D]")
         absent = absent[following.astype("datetime64[M]") == following]
@@ -78,10 +96,12 @@ def require_dates(days: DayHours, options: InputOptions) -> None:
         return
     first = date_of(missing[0])
     more = f" and {len(missing) - 1:,} more of the dates" if len(missing) > 1 else ", which is"
-    words = _words(np.union1d(missing, [*map(day_of, options.closed or ())]).astype(int), days)
+    closed = np.union1d(missing, [*map(day_of, options.closed or ())]).astype(int)
+    words = _words(closed, _without_last_nights(days))
+    when = "" if dict(days).keys().isdisjoint(missing) else f" from {MORNING:02}:00"
     raise InputError(
-        f"the input has no rows on {DAY_NAMES[first.weekday()]} {first}{more} between --since and --until; "
-        "add the missing files or name another period, or if there rightly are none, "
+        f"the input has no rows{when} on {DAY_NAMES[first.weekday()]} {first}{more} between "
+        "--since and --until; add the missing files or name another period, or if there rightly are none, "
         f"say --closed {','.join(words[:MOST_NAMED])}{',...' * (len(words) > MOST_NAMED)}"
     )
 

@@ -16,25 +16,24 @@ import numpy as np
 
 from elastic_cp.tensor.calendar import (
     DAYS_A_WEEK,
-    HOURS_A_DAY,
+    DAYTIME,
+    THIN,
     WORKDAYS,
     Day,
     DayHours,
     WeekdayHours,
     day_of,
+    ends_make_one_day,
     joined_hours,
     weekday_of,
 )
 from elastic_cp.tensor.closed_dates import absent_days, require_dates
 from elastic_cp.tensor.source import InputOptions
 
-THIN = 0.5
-"""Of what is usual on its weekday."""
 QUIET = 0.05
 """Of the busiest weekday. A weekday with less may have only stray rows, so it does not mark an end."""
 LEAST_HOURS_CUT, LEAST_ROWS_CUT = 3, 50
 """The rows are those that the hours would have had, at the day's own rate."""
-_DAYTIME = sum(1 << hour for hour in range(5, HOURS_A_DAY))
 
 
 class Period(NamedTuple):
@@ -56,7 +55,7 @@ def checked_period(days: DayHours, options: InputOptions) -> Period:
 def period_of(days: DayHours, options: InputOptions) -> Period:
     if not days:
         return Period()
-    slight = (days[-1][0],) if _ends_make_one_day(days) else ()
+    slight = (days[-1][0],) if ends_make_one_day(days) else ()
     dates = dict(joined_hours((days[0][0] if day in slight else day, own) for day, own in days))
     usual = [_usual([own.amount for own in _on(dates, [weekday])]) for weekday in range(DAYS_A_WEEK)]
     thin = {day for day, own in dates.items() if own.amount < THIN * usual[weekday_of(day)]}
@@ -85,16 +84,10 @@ def period_of(days: DayHours, options: InputOptions) -> Period:
 
 def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:
     """Within their only date. Short service looks the same, unless the `other` period has none."""
-    usual = [hours for hours, _ in other] or [_DAYTIME] * DAYS_A_WEEK
+    usual = [hours for hours, _ in other] or [DAYTIME] * DAYS_A_WEEK
     return [
         day for day, (_, lacking) in enumerate(own) if (lacking & usual[day]).bit_count() >= LEAST_HOURS_CUT
     ]
-
-
-def _ends_make_one_day(days: DayHours) -> bool:
-    opening, closing, length = days[0][1].hours, days[-1][1].hours, days[-1][0] - days[0][0]
-    runs_on = len(days) > 1 and days[-2][0] == days[-1][0] - 1
-    return runs_on and not length % DAYS_A_WEEK and opening != closing and closing < 2 * (opening & -opening)
 
 
 def _on(dates: dict[int, Day], weekdays: Iterable[int]) -> list[Day]:
@@ -110,10 +103,10 @@ def _usual(amounts: list[float]) -> float:
 
 def _cut_hours(day: Day, beyond: int, others: list[Day]) -> int:
     """Those that it lacks and all `others` have. Nights and a quiet day's last hours are empty by chance."""
-    lacking = beyond & _DAYTIME & _in_all(others)
+    lacking = beyond & DAYTIME & _in_all(others)
     hours = lacking.bit_count()
     is_cut = hours >= LEAST_HOURS_CUT and hours * day.rows >= LEAST_ROWS_CUT * day.hours.bit_count()
-    return lacking if is_cut and (day.hours & _DAYTIME).bit_count() > 1 else 0
+    return lacking if is_cut and (day.hours & DAYTIME).bit_count() > 1 else 0
 
 
 def _in_all(days: list[Day]) -> int:

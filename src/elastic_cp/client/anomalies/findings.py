@@ -14,7 +14,7 @@ from elastic_cp.client.anomalies.lengths import length_ratio
 from elastic_cp.client.anomalies.periods import Axis, Period, calendar_scales, counted, modelled
 from elastic_cp.client.anomalies.question import WEEKDAY, Question
 from elastic_cp.client.anomalies.scores import CLOSED, LEAST_DAY_SCORE
-from elastic_cp.client.anomalies.units import common_unit, label_units
+from elastic_cp.client.anomalies.units import common_unit, label_units, require_like_value
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates
 from elastic_cp.errors import InputError
@@ -47,6 +47,8 @@ def findings(
     """Worst first. `inputs` has the margin of each result's own input, where that could be read."""
     if not margin.sums.any():
         raise InputError("the input has no entries")
+    for baseline in results[1:]:
+        require_like_value(baseline, options)
     clock, labels = asked.clock, (each.to_arrow() for each in margin.labels)
     axes = [Axis.of(results[0], mode, seen) for mode, seen in zip(asked.modes, labels, strict=False)]
     unit = common_unit(margin)

@@ -6,9 +6,11 @@ A sum of random amounts varies as a Poisson count of events does that are each w
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.client.anomalies.closures import dispersion
 from elastic_cp.client.anomalies.periods import Axis, cells_of
+from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.margins import Margin
@@ -25,6 +27,20 @@ def require_kind_of_value(options: InputOptions) -> None:
         raise InputError(
             f"anomalies must know what the value {options.value!r} is: say --value-is count if it counts "
             "events, such as taps, or --value-is amount if it measures them, as cents or seconds do"
+        )
+
+
+def require_like_value(baseline: ResultFolder, options: InputOptions) -> None:
+    """Columns may be named otherwise, but no median can be taken of counts and amounts."""
+    own, wanted = baseline.summary.reading(), options.value_is or "count"
+    if own.value == options.value:
+        return
+    require_kind_of_value(replace(own, value_is=own.value_is or options.value_is))
+    kind = own.value_is or ("count" if (own.value or "count").lower() == "count" else wanted)
+    if kind != wanted:
+        raise InputError(
+            f"{baseline.location} has {kind}s, and the input has {wanted}s; "
+            "give a --baseline that was fitted to the same value"
         )
 
 

@@ -13,7 +13,7 @@ from elastic_cp.client.results.hidden import why_hidden
 from elastic_cp.client.results.modes import time_of
 from elastic_cp.client.results.names import is_among
 from elastic_cp.client.results.privacy import is_public_by_name
-from elastic_cp.client.results.spread import HEAVY_SHARE
+from elastic_cp.client.results.spread import HEAVY_SHARE, spread_of
 from elastic_cp.client.results.summary import Spread
 
 HANDFUL = 10
@@ -57,6 +57,19 @@ def handfuls(result: ResultFolder, spreads: Mapping[str, Spread], weights: Seque
         if not is_all and (mode == people[0] or 2 * sizes[few].sum() < sizes.sum()):
             found |= dict.fromkeys(few, mode)
     return dict(sorted(found.items()))
+
+
+def spreads_to_keep(result: ResultFolder) -> dict[str, Spread]:
+    """What `handfuls` needs of a warm start. A factor is read only where the summary leaves a doubt.
+
+    If a handful have half of a component, it is more concentrated than four handfuls of equal labels.
+    """
+    spreads = dict(result.summary.spread)
+    for mode in maybe_people(result):
+        is_in_doubt = mode not in spreads or any(0 < each < 4 * HANDFUL for each in spreads[mode].effective)
+        if is_in_doubt and (found := spread_of(result, mode)):
+            spreads[mode] = found
+    return {mode: Spread(own.effective, heavy=own.heavy) for mode, own in spreads.items()}
 
 
 def _is_short(result: ResultFolder, mode: str) -> bool:

@@ -12,6 +12,7 @@ from elastic_cp.client.results.changes import with_own_calendar
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.hidden import hidden_modes
+from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.people import handfuls
 from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.spread import spread_of
@@ -26,11 +27,13 @@ def strip(result: ResultFolder, out: str | os.PathLike[str], omit: list[str], ov
     """Only what is known to be harmless is copied: not a report, which may show any mode."""
     summary, few = _shared(result, hidden_modes(result, omit))
     columns = [name for number, name in enumerate(result.components) if number not in few]
-    has_lost_origin = result.summary.warm_start and not summary.warm_start
+    origin, kept = result.summary.warm_start, summary.warm_start
+    has_lost_origin, has_lost_dates = origin and not kept, origin and kept and origin.dates != kept.dates
     with staged(out, overwrite) as staging:
         for mode in (mode for mode in result.modes if mode not in summary.omitted_modes):
             result.stored(mode).labels()  # Refuses a damaged factor.
-            earlier = [] if few or has_lost_origin else [previous_file(result.path, mode)]
+            is_withheld = few or has_lost_origin or (has_lost_dates and is_of_dates(result, mode))
+            earlier = [] if is_withheld else [previous_file(result.path, mode)]
             for path in filter(Path.exists, [*result.files(mode), *earlier]):
                 _copy(path, staging / "result" / path.relative_to(result.path), columns if few else None)
         result.check_unchanged()

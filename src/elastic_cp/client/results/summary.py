@@ -121,6 +121,8 @@ class Origin(msgspec.Struct, frozen=True):
     spread: dict[str, Spread] = {}
     weekday_hours: WeekdayHours = ()
     weekday_bounds: WeekdayBounds = ()
+    privately_dated_by: list[str] = []
+    """The modes, as `--modes` had them, that `--public` must name before `dates` are shown."""
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -243,21 +245,25 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def made_from(self, mode: str) -> tuple[str, Time | None]:
         return self.names.made_from(mode)
 
-    def without_dates_of(self, modes: Collection[str]) -> "Summary":
-        """`dates` are those of one mode's column. They go with that mode, and where they are private."""
-
+    @property
+    def date_sources(self) -> list[str]:
         def may_give(mode: str) -> bool:
             """Format 1 does not say which. A mode of dates has as many labels as there are dates."""
             has_as_many = self.shape[self.modes.index(mode)] == len(self.dates)
             return mode == self.dated_by if self.dated_by else has_as_many or bool(self.made_from(mode)[1])
 
-        sources = list(filter(may_give, self.modes))
+        return list(filter(may_give, self.modes))
+
+    def without_dates_of(self, modes: Collection[str]) -> "Summary":
+        """`dates` are those of one mode's column. They go with that mode, and where they are private."""
+        sources, origin = self.date_sources, self.warm_start and replace(self.warm_start, dates=[])
         is_kept = set(modes).isdisjoint(sources)
         if is_kept and all(shows_dates(self.names, mode, self.dates, self.public) for mode in sources):
-            return self
+            needed = set(self.warm_start.privately_dated_by if self.warm_start else ())
+            are_named = needed.issubset(map(self.names.asked_as, self.public))
+            return self if are_named else replace(self, warm_start=origin)
         declared = dict.fromkeys(self.options.keys() & {"since", "until", "closed"})
         summary = replace(self, dates=[], slight_dates=[], options=self.options | declared)
-        origin = self.warm_start and replace(self.warm_start, dates=[])
         if is_kept:
             # The mode's rows cannot be compared without the number of each weekday, which names no date.
             return replace(
