@@ -3,12 +3,20 @@
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.calendar import HOURS_A_DAY, Day, DayHours
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Batch
 
 QUARTER_S = 900
 _QUARTERS_AN_HOUR = 4
+
+
+def in_quarters(seconds: Array) -> tuple[Array, Array]:
+    """Each time's quarter of an hour, counted from 1970, and its second within that."""
+    quarters, rest = np.empty(len(seconds), np.int32), np.empty(len(seconds), np.uint16)
+    call("columns_split_times", seconds.astype(np.int64, copy=False), len(seconds), quarters, rest)
+    return quarters, rest
 
 
 def hours_of_batch(batch: Batch) -> DayHours:

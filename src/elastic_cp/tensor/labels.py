@@ -177,6 +177,20 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         return codes, firsts[: distinct[0]]
 
 
+def used_codes(codes: Array, count: int) -> Array:
+    """For each number below `count`, whether it is among the codes, which have 32 bits."""
+    call("columns_mark_codes", codes, len(codes), used := np.zeros(count, np.bool_), count)
+    return used
+
+
+def recoded(codes: Array, new_codes: Array) -> Array:
+    """`new_codes[codes]`, for 32 bits each. NumPy would first widen the codes."""
+    call(
+        "columns_recode", codes, len(codes), new_codes, len(new_codes), out := np.empty(len(codes), np.int32)
+    )
+    return out
+
+
 def row_hashes(columns: Sequence[pa.Array]) -> Array:
     """uint64, of the labels of one or more columns together."""
     hashes = np.zeros(len(columns[0]), np.uint64)

@@ -6,7 +6,6 @@ pair are the mode's distinct labels searched. `07` and `7` side by side are two 
 
 from collections.abc import Iterable, Sequence
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -17,9 +16,9 @@ from elastic_cp.tensor.source import Mode, Numerals, Seen
 from elastic_cp.tensor.spellings import (
     COMMA_AND_ZEROS,
     TWO_SPELLINGS,
-    first_bytes,
     fractions_in,
     holds_byte,
+    numeral_lengths,
     words_of,
 )
 
@@ -29,21 +28,13 @@ _IDLE_FRACTION = rf"^(-?[0-9]+\.[0-9]*[1-9])0+$|{COMMA_AND_ZEROS}"
 
 def signs_in(mode: Mode, column: pa.Array) -> Numerals | None:
     words = words_of(column)
-    firsts = first_bytes(words)
-    numeric, idle = firsts - np.uint8(ord("0")) <= 9, any(label[-1] == "0" for label in fractions_in(words))
-    idle = idle or (
+    idle = any(label[-1] == "0" for label in fractions_in(words)) or (
         holds_byte(words, b",") and pc.any(pc.match_substring_regex(words, COMMA_AND_ZEROS)).as_py()
     )
-    if not numeric.any():
-        return Numerals(mode.name, idle_fractions=True) if idle else None
-    lengths = as_numpy(pc.binary_length(words))
-    shortest = int(lengths.min() if numeric.all() else lengths[numeric].min())
-    zeros = (firsts == ord("0")) & (lengths > 1)
-    padded = words.filter(as_arrow(zeros)) if zeros.any() else words[:0]
-    longest = int(lengths[zeros][as_numpy(pc.ascii_is_decimal(padded))].max(initial=0))
-    near = (
-        pc.unique(words.filter(as_arrow(numeric & (lengths <= longest)))) if shortest < longest else words[:0]
-    )
+    shortest, longest = numeral_lengths(words)
+    if shortest >= longest:
+        return Numerals(mode.name, shortest, longest, idle) if shortest or idle else None
+    near = pc.unique(words.filter(as_arrow(as_numpy(pc.binary_length(words)) <= longest)))
     near = near.filter(pc.ascii_is_decimal(near))
     return Numerals(mode.name, shortest, longest, idle, len(pc.unique(pc.ascii_ltrim(near, "0"))) < len(near))
 

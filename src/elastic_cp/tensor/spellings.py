@@ -10,8 +10,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from elastic_cp.libraries import address
 from elastic_cp.tensor import float_ids
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
+from elastic_cp.tensor.bindings import call
 
 TWO_SPELLINGS = "may be the same ids; write them alike, or say --exact-labels to keep them apart"
 _WITH_FRACTION = r"^-?[0-9]+\.[0-9]*[1-9]0*$"
@@ -144,7 +146,8 @@ def words_of(column: pa.Array) -> pa.Array:
 
 
 def holds_byte(texts: pa.Array, byte: bytes) -> bool:
-    return bool((_bytes(texts) == ord(byte)).any())
+    text = _bytes(texts)
+    return bool(text.min(initial=127) <= ord(byte) and (text == ord(byte)).any())
 
 
 def first_bytes(texts: pa.Array) -> np.ndarray:
@@ -155,6 +158,15 @@ def first_bytes(texts: pa.Array) -> np.ndarray:
     firsts: np.ndarray = text.take(np.subtract(offsets[:-1], offsets[0], dtype=np.intp), mode="clip")
     firsts *= offsets[1:] > offsets[:-1]
     return firsts
+
+
+def numeral_lengths(texts: pa.Array) -> tuple[int, int]:
+    """Of the shortest text that begins with a digit, and of the longest number with an idle zero; or 0."""
+    lengths = np.zeros(2, np.int64)
+    if len(text := _bytes(texts)):
+        offsets = _offsets(texts)
+        call("columns_find_numerals", offsets, address(text) - int(offsets[0]), len(texts), lengths)
+    return int(lengths[0]), int(lengths[1])
 
 
 def among(texts: pa.Array, words: Sequence[str]) -> np.ndarray:

@@ -71,7 +71,10 @@ class _Native(ctypes.Structure):
         ("uses", ctypes.c_int64 * MOST_FIELDS),
         *((name, ctypes.c_int64 * MOST_MODES) for name in ("mode_fields", "sizes")),
         *((name, ctypes.c_void_p * MOST_MODES) for name in ("rows_by_code", "margins", "has_zeros")),
-        *((name, ctypes.c_void_p) for name in ("slice_ends", "indices", "values", "dated_rows")),
+        *(
+            (name, ctypes.c_void_p)
+            for name in ("slice_ends", "indices", "values", "dated_ones", "dated_rows")
+        ),
         *((name, ctypes.c_void_p) for name in ("dated_amounts", "rows_with_equals", "shares_rows")),
         ("superseded_rows", ctypes.c_void_p),
         *_integers("value_type", "count", "repeats", "equal_rows", "superseded", "void_rows"),
@@ -156,8 +159,8 @@ class BlockOpener(_Opener):
             native.dated_field = field = form.field_of(dated)
             native.uses[field] = native.uses[field] or _CARRIED
             self._quarters = labels_of(field).values
-        self._dated = np.zeros(len(self._quarters), np.int64), np.zeros(len(self._quarters))
-        native.dated_rows, native.dated_amounts = map(address, self._dated)
+        self._dated = [np.zeros(len(self._quarters), kind) for kind in (np.int64, np.int64, np.float64)]
+        native.dated_ones, native.dated_rows, native.dated_amounts = map(address, self._dated)
 
     def open(self, tiles: Sequence[Tile]) -> None:
         labels, slices = _in_hash_order(Labels.concatenate([tile.labels for tile in tiles]))
@@ -191,7 +194,8 @@ class BlockOpener(_Opener):
 
         totals = Totals(native.count, native.total, native.absolute, native.squares, native.largest)
         equals = Equals.by_piece(native.equal_rows, self._with_equals, self._shares)
-        hours = hours_of_quarters(self._quarters, *self._dated)
+        ones, others, amounts = self._dated
+        hours = hours_of_quarters(self._quarters, ones + others, ones + amounts)
         tally = Tally(native.repeats, native.superseded, native.void_rows, equals, hours)
         return Opened(block, totals, tally, self._rows, labels, margins)
 

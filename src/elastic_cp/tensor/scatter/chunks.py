@@ -11,10 +11,10 @@ import pyarrow.compute as pc
 
 from elastic_cp.libraries import plain
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, text_array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.hours import QUARTER_S
-from elastic_cp.tensor.labels import Labels, row_hashes
+from elastic_cp.tensor.hours import in_quarters
+from elastic_cp.tensor.labels import Labels, recoded, row_hashes
 from elastic_cp.tensor.scatter.ids import integer_ids, text_ids
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.scatter.row_format import Field, RowFormat, Settling
@@ -26,6 +26,8 @@ Chunk: TypeAlias = np.ndarray
 """uint8: segments, one after another."""
 
 _TRIAL_LABELS = 1 << 15
+_TRIAL_NEIGHBOURS, _SINGLE_SHARE = 1 << 11, 0.9
+"""If so many of a batch's first ids differ from their neighbour, groups are not worth looking for."""
 
 
 class _Rows(NamedTuple):
@@ -103,35 +105,48 @@ def _grouped(rows: _Rows, form: RowFormat) -> Groups:
 
     others = [mode for mode, parts in enumerate(grid.counts) if parts > 1 and mode != grid.slice_mode]
     by_others = sum(map(blocks_by, others)) if others else None
-    numbers, texts = _ids(batch, form)
-    ids, lengths, found = np.empty(count, np.int64), np.empty(count, np.uint32), np.zeros(1, np.int64)
-    call("scatter_group", numbers, numbers.itemsize, by_others, count, ids, lengths, found)
-    ids, lengths = ids[: found[0]], lengths[: found[0]]
+    ids, texts, lengths = _groups(batch, form, by_others if isinstance(by_others, np.ndarray) else None)
     if texts is None:
+        assert ids is not None
         head, blocks = [Column(), *integer_ids(ids)], grid.parts(grid.slice_mode, Labels(ids))
     else:
         fields, hashes = text_ids(texts, ids)
         if grid.bounds is None:
             blocks = grid.parts_by_hash(grid.slice_mode, hashes)
         else:
-            blocks = grid.parts(grid.slice_mode, texts).take(ids)
+            blocks = grid.parts(grid.slice_mode, texts)[slice(None) if ids is None else ids]
         buckets = hashes.view(np.uint16)[3::4] >> (16 - form.bucket_bits) if form.bucket_bits else 0
         head = [Column(buckets), *fields]
     if isinstance(by_others, np.ndarray):
-        blocks = blocks * math.prod(grid.counts[grid.slice_mode + 1 :]) + by_others[: len(ids)]
+        blocks = blocks * math.prod(grid.counts[grid.slice_mode + 1 :]) + by_others[: len(lengths)]
     return Groups([Column(lengths), *head, *_body(rows, form)], lengths, blocks)
 
 
-def _ids(batch: Batch, form: RowFormat) -> tuple[Array, Labels | None]:
-    """Integers, or places in a list of texts. Equal neighbours have equal numbers."""
+def _groups(batch: Batch, form: RowFormat, parts: Array | None) -> tuple[Array | None, Labels | None, Array]:
+    """Their ids, the texts if those are places in a list, and their lengths. Without ids, each text is one.
+
+    `parts` has a number for each row, at whose changes groups end too. Afterwards it has one for each group.
+    """
+    count, texts = len(batch.values), None
     if form.is_of_keys:
-        return row_hashes(batch.keys) >> (64 - form.key_slice_bits), None
-    column = batch.labels[form.grid.slice_mode]
-    if pa.types.is_dictionary(column.type) or pa.types.is_integer(column.type):
-        return _numbered(column)
-    texts, firsts = Labels.from_arrow(column), np.empty(len(column), np.uint32)
-    call("ids_find_runs", texts.pointer(), firsts)
-    return firsts, texts
+        numbers = row_hashes(batch.keys) >> (64 - form.key_slice_bits)
+    elif is_text((column := batch.labels[form.grid.slice_mode]).type):
+        texts = Labels.from_arrow(column)
+        trial = _runs(texts.slice(0, min(count, _TRIAL_NEIGHBOURS)))
+        if np.count_nonzero(np.diff(trial)) > _SINGLE_SHARE * len(trial):
+            return None, texts, np.ones(count, np.uint32)
+        numbers = _runs(texts)
+    else:
+        numbers, texts = _numbered(column)
+    ids, lengths, found = np.empty(count, np.int64), np.empty(count, np.uint32), np.zeros(1, np.int64)
+    call("scatter_group", numbers, numbers.itemsize, parts, count, ids, lengths, found)
+    return ids[: found[0]], texts, lengths[: found[0]]
+
+
+def _runs(texts: Labels) -> Array:
+    """Equal neighbours get the position of the first of them."""
+    call("ids_find_runs", texts.pointer(), firsts := np.empty(len(texts), np.uint32))
+    return firsts
 
 
 def _numbered(column: pa.Array) -> tuple[Array, Labels | None]:
@@ -159,14 +174,14 @@ def _body(rows: _Rows, form: RowFormat) -> Iterator[Column]:
         if field.mode is not None and field.role == "label":
             yield _label_column(batch.labels[field.mode], field, form)
         elif field.mode is not None and field.role == "quarter":
-            seconds = batch.seconds[form.schema.modes[field.mode].name]
-            yield Column(quarters := (seconds // QUARTER_S).astype(np.int32))
+            quarters, seconds = in_quarters(batch.seconds[form.schema.modes[field.mode].name])
+            yield Column(quarters)
         elif field.role == "second":
-            yield Column(seconds.astype(np.uint16) - quarters.astype(np.uint16) * QUARTER_S)
+            yield Column(seconds)
     for at in form.key_columns("integer"):
         yield Column(_numbered(batch.keys[at])[0])
     if columns := [decoded(batch.keys[at]) for at in form.key_columns("text")]:
-        yield from text_ids(Labels.from_arrow(_joined(columns)), np.arange(len(batch.values)))[0]
+        yield from text_ids(Labels.from_arrow(_joined(columns)))[0]
 
 
 def _label_column(column: pa.Array, field: Field, form: RowFormat) -> Column:
@@ -176,7 +191,7 @@ def _label_column(column: pa.Array, field: Field, form: RowFormat) -> Column:
     places = texts.positions_in(vocabulary).astype(np.int32)
     unknown = np.flatnonzero(places < 0)
     places[unknown] = known + np.arange(len(unknown))
-    return Column(places.take(numbers), texts.take(unknown), known)
+    return Column(recoded(numbers, places), texts.take(unknown), known)
 
 
 def _joined(texts: Sequence[pa.Array]) -> pa.Array:

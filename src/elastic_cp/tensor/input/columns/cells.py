@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text, text_array
 from elastic_cp.tensor.float_ids import DIGITS_OF_C, ROUNDED, SPOILT, WITH_EXPONENT
+from elastic_cp.tensor.labels import recoded, used_codes
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.spellings import (
     TWO_SPELLINGS,
@@ -145,12 +146,12 @@ def hex_digits(column: pa.Array) -> pa.Array:
 def text_labels(column: pa.Array, *, hexadecimal: bool = False) -> pa.Array:
     """Strings, or a dictionary of strings that are all in use."""
     if pa.types.is_dictionary(column.type) and is_text(column.type.value_type) and not hexadecimal:
-        codes = as_numpy(column.indices)
-        used = np.bincount(codes, minlength=len(column.dictionary)) > 0
+        codes = as_numpy(column.indices).astype(np.int32, copy=False)
+        used = used_codes(codes, len(column.dictionary))
         words = column.dictionary.cast(pa.string())
         if not used.all():
-            codes, words = (np.cumsum(used, dtype=np.int32) - 1)[codes], words.filter(as_arrow(used))
-        return pa.DictionaryArray.from_arrays(as_arrow(codes.astype(np.int32, copy=False)), words, safe=False)
+            codes, words = recoded(codes, np.cumsum(used, dtype=np.int32) - 1), words.filter(as_arrow(used))
+        return pa.DictionaryArray.from_arrays(as_arrow(codes), words, safe=False)
     column = decoded(column)
     if pa.types.is_floating(column.type):
         column = integer_labels(column)

@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
+from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.input.columns import time_spellings as spellings
 from elastic_cp.tensor.input.columns.cells import BadCell, bad_cell, refuse, values
 from elastic_cp.tensor.input.columns.time_spellings import (
@@ -31,7 +32,6 @@ TIME_PARTS = {"hour-of-week": 168, "hour": 24, "weekday": 7, "date": None}
 _HOUR_S, DAY_S = 3600, 86400
 _TICKS_A_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
-_EPOCH_WEEKDAY = 3
 _DAYS_ALLOWED = range((date(2, 1, 1) - _EPOCH.date()).days, (date(9999, 1, 1) - _EPOCH.date()).days)
 
 _FEWEST_TIMES = 10
@@ -112,9 +112,10 @@ def time_labels(seconds: np.ndarray, part: str) -> pa.Array:
         return pa.DictionaryArray.from_arrays(
             coded.indices, coded.dictionary.view(pa.date32()).cast(pa.string())
         )
-    hours = seconds // _HOUR_S + 24 * _EPOCH_WEEKDAY
-    period = 24 if part == "hour" else 168
-    hours -= hours // period * period  # NumPy's % is several times slower than its //.
+    hours = np.empty(len(seconds), np.int32)
+    call("columns_hours_of_week", seconds.astype(np.int64, copy=False), len(seconds), hours)
+    if part == "hour":
+        hours -= hours // 24 * 24  # NumPy's % is several times slower than its //.
     return as_arrow(hours // 24 if part == "weekday" else hours)
 
 

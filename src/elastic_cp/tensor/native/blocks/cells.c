@@ -138,12 +138,33 @@ INLINE void sum_repeats(Opening *opening, const Layout *layout, const uint64_t *
     opening->repeats += repeats;
 }
 
+/* The same for counts above 0, without a branch for each row. */
+INLINE void sum_counts(Opening *opening, const Layout *layout, const uint64_t *keys, int64_t rows, int words) {
+    Place place = layout->fields[VALUE];
+    uint64_t cell = layout->cell_masks[0], strip[STRIP];
+    int64_t sum = 0, count = 0, before = opening->count;
+    double values[STRIP];
+    for (int64_t i = 0; i < rows; i++, keys += words) {
+        int64_t is_last = i + 1 == rows || (keys[0] ^ keys[words]) & cell;
+        strip[count] = keys[0];
+        values[count] = sum += field_in(keys, place);
+        sum &= is_last - 1;
+        if ((count += is_last) < STRIP) continue;
+        write_strip(opening, layout, strip, values, count, 1);
+        count = 0;
+    }
+    write_strip(opening, layout, strip, values, count, 1);
+    opening->repeats += rows - (opening->count - before);
+}
+
 INLINE void write_cells_of(Opening *opening, const Layout *layout, const uint64_t *keys, int64_t rows, int words) {
     Place place = layout->fields[VALUE];
     int type = layout->value_type;
     uint64_t needs_sums = 0, magnitude = low_bits(8 * type - (type >= FLOAT32)), cell = layout->cell_masks[0];
     for (int64_t i = 1; i < rows; i++) needs_sums |= !((keys[i * words] ^ keys[(i - 1) * words]) & cell);
     for (int64_t i = 0; !place.base && i < rows; i++) needs_sums |= !(field_in(keys + i * words, place) & magnitude);
+    if (needs_sums && place.base && !opening->binary && !layout->cell_masks[1])
+        return sum_counts(opening, layout, keys, rows, words);
     if (needs_sums || opening->binary) return sum_repeats(opening, layout, keys, rows, words);
     for (int64_t start = 0; start < rows; start += STRIP, keys += STRIP * words) {
         int count = smaller(STRIP, rows - start);

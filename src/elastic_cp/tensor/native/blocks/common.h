@@ -74,10 +74,12 @@ INLINE bool same_text(Text a, Text b) {
     return !differs;
 }
 
+#define LENGTH_FACTOR 0xd6e8feb86659fd93
+
 INLINE uint64_t hash_text(Text text) {
     const uint8_t *bytes = text.bytes;
     size_t length = text.length;
-    uint64_t hash = length * 0xd6e8feb86659fd93, last = 0;
+    uint64_t hash = length * LENGTH_FACTOR, last = 0;
     if (length >= 8) {
         for (size_t at = 0; at + 8 < length; at += 8) hash = hash_integer(hash ^ load(bytes + at, 8));
         last = load(bytes + length - 8, 8);

@@ -16,47 +16,96 @@ INLINE uint64_t letters_of(uint64_t digits, int alphabet) {
     return digits + EACH_BYTE('0') + above_nine * ((alphabet == UPPER_HEX ? 'A' : 'a') - '0' - 10);
 }
 
-/* Eight bytes from `at` on, filled up with `filling`. */
-INLINE uint64_t word_at(Text text, size_t at, uint64_t filling) {
-    if (at + 8 <= text.length) return load(text.bytes + at, 8);
-    if (at >= text.length) return filling;
-    int bits = 8 * (text.length - at);
-    uint64_t rest = 0;
-    if (text.length >= 8)
-        rest = load(text.bytes + text.length - 8, 8) >> (64 - bits);
-    else
-        for (size_t i = 0; i < text.length; i++) rest |= (uint64_t)text.bytes[i] << 8 * i;
-    return rest | filling << bits;
+/* Texts of up to LONGEST_ID bytes, by word, so that vector instructions work on all at once. */
+typedef struct {
+    int count, words;
+    uint64_t lengths[STRIP], letters[2 * ID_WORDS][STRIP]; /* filled up with zeros */
+    uint64_t endings[STRIP];                               /* the last eight bytes, if there are as many */
+} Strip;
+
+INLINE uint64_t mask_of(int64_t bytes) { return bytes >= 8 ? UINT64_MAX : ((uint64_t)1 << 8 * larger(bytes, 0)) - 1; }
+
+/* A longer text counts as an empty one. Returns whether there was any. */
+INLINE bool fill(Strip *restrict strip, const Labels *labels, const int64_t *chosen, int64_t first) {
+    int64_t starts[STRIP], longest = 0, end = labels->values[labels->count], last_start = 0, is_long = 0;
+    for (int i = 0; i < strip->count; i++) {
+        int64_t at = chosen ? chosen[first + i] : first + i, length = labels->values[at + 1] - labels->values[at];
+        last_start = larger(last_start, starts[i] = labels->values[at]);
+        is_long |= length > LONGEST_ID;
+        longest = larger(longest, strip->lengths[i] = length > LONGEST_ID ? 0 : length);
+    }
+    strip->words = 2 * larger(1, (longest + 15) / 16);
+    for (int w = 0; w < strip->words; w++) {
+        uint64_t *letters = strip->letters[w];
+        if (last_start + 8 * w + 8 <= end)
+            for (int i = 0; i < strip->count; i++) letters[i] = load(labels->text + starts[i] + 8 * w, 8);
+        else
+            for (int64_t i = 0, at; i < strip->count; i++)
+                at = smaller(starts[i] + 8 * w, end), letters[i] = load(labels->text + at, smaller(8, end - at));
+        for (int i = 0; i < strip->count; i++) letters[i] &= mask_of(strip->lengths[i] - 8 * w);
+    }
+    for (int i = 0; i < strip->count; i++)
+        strip->endings[i] = end < 8 ? 0 : load(labels->text + larger(starts[i] + strip->lengths[i] - 8, 0), 8);
+    return is_long;
 }
 
-/* Returns the form. Writes `count` words, `step` apart. */
-INLINE int encode(Text text, uint64_t *words, int count, int64_t step) {
-    uint64_t not_upper = 0, not_lower = 0;
-    int used = 0;
-    for (; used < count && 16u * used < text.length; used++) {
-        uint64_t a = word_at(text, 16 * used, EACH_BYTE('0')), b = word_at(text, 16 * used + 8, EACH_BYTE('0'));
-        uint64_t low = digits_of(a), high = digits_of(b);
-        not_upper |= (letters_of(low, UPPER_HEX) ^ a) | (letters_of(high, UPPER_HEX) ^ b);
-        not_lower |= (letters_of(low, LOWER_HEX) ^ a) | (letters_of(high, LOWER_HEX) ^ b);
-        words[used * step] = low | high << 4;
+/* As `hash_text`. */
+INLINE void hash_strip(const Strip *strip, uint64_t *restrict hashes) {
+    for (int i = 0; i < strip->count; i++) hashes[i] = strip->lengths[i] * LENGTH_FACTOR;
+    for (int w = 0; w + 1 < strip->words; w++)
+        for (int i = 0; i < strip->count; i++) {
+            uint64_t next = hash_integer(hashes[i] ^ strip->letters[w][i]);
+            hashes[i] = 8u * w + 8 < strip->lengths[i] ? next : hashes[i];
+        }
+    for (int i = 0; i < strip->count; i++) {
+        uint64_t length = strip->lengths[i], word = strip->letters[0][i], ending = strip->endings[i];
+        uint64_t halves = (word & UINT32_MAX) | word >> (8 * (length - 4) & 63) << 32;
+        uint64_t thirds = (word & 255) | (word >> (length / 2 * 8 & 63) & 255) << 8 | word >> (8 * (length - 1) & 63) << 16;
+        hashes[i] = hash_integer(hashes[i] ^ (length >= 8 ? ending : length >= 4 ? halves : thirds));
     }
-    int form = ALPHABETS * text.length + (not_upper ? LOWER_HEX : UPPER_HEX);
-    if ((not_upper && not_lower) || text.length > LONGEST_ID) {
-        bool fits = text.length <= 8 * ID_WORDS;
-        form = fits ? ALPHABETS * text.length + BYTES : LONG_FORM;
-        for (used = 0; fits && used < count; used++) words[used * step] = word_at(text, 8 * used, 0);
-    }
-    for (; used < count; used++) words[used * step] = 0;
-    return form;
 }
 
-/* For the chosen labels. `words` is by word, and has enough for the longest label's bytes, up to ID_WORDS. */
-Status ids_encode(const Labels *labels, const int64_t *chosen, int64_t count, uint8_t *restrict forms,
-                  uint64_t *restrict words, int64_t word_count, uint64_t *restrict hashes) {
-    for (int64_t i = 0; i < count; i++) {
-        Text text = text_at(labels, chosen[i]);
-        forms[i] = encode(text, words + i, word_count, count);
-        hashes[i] = hash_text(text);
+/* Writes `word_count` words for each text, `step` apart. */
+INLINE void encode_strip(const Strip *strip, uint8_t *restrict forms, uint64_t *restrict words, int word_count,
+                         int64_t step) {
+    uint64_t not_upper[STRIP] = {0}, not_lower[STRIP] = {0}, digits[2 * ID_WORDS][STRIP];
+    for (int w = 0; w < strip->words; w++)
+        for (int i = 0; i < strip->count; i++) {
+            uint64_t letters = strip->letters[w][i], mask = mask_of(strip->lengths[i] - 8 * w);
+            digits[w][i] = digits_of(letters);
+            not_upper[i] |= (letters_of(digits[w][i], UPPER_HEX) & mask) ^ letters;
+            not_lower[i] |= (letters_of(digits[w][i], LOWER_HEX) & mask) ^ letters;
+        }
+    for (int i = 0; i < strip->count; i++) {
+        uint64_t alphabet = !not_upper[i] ? UPPER_HEX : !not_lower[i] ? LOWER_HEX : BYTES, length = strip->lengths[i];
+        forms[i] = (alphabet == BYTES) & (length > 8 * ID_WORDS) ? LONG_FORM : ALPHABETS * length + alphabet;
+    }
+    static const uint64_t zeros[STRIP];
+    for (int w = 0; w < word_count; w++, words += step) {
+        const uint64_t *letters = w < strip->words ? strip->letters[w] : zeros;
+        const uint64_t *low = 2 * w < strip->words ? digits[2 * w] : zeros;
+        const uint64_t *high = 2 * w < strip->words ? digits[2 * w + 1] : zeros;
+        for (int i = 0; i < strip->count; i++) {
+            uint64_t bytes = letters[i] & -(uint64_t)(strip->lengths[i] <= 8 * ID_WORDS), hex = low[i] | high[i] << 4;
+            words[i] = (not_upper[i] != 0) & (not_lower[i] != 0) ? bytes : hex;
+        }
+    }
+}
+
+/* For the chosen labels, or all. `words` is by word, and has enough for the longest's bytes, up to ID_WORDS. */
+VECTORISED Status ids_encode(const Labels *given, const int64_t *chosen, int64_t count, uint8_t *forms,
+                             uint64_t *words, int64_t word_count, uint64_t *hashes) {
+    Labels labels = *given;
+    Strip strip;
+    for (int64_t first = 0; first < count; first += STRIP) {
+        strip.count = smaller(STRIP, count - first);
+        bool has_long = chosen ? fill(&strip, &labels, chosen, first) : fill(&strip, &labels, NULL, first);
+        hash_strip(&strip, hashes + first);
+        encode_strip(&strip, forms + first, words + first, word_count, count);
+        for (int64_t i = first; has_long && i < first + strip.count; i++) {
+            Text text = text_at(&labels, chosen ? chosen[i] : i);
+            if (text.length > LONGEST_ID) forms[i] = LONG_FORM, hashes[i] = hash_text(text);
+        }
     }
     return OK;
 }

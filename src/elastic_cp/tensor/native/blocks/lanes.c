@@ -182,6 +182,10 @@ INLINE Status repack(Lanes *lanes, const Segment *segment, int list, const Packi
         clear_words(to, count, written);
         for (int f = 0; f < to->fields; f++) {
             if (start && !to->places[f].mask && !from->places[f].mask) continue;
+            if (lanes->coders[first_field(list) + f].coding == PLAIN && f != VALUE) {
+                if (to->places[f].mask) move_fields(from->places[f], read, to->places[f], written, count);
+                continue;
+            }
             uint64_t numbers[STRIP];
             get_fields(from->places[f], read, count, numbers);
             TRY(recode(lanes, segment, first_field(list) + f, numbers, count));
@@ -296,7 +300,7 @@ static Status make_run(Lanes *lanes, Pending *pending) {
     TRY(take_room(lanes, lane_offset(run, buckets), &room));
     run->records = room;
     for (int64_t bucket = 0; bucket < buckets; bucket++) cursors[bucket] = lane_of(run, bucket);
-    scatter_groups(&groups, cursors);
+    scatter_groups(&groups, pending->counts[BODIES], cursors);
     run->next = lanes->runs;
     lanes->runs = run;
     lanes->rows += pending->counts[BODIES];

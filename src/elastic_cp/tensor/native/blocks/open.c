@@ -65,8 +65,12 @@ INLINE void gather(const Opening *opening, const Layout *layout, const Tile *til
         }
         for (int f = 0; f < from.fields; f++) {
             if (!layout->fields[f].mask) continue;
+            if (f != VALUE) {
+                move_fields(from.places[f], read, layout->fields[f], written, count);
+                continue;
+            }
             get_fields(from.places[f], read, count, numbers);
-            if (f == VALUE) widen_values(numbers, count, tile->ranges->value_type, layout->value_type);
+            widen_values(numbers, count, tile->ranges->value_type, layout->value_type);
             put_fields(layout->fields[f], written, count, numbers);
         }
         for (int i = 0; i < count; i++)
@@ -74,24 +78,17 @@ INLINE void gather(const Opening *opening, const Layout *layout, const Tile *til
     }
 }
 
-INLINE bool shares_a_cell(const Layout *layout, const uint64_t *sorted, int64_t count, int words) {
-    uint64_t found = 0;
-    for (int64_t i = 1; i < count; i++) {
-        uint64_t differs = 0;
-        for (int w = 0; w < words; w++)
-            differs |= (sorted[i * words + w] ^ sorted[(i - 1) * words + w]) & layout->cell_masks[w];
-        found |= !differs;
-    }
-    return found;
-}
-
 INLINE void tally_dates(Opening *opening, const Layout *layout, const uint64_t *rows, int64_t count, int words) {
     Place code = layout->fields[opening->dated_field], value = layout->fields[VALUE];
-    int64_t *restrict counts = opening->dated_rows;
-    double *restrict amounts = opening->dated_amounts;
-    for (const uint64_t *row = rows; row < rows + count * words; row += words) {
-        counts[field_in(row, code)]++;
-        amounts[field_in(row, code)] += fabs(value_of(field_in(row, value), layout->value_type));
+    const uint64_t *end = rows + count * words;
+    if (!value.mask && value.base == 1) {
+        int64_t *restrict ones = opening->dated_ones;
+        for (const uint64_t *row = rows; row < end; row += words) ones[field_in(row, code)]++;
+        return;
+    }
+    for (const uint64_t *row = rows; row < end; row += words) {
+        opening->dated_rows[field_in(row, code)]++;
+        opening->dated_amounts[field_in(row, code)] += fabs(value_of(field_in(row, value), layout->value_type));
     }
 }
 
@@ -107,9 +104,8 @@ INLINE void write_slices(Opening *opening, const Layout *layout, const uint32_t 
         if (opening->settling == LIST_SUPERSEDED) continue;
         for (int64_t i = 0; i < count; i++) rows[i * words] |= (uint64_t)slice << place.shift;
         sort_keys(&layout->shape, bits_for(place.mask), rows, out, count);
-        if (opening->settling == COUNT_EQUALS && shares_a_cell(layout, out, count, words))
-            count_equals(opening, layout, out, count, marks);
         if ((waiting += count) < WRITTEN_ROWS && slice + 1 < slices) continue;
+        if (opening->settling == COUNT_EQUALS) count_equals(opening, layout, sorted, waiting, gathered, marks);
         if (opening->dated_field >= 0) tally_dates(opening, layout, sorted, waiting, words);
         write_cells(opening, layout, sorted, waiting);
         waiting = 0;
@@ -143,7 +139,7 @@ VECTORISED Status open_bucket(Opening *opening, const Tile *tiles, int64_t count
     int words = layout.shape.words;
     TRY(buffer_reserve(&buffers[GATHERED], rows * words * sizeof(uint64_t), 0));
     TRY(buffer_reserve(&buffers[SORTED], (longest + WRITTEN_ROWS) * words * sizeof(uint64_t), 0));
-    TRY(buffer_reserve(&buffers[MARKS], 8 * longest * sizeof(uint32_t), 0));
+    TRY(buffer_reserve(&buffers[MARKS], 8 * (longest + WRITTEN_ROWS) * sizeof(uint32_t), 0));
     switch (words) { /* the usual cases, as constants */
         case 1: open_rows(opening, &layout, tiles, count, 1); break;
         case 2: open_rows(opening, &layout, tiles, count, 2); break;

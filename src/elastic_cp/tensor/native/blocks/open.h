@@ -20,7 +20,7 @@ typedef struct {
     bool *has_zeros[MAX_MODES]; /* a cell whose rows add up to 0 */
     int64_t *slice_ends;        /* left 0 for a slice without entries */
     uint8_t *indices, *values;
-    int64_t *dated_rows; /* by code */
+    int64_t *dated_ones, *dated_rows; /* By code. Rows that all count 1 are among the first alone. */
     double *dated_amounts;
     int64_t *rows_with_equals; /* by piece */
     bool *shares_rows;
@@ -39,10 +39,12 @@ typedef struct {
     int value_type, free_bits /* in the last word */;
 } Layout;
 
-/* These two take one slice's rows, and room for 8 marks a row. The first returns how many are left. */
+/* Takes one slice's rows, and room for 8 marks a row. Returns how many rows are left. */
 PRIVATE int64_t keep_last(Opening *opening, const Layout *layout, uint64_t *rows, int64_t count, uint32_t *marks);
-PRIVATE void count_equals(Opening *opening, const Layout *layout, const uint64_t *rows, int64_t count,
-                          uint32_t *marks);
+
+/* Takes whole slices, sorted, and room for as many rows and their marks. */
+PRIVATE void count_equals(Opening *opening, const Layout *layout, const uint64_t *sorted, int64_t count,
+                          uint64_t *spare, uint32_t *marks);
 
 /* Takes whole slices, sorted, and sums the rows of each cell. */
 PRIVATE void write_cells(Opening *opening, const Layout *layout, const uint64_t *rows, int64_t count);

@@ -17,29 +17,33 @@ Packing packing_of(const Field *fields, int count) {
     return packing;
 }
 
-/* May write up to PADDING bytes more. */
-INLINE void copy_records(uint8_t *to, const uint8_t *from, int64_t bytes) {
-    memcpy(to, from, 8);
-    if (bytes > 16)
-        memcpy(to, from, bytes);
-    else if (bytes > 8)
-        memcpy(to + 8, from + 8, 8);
-}
-
-void scatter_groups(const Groups *given, Cursor *cursors) {
-    Groups groups = *given;
-    for (int64_t i = 0; i < groups.count; i++) {
+INLINE void scatter(Groups groups, Cursor *cursors, bool are_single) {
+    for (int64_t i = 0; i < groups.count; i++, groups.heads += groups.head_stride) {
         Cursor *cursor = &cursors[groups.destinations[i]], at = *cursor;
-        int64_t bytes = groups.lengths[i] * groups.body_stride;
+        int64_t bytes = (are_single ? 1 : groups.lengths[i]) * groups.body_stride;
         groups.bodies += bytes;
         if (!at.heads) continue;
         *cursor = (Cursor){at.heads + groups.head_stride, at.bodies + bytes};
         /* The processor follows only a few streams by itself. */
         __builtin_prefetch(at.heads + 64, 1);
         __builtin_prefetch(at.bodies + 64, 1);
-        copy_records(at.heads, groups.heads + i * groups.head_stride, groups.head_stride);
-        copy_records(at.bodies, groups.bodies - bytes, bytes);
+        memcpy(at.heads, groups.heads, 8);
+        memcpy(at.bodies, groups.bodies - bytes, 8);
+        if (are_single) {
+            if (groups.head_stride > 8) memcpy(at.heads + 8, groups.heads + 8, 8);
+            if (bytes > 8) memcpy(at.bodies + 8, groups.bodies - bytes + 8, 8);
+        } else {
+            if (groups.head_stride > 8) memcpy(at.heads, groups.heads, groups.head_stride);
+            if (bytes > 8) memcpy(at.bodies, groups.bodies - bytes, bytes);
+        }
     }
+}
+
+void scatter_groups(const Groups *groups, int64_t rows, Cursor *cursors) {
+    if (rows == groups->count && groups->head_stride <= 16 && groups->body_stride <= 16)
+        scatter(*groups, cursors, true); /* raw taps: a loop without calls */
+    else
+        scatter(*groups, cursors, false);
 }
 
 Status records_value_type(const double *values, int64_t count, int64_t *type) {

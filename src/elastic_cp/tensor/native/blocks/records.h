@@ -66,6 +66,11 @@ INLINE void store_words(const Packing *packing, Words words, int count, uint8_t 
     uint64_t after = load(records + count * stride, 8);
     if (stride == 4)
         for (int i = 0; i < count; i++) ((Unaligned32 *)records)[i] = words[0][i];
+    else if (packing->words == 1)
+        for (int i = 0; i < count; i++) memcpy(records + i * stride, &words[0][i], 8);
+    else if (packing->words == 2)
+        for (int64_t i = 0, offset = packing->offsets[1]; i < count; i++)
+            memcpy(records + i * stride, &words[0][i], 8), memcpy(records + i * stride + offset, &words[1][i], 8);
     else
         for (int i = 0; i < count; i++) store_record(packing, words, i, records + i * stride);
     memcpy(records + count * stride, &after, 8);
@@ -97,6 +102,12 @@ INLINE void put_fields(Place place, Words words, int count, const uint64_t *rest
     for (int i = 0; i < count; i++) put_field(place, words, i, numbers[i]);
 }
 
+INLINE void move_fields(Place from, Words read, Place to, Words written, int count) {
+    const uint64_t *restrict in = read[from.word];
+    uint64_t *restrict out = written[to.word], offset = from.base - to.base;
+    for (int i = 0; i < count; i++) out[i] |= (((in[i] >> from.shift & from.mask) + offset) & to.mask) << to.shift;
+}
+
 typedef struct {
     int64_t count, head_stride, body_stride;
     const uint8_t *heads, *bodies;
@@ -104,7 +115,7 @@ typedef struct {
 } Groups;
 
 /* Appends each group at the cursor of its destination, unless that is NULL. */
-PRIVATE void scatter_groups(const Groups *groups, Cursor *cursors);
+PRIVATE void scatter_groups(const Groups *groups, int64_t rows, Cursor *cursors);
 
 /* Returns the end of what it wrote. */
 PRIVATE uint8_t *squeeze_records(const Packing *packing, const uint8_t *records, int64_t rows, uint8_t *out);

@@ -114,9 +114,13 @@ Status scatter_measure(const Batch *batch, Measures *measures, int64_t *room) {
             const Column *column = &batch->columns[first_field(list) + f];
             ranges->of[f] = range_of(column, batch->counts[list]);
             if (!column->texts || !column->texts->count) continue;
-            count_texts(batch, column, list, measures->shares);
+            int64_t bytes = 5 * column->texts->count + column->texts->values[column->texts->count];
+            if (bytes * batch->block_count > batch->counts[list])
+                count_texts(batch, column, list, measures->shares);
+            else
+                for (int64_t block = 0; block < batch->block_count; block++) measures->shares[block].text_bytes += bytes;
             labels += column->texts->count;
-            all_texts += 5 * column->texts->count + column->texts->values[column->texts->count];
+            all_texts += bytes;
         }
         set_value_type(ranges, list == HEADS ? UINT8 : batch->value_type);
         strides[list] = packing_for(ranges).stride;
@@ -232,7 +236,7 @@ Status scatter_write(const Batch *batch, const Measures *measures, const int64_t
     pack(batch->columns + HEAD_FIELDS, &packings[BODIES], batch->counts[BODIES], bodies);
     scatter_groups(
         &(Groups){batch->counts[HEADS], head_stride, body_stride, scratch, bodies, batch->lengths, batch->blocks},
-        cursors);
+        batch->counts[BODIES], cursors);
 
     for (int64_t block = 0; block < batch->block_count; block++) {
         ends[block] = starts[block];

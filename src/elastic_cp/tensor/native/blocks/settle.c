@@ -72,8 +72,22 @@ int64_t keep_last(Opening *opening, const Layout *layout, uint64_t *rows, int64_
     return keep_last_of(opening, layout, rows, count, marks, layout->shape.words);
 }
 
-INLINE void count_equals_of(Opening *opening, const Layout *layout, const uint64_t *rows, int64_t count,
-                            uint32_t *marks, int words) {
+/* Copies the rows that share their cell with a neighbour, and returns their number. */
+INLINE int64_t sharing_cells(const Layout *layout, const uint64_t *sorted, int64_t count, uint64_t *restrict out,
+                             int words) {
+    uint64_t cell = layout->cell_masks[0], found = 0, as_last = 0; /* The first word tells enough. */
+    for (int64_t i = 0; i < count; i++, sorted += words) {
+        uint64_t as_next = i + 1 < count && !((sorted[0] ^ sorted[words]) & cell);
+        copy_row(out + found * words, sorted, words);
+        found += as_last | as_next;
+        as_last = as_next;
+    }
+    return found;
+}
+
+INLINE void count_equals_of(Opening *opening, const Layout *layout, const uint64_t *sorted, int64_t count,
+                            uint64_t *rows, uint32_t *marks, int words) {
+    count = sharing_cells(layout, sorted, count, rows, words);
     uint64_t mask = clear_marks(marks, count);
     for (int64_t i = 0; i < count; i++) {
         uint32_t *mark = mark_of(layout, rows, rows + i * words, marks, mask, words);
@@ -91,10 +105,11 @@ INLINE void count_equals_of(Opening *opening, const Layout *layout, const uint64
     }
 }
 
-void count_equals(Opening *opening, const Layout *layout, const uint64_t *rows, int64_t count, uint32_t *marks) {
+void count_equals(Opening *opening, const Layout *layout, const uint64_t *sorted, int64_t count, uint64_t *spare,
+                  uint32_t *marks) {
     switch (layout->shape.words) {
-        case 1: return count_equals_of(opening, layout, rows, count, marks, 1);
-        case 2: return count_equals_of(opening, layout, rows, count, marks, 2);
-        default: return count_equals_of(opening, layout, rows, count, marks, layout->shape.words);
+        case 1: return count_equals_of(opening, layout, sorted, count, spare, marks, 1);
+        case 2: return count_equals_of(opening, layout, sorted, count, spare, marks, 2);
+        default: return count_equals_of(opening, layout, sorted, count, spare, marks, layout->shape.words);
     }
 }

@@ -70,16 +70,17 @@ INLINE uint32_t number_of_integer(Table *table, int64_t label, uint64_t hash) {
 VECTORISED Status table_add_integers(Table *table, const int64_t *labels, int count,
                                      uint32_t *restrict codes) {
     TRY(make_room(table));
-    uint64_t any_bits = 0;
-    for (int i = 0; i < count; i++) any_bits |= labels[i];
+    if (!table->count && count) table->least = (uint64_t)labels[0] < SMALL_LABELS ? 0 : (uint64_t)labels[0] - SMALL_LABELS / 2;
+    uint64_t any_bits = 0, least = table->least;
+    for (int i = 0; i < count; i++) any_bits |= labels[i] - least;
     if (any_bits < SMALL_LABELS) {
         uint32_t *small = table->small, greatest = 0;
-        for (int i = 0; i < count; i++) codes[i] = small[labels[i]] - 1;
+        for (int i = 0; i < count; i++) codes[i] = small[labels[i] - least] - 1;
         for (int i = 0; i < count; i++) greatest = codes[i] > greatest ? codes[i] : greatest;
         for (int i = 0; greatest == UINT32_MAX && i < count; i++) { /* Some label is new. */
-            int64_t label = labels[i];
-            if (!small[label]) small[label] = number_of_integer(table, label, hash_integer(label));
-            codes[i] = small[label] - 1;
+            uint32_t *number = &small[labels[i] - least];
+            if (!*number) *number = number_of_integer(table, labels[i], hash_integer(labels[i]));
+            codes[i] = *number - 1;
         }
         return OK;
     }

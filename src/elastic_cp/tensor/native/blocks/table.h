@@ -24,7 +24,8 @@ typedef struct {
     int64_t count;
     uint64_t slot_count; /* a power of two */
     Slot *slots;
-    uint32_t *small;     /* numbers of the smallest integers, by label, which then need no hashing */
+    uint64_t least;      /* 0, or somewhat below the first integer */
+    uint32_t *small;     /* numbers of the integers from `least` on, which then need no hashing */
     Buffer values, text; /* as in Labels */
 } Table;
 

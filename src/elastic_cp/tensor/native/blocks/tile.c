@@ -60,9 +60,13 @@ INLINE void convert(const Packing *from, Words read, int from_type, const Packin
     clear_words(to, count, written);
     for (int f = 0; f < to->fields; f++) {
         if (!to->places[f].mask) continue;
+        if (f != VALUE || from_type == to_type) {
+            move_fields(from->places[f], read, to->places[f], written, count);
+            continue;
+        }
         uint64_t numbers[STRIP];
         get_fields(from->places[f], read, count, numbers);
-        if (f == VALUE) widen_values(numbers, count, from_type, to_type);
+        widen_values(numbers, count, from_type, to_type);
         put_fields(to->places[f], written, count, numbers);
     }
 }
