@@ -4,6 +4,7 @@ import itertools
 import math
 from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -253,14 +254,16 @@ async def _refuse_repeats(view: View, inputs: Inputs, equals: Equals) -> None:
     sources, schema, options = shuffling.in_order(inputs), inputs.schema, view.spec.options
     files, nodes = [source.file for source in sources], {node.address: node for node in view.members}
     # A job is asked only what the release that accepted it would have asked.
-    if options.reader_edition < 5 or not (orders := verdict.orders(files, equals, schema, options)):
-        return
-    found = await sample_rows(
-        SampleRows(tuple((sources[order.file], order) for order in orders), schema, options),
-        lambda source: [node.address for node in readers(view, source)],
-        lambda address, request: view.call(nodes[address], request),
-    )
-    await view.cluster.host.threads.compute(lambda: verdict.refuse_repeats(files, found, schema))
+    orders = verdict.orders(files, equals, schema, options) if options.reader_edition >= 5 else []
+    while orders:
+        found = await sample_rows(
+            SampleRows(tuple((sources[order.file], order) for order in orders), schema, options),
+            lambda source: [node.address for node in readers(view, source)],
+            lambda address, request: view.call(nodes[address], request),
+        )
+        orders = await view.cluster.host.threads.compute(
+            partial(verdict.refuse_repeats, files, found, schema)
+        )
 
 
 async def _plan_shards(view: View, grid: Grid) -> Sharding:
