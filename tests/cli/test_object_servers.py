@@ -187,3 +187,18 @@ def test_keys_that_may_not_list_uploads_still_write_results(bucket):
     with front(limited):
         publish("s3://lake/limited", "job", 1)
     assert published(bucket, "limited") == "job" and len(bucket.keys("limited")) == 3
+
+
+def test_keys_that_reach_only_below_the_prefix_write_and_replace_its_result(bucket):
+    def limited(request):
+        key = request.query.get("prefix", request.path.removeprefix("/lake/"))
+        return request.passed_on() if key.startswith("team/week/") else refusal(403, "AccessDenied")
+
+    with front(limited):
+        for job in ("first", "second"):
+            remote.check_destination("s3://lake/team/week", overwrite=True)
+            remote.check_writable("s3://lake/team/week")
+            publish("s3://lake/team/week", job, 1)
+        with pytest.raises(InputError, match=r"cannot write the result.*AccessDenied"):
+            remote.check_destination("s3://lake/team/other", overwrite=True)
+    assert published(bucket, "team/week") == "second"

@@ -8,7 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.mesh import arrange
-from tests.simulation.scenarios import scenario
+from elastic_cp.protocol.core.placement import keepers
+from tests.simulation.scenarios import finished, followers, scenario, training
 from tests.simulation.test_placement import cluster
 from tests.simulation.test_tree import A_ROUND_OF_GREETINGS_S, watch_connections
 
@@ -33,10 +34,33 @@ def test_survivors_keep_their_places_and_reach_each_other_in_two_hops(seed):
         assert hop in peers[source] or len(peers[source] & peers[destination]) == 0
 
 
-def test_among_512_a_node_has_44_peers():
+def test_among_512_a_node_has_44_peers_and_its_copies_add_at_most_three():
     nodes = addressed(512)
     mesh = arrange(nodes, nodes)
     assert max(len(mesh.peers(node.address)) for node in nodes) == 44
+    kept_by, linked = keepers(nodes), {node.address: set(mesh.peers(node.address)) for node in nodes}
+    for node in nodes:
+        for keeper in kept_by[node.id][:2]:
+            linked[node.address].add(keeper.address)
+            linked[keeper.address].add(node.address)
+    assert max(map(len, linked.values())) <= 44 + 3
+
+
+@scenario(machines=9, width=3)
+async def test_a_job_gets_round_a_cut_between_a_node_and_a_keeper_that_is_no_peer(world):
+    members = [place.member for place in world.places]
+    mesh, kept_by = arrange(members, members), keepers(members)
+    node, keeper = next(
+        (place, world.place(keeper.id))
+        for place in followers(world)
+        for keeper in kept_by[place.id][:2]
+        if keeper.address not in (world.leader.member.address, *mesh.peers(place.member.address))
+    )
+    job = await training(world, grid=(3, 2, 1), owners=9)
+    mends = [world.wires.cut([node], [keeper]), world.wires.cut([keeper], [node])]
+    await finished(world, job)
+    for mend in mends:
+        mend()
 
 
 def test_gaps_are_closed_when_they_are_many():

@@ -57,8 +57,9 @@ def check_destination(url: str, overwrite: bool) -> Contents:
     with explained(url, "cannot write the result", InputError):
         if "/" not in url.removeprefix(objects.SCHEME):
             raise InputError(f"{url} is a whole bucket; name a new prefix inside it")
-        if objects.is_object(url):
-            raise InputError(f"{url} is an object; choose another place for the result")
+        with contextlib.suppress(OSError):  # The keys may reach only below the prefix.
+            if objects.is_object(url):
+                raise InputError(f"{url} is an object; choose another place for the result")
         names, found = look(url)
         for name in sorted(set(names).difference(found.own, [MARK])):
             if not scratch.is_scratch(name.partition("/")[0]):
