@@ -32,3 +32,10 @@ The series is also the name of an empty object, since a clean-up that is cut sho
 The tests had looked only for uploads with pieces, and now look for any. A request to begin that lands after the last listing still leaves an empty one.
 
 Amazon's own service was not tried, nor a directory bucket's sessions, which botocore makes.
+
+## A second look
+
+By a model that did not write the change, on moto behind a proxy that enforced the policies.
+
+The HEAD [broke keys that reach only below the result's prefix](bugs/keys-limited-to-a-prefix-could-not-write.md).
+The earlier scripts for a late request and for a report beside an export waited for a PUT of `result.json` or `report.html`, which are now uploads. Copies that hold back the upload's completion instead pass, as does the script for an outage, unchanged.

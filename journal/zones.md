@@ -47,3 +47,23 @@ A node needs no flag to know whether to wait for a second zone: it does if its k
 ## Checks
 
 The simulator's checker looks at every file that a record names for the first time. It must have been durable outside any one zone, unless the job has logged that only that zone can be used. With the old rule, "any two machines", planted, it complains.
+
+## A second look
+
+By a model that did not write the change. The real machines were processes on one host, each with its own loopback address, and with TLS and etcd.
+
+**The weekly fit, from the manual.** Six machines in three zones had a ledger host in each, and two shared data folders. `generate --raw` made two weeks of 347,000 rows, with late, repeated and corrected taps.
+The first was fitted with `--key transaction`, and the second from the first. As `wait` returned, the coordinator's zone was killed, and then its data directories were removed. Of 49 files, 48 then lay in three zones and one in two.
+The export took 2.2 s. Both weeks verified to 1.2e-9, the first one's factor files were the same bytes as before, and the second one's total was the generator's 339,993 taps. By the time of the report every file had three copies again.
+
+The cluster test now does the same. It had used no key and kept the disks, and its lost zone was no triple by name, so it did not depend on zones.
+
+| Trial | Finding |
+|---|---|
+| Zones declared one restart at a time, under a stream of jobs. Each triple lay within one zone before. | All 18 jobs converged and verified, and all 416 files lay in both zones afterwards. In 14 simulated runs up to 13% of the files ended with five copies, since a repair also follows each restart. |
+| Eight small jobs on zones of 10+1+1, 1+14, 12+3 and 1+1+16 machines, simulated | Each file is in two zones, and they take 5.9 to 6.4 s, against 6.0 to 6.1 s on 9+9. Of two lone machines, one may get nearly all: 99 files against 8. |
+| One disk of six takes 3 s or 15 s a write, or hangs, in a simulated job of 22 s | No loss of time without zones or with three. With two: 35 s, 72 s and 82 s. The stall [named the wrong machines](bugs/a-slow-keeper-was-not-named.md). |
+
+With two zones, a late copy could also be sent to a second machine there. That was not built: where the link between the zones is what is slow, it would double the load on it.
+
+**The mesh's test** rightly lost its assertion, which far triples contradict, but nothing bounded the connections in its place. It now does: copies add at most 3 to the 44 peers among 512. Another test cuts a node from a keeper that is no peer.

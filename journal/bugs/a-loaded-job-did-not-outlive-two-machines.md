@@ -11,3 +11,16 @@ Status: narrowed. What is left is stated with the promise.
 **What was weighed.** Waiting without a limit would close the gap, and let one slow or hung disk stop every save. The final version does not wait, since the user would. Going back to the version before would break P1 and P3.
 
 **Test.** `test_a_loaded_job_outlives_the_two_machines_on_which_a_version_was_just_saved`. The test that showed it is unchanged.
+
+**A second reading,** by a model that did not write the fix. The test is sound: all six cases fail without the wait. The narrowed promise says what the code did before too.
+But each rank's last version also skipped the wait, though a job of several ranks goes on and needs it. Those now wait (`test_third_copies.py`).
+
+The wait does not slow a clean job, or one with a paused node. With a slow disk, versions come a second further apart. A simulated job on six machines, with five seeds:
+
+| One node | With the wait | Without | Versions with, and without |
+|---|---|---|---|
+| Is sound | 21.3–22.4 s | 21.3–22.4 s | 16–17, 16–17 |
+| Is paused for 2 s at a save | 23.0–24.6 s | 23.3–24.6 s | 3, 3 |
+| Is paused until the end | 24.5–25.1 s | 24.6–25.7 s | 16–17, 16–17 |
+| Takes 0.5 s a write | 21.5–23.3 s | 20.9–22.1 s | 10, 16–17 |
+| Has a hung disk | 21.0–22.5 s | 21.5–22.2 s | 10, 16–17 |

@@ -330,7 +330,7 @@ def test_a_begun_piece_that_is_taken_for_whole(plant):
 def test_a_job_that_says_loaded_before_its_third_copies(plant):
     @plant(Store, "await_copies")
     async def hasty(*_):
-        pass
+        return []
 
     @plant(inventory, "repair")
     async def trusting(_, caller, files, *rest):

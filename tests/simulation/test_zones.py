@@ -208,3 +208,16 @@ def test_random_faults_break_no_promise_about_zones(first):
     results = [run_seed(seeds.ZONED_FROM + seed) for seed in range(first, first + 12)]
     assert {seed: failure for seed, _, _, failure in results if failure} == {}
     assert sum(counts["files saved in two zones"] for _, counts, _, _ in results) > 100
+
+
+@pytest.mark.parametrize("zones", ["aaabbb", "aaaaab"])
+def test_an_overdue_version_names_the_slow_keeper_and_not_those_who_wait_for_it(zones):
+    async def story(world):
+        job = await training(world, exchanges=60)
+        resume = world.places[5].platter.hang()
+        assert (await stalled(world, job, "taking too long")).reason.endswith("waiting for m5")
+        await world.control.drain("m5")
+        await finished(world, job, within_s=30)
+        resume()
+
+    play(story, zoned(zones))

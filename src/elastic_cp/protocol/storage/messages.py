@@ -89,10 +89,12 @@ class Scrub(Request[None], frozen=True):
     """By file name."""
 
 
-class AwaitCopies(Request[None], frozen=True):
+class AwaitCopies(Request[list[str]], frozen=True):
     """Answered once the node has no copy of a file in these folders on its way to another."""
 
     paths: tuple[str, ...]
+    at_once: bool = False
+    """Answer now, with the ids of the keepers that have yet to confirm one."""
 
 
 class ListFolders(Request[dict[str, list[str]]], frozen=True):

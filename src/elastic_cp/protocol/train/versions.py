@@ -26,7 +26,7 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.epochs.messages import Confirm
-from elastic_cp.protocol.epochs.view import View, some
+from elastic_cp.protocol.epochs.view import REPEATED_ANSWER_S, View, some
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
@@ -98,17 +98,30 @@ class Versions:
         """Why saves seem to have stopped, if they do."""
         return self._overdue
 
-    async def _name_what_is_slow(self) -> Never:
+    async def _name_what_is_slow(self, pin: Pin) -> Never:
         await asyncio.sleep(SLOWEST_SAVE_BASE_S + self._bytes_a_host() / SLOWEST_SAVE_BYTES_PER_S)
         while True:
-            slow = await self._view.laggards(
+            late = await self._view.laggards(
                 (m.SaveShards, m.ScoreBlock, m.CrossValidate, m.FitAfresh, rank_scores.ScoreFolds, Confirm)
             )
+            slow = sorted(set(await every(self._holding_up(machine, pin) for machine in late)))
             if slow or not self._overdue:
                 self._overdue = "saving a version is taking too long" + f": waiting for {some(slow)}" * bool(
                     slow
                 )
             await asyncio.sleep(SLOWEST_SAVE_BASE_S)
+
+    async def _holding_up(self, machine: str, pin: Pin) -> str:
+        """The late machine itself, unless it only waits for its copies in another zone."""
+        view, asking = self._view, AwaitCopies((self._path(pin),), at_once=True)
+        nodes = [node for node in view.members if node.machine == machine]
+        answers = await every(ask(view.down, node.address, asking, REPEATED_ANSWER_S) for node in nodes)
+        awaited = [view.by_id[keeper] for answer in answers for keeper in answer or ()]
+        is_one = len({keeper.machine for keeper in awaited}) == 1
+        return awaited[0].machine if is_one and awaited[0].zone != nodes[0].zone else machine
+
+    def _path(self, pin: Pin) -> str:
+        return packing.folder_path(self._view.epoch, pin.step, "version")
 
     async def run(self) -> None:
         """Returns when the final version is committed."""
@@ -147,7 +160,7 @@ class Versions:
             await self._pinned.until(lambda: self._pin is not pin)
 
         try:
-            return await first(replaced(), self._write(pin), self._name_what_is_slow())
+            return await first(replaced(), self._write(pin), self._name_what_is_slow(pin))
         except Refused:
             if self._pin is pin:
                 raise
@@ -157,7 +170,7 @@ class Versions:
 
     async def _write(self, pin: Pin) -> Manifest:
         view, layout = self._view, self._layout
-        path = packing.folder_path(view.epoch, pin.step, "version")
+        path = self._path(pin)
         scoring = asyncio.ensure_future(self._score(pin))
         try:
             saved = await self._save_shards(pin, path)
@@ -174,7 +187,8 @@ class Versions:
         if layout.problem.sampling == "model":
             score = layout.baseline.possible(score)
         predicted = await predicting.concluded(view, layout, pin.step, sums, score.loss, validated)
-        if pin.verdict not in FINAL_STATES and placement.copy_count(view.members) > SAVED_AT_COPIES:
+        ends_the_job = pin.verdict in FINAL_STATES and len(view.writer.record.ranks) == 1
+        if not ends_the_job and placement.copy_count(view.members) > SAVED_AT_COPIES:
             await self._await_third_copies(path)
         await view.confirm()
         latest, found = view.writer.record.latest, view.writer.record.searches.get(len(sums[0]), Found())
@@ -198,7 +212,7 @@ class Versions:
         )
 
     async def _await_third_copies(self, path: str) -> None:
-        """The job depends on a version from its commit on. Training goes on meanwhile, so this is free."""
+        """The job depends on a version from its commit on. Training goes on meanwhile, unless a rank ends."""
         view, began = self._view, now()
         owners = dict.fromkeys(view.owners)
         await every(ask(view.down, node.address, AwaitCopies((path,)), THIRD_COPIES_S) for node in owners)
