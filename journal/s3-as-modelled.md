@@ -39,3 +39,4 @@ By a model that did not write the change, on moto behind a proxy that enforced t
 
 The HEAD [broke keys that reach only below the result's prefix](bugs/keys-limited-to-a-prefix-could-not-write.md).
 The earlier scripts for a late request and for a report beside an export waited for a PUT of `result.json` or `report.html`, which are now uploads. Copies that hold back the upload's completion instead pass, as does the script for an outage, unchanged.
+The test that replaced the expected failure is sound: it still lands every delete late, and now on four kinds of server. `buckets.py` is stricter, and `test_places.py` still reaches the listing.

@@ -56,7 +56,7 @@ By a model that did not write the change. The real machines were processes on on
 The first was fitted with `--key transaction`, and the second from the first. As `wait` returned, the coordinator's zone was killed, and then its data directories were removed. Of 49 files, 48 then lay in three zones and one in two.
 The export took 2.2 s. Both weeks verified to 1.2e-9, the first one's factor files were the same bytes as before, and the second one's total was the generator's 339,993 taps. By the time of the report every file had three copies again.
 
-The cluster test now does the same. It had used no key and kept the disks, and its lost zone was no triple by name, so it did not depend on zones.
+The cluster test now does the same. It had used no key and kept the disks, and its lost zone was no triple by name, so the order of names alone could have saved it.
 
 | Trial | Finding |
 |---|---|
@@ -67,3 +67,4 @@ The cluster test now does the same. It had used no key and kept the disks, and i
 With two zones, a late copy could also be sent to a second machine there. That was not built: where the link between the zones is what is slow, it would double the load on it.
 
 **The mesh's test** rightly lost its assertion, which far triples contradict, but nothing bounded the connections in its place. It now does: copies add at most 3 to the 44 peers among 512. Another test cuts a node from a keeper that is no peer.
+The changes to `test_drains.py`, `test_side_by_side.py` and `test_absence.py` only follow the new placing, and are as strict as before.
