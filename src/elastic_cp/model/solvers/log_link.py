@@ -50,6 +50,8 @@ SHORTER_STEPS = (0.3, 0.09, 0.0)
 FULL_REFIT_POOLS, FULL_REFIT_STEP = (1, 1, 1, 2, 2, 4, 8, 8), 0.5
 """A period that only refits can afford pools so many times as large, round by round, and so longer steps.
 New rows are too far off to mind a small pool's noise, which would spoil trained ones (journal/limits.md)."""
+LAST_REFIT_POOLS = (2, 2, 2, 2, 4, 4, 8, 8)
+"""The first round is made even if no time is left."""
 EXAMPLES, EXAMPLE_POOLS = 200, (1,) * 8 + (2, 4)
 """Slices that are solved first, for the others to start from, and the pools of their rounds."""
 JOLT = 4.0
@@ -120,7 +122,7 @@ class LogLinkSteps(NewtonSteps):
         return np.asarray(rows + np.float32(part) * moves)
 
     def refit_efforts(self, final: bool) -> Sequence[int]:
-        return [FULL_REFIT_POOLS[-1]] * self.full_refits if final else FULL_REFIT_POOLS
+        return LAST_REFIT_POOLS if final else FULL_REFIT_POOLS
 
     def refit_alone(self, chunk: Chunk, rows: Array, step: float, effort: int) -> Array:
         step = max(step, FULL_REFIT_STEP) if effort == FULL_REFIT_POOLS[-1] else FULL_REFIT_STEP
