@@ -21,31 +21,43 @@ typedef struct {
     int count, words;
     uint64_t lengths[STRIP], letters[2 * ID_WORDS][STRIP]; /* filled up with zeros */
     uint64_t endings[STRIP];                               /* the last eight bytes, if there are as many */
+    uint64_t masks[2 * ID_WORDS][STRIP];                   /* of the letters */
 } Strip;
 
-INLINE uint64_t mask_of(int64_t bytes) { return bytes >= 8 ? UINT64_MAX : ((uint64_t)1 << 8 * larger(bytes, 0)) - 1; }
+static const uint8_t EDGE[16] = {255, 255, 255, 255, 255, 255, 255, 255};
+
+/* Kept apart, since the vector instructions that gather are slower than this loop. */
+__attribute__((noinline)) static void load_each(const uint8_t *text, const int64_t *starts, int64_t count,
+                                                uint64_t *restrict words) {
+    for (int64_t i = 0; i < count; i++) words[i] = load(text + starts[i], 8);
+}
 
 /* A longer text counts as an empty one. Returns whether there was any. */
 INLINE bool fill(Strip *restrict strip, const Labels *labels, const int64_t *chosen, int64_t first) {
-    int64_t starts[STRIP], longest = 0, end = labels->values[labels->count], last_start = 0, is_long = 0;
-    for (int i = 0; i < strip->count; i++) {
+    int64_t starts[STRIP], count = strip->count, end = labels->values[labels->count];
+    int64_t shortest = INT64_MAX, longest = 0, last_start = 0, is_long = 0;
+    for (int64_t i = 0; i < count; i++) {
         int64_t at = chosen ? chosen[first + i] : first + i, length = labels->values[at + 1] - labels->values[at];
         last_start = larger(last_start, starts[i] = labels->values[at]);
         is_long |= length > LONGEST_ID;
         longest = larger(longest, strip->lengths[i] = length > LONGEST_ID ? 0 : length);
+        shortest = smaller(shortest, strip->lengths[i]);
     }
     strip->words = 2 * larger(1, (longest + 15) / 16);
-    for (int w = 0; w < strip->words; w++) {
-        uint64_t *letters = strip->letters[w];
+    for (int64_t w = 0; w < strip->words; w++) {
+        uint64_t *restrict letters = strip->letters[w];
         if (last_start + 8 * w + 8 <= end)
-            for (int i = 0; i < strip->count; i++) letters[i] = load(labels->text + starts[i] + 8 * w, 8);
+            load_each(labels->text + 8 * w, starts, count, letters);
         else
-            for (int64_t i = 0, at; i < strip->count; i++)
+            for (int64_t i = 0, at; i < count; i++)
                 at = smaller(starts[i] + 8 * w, end), letters[i] = load(labels->text + at, smaller(8, end - at));
-        for (int i = 0; i < strip->count; i++) letters[i] &= mask_of(strip->lengths[i] - 8 * w);
+        uint64_t *restrict masks = memset(strip->masks[w], 255, sizeof strip->masks[w]);
+        if (shortest >= 8 * w + 8) continue;
+        for (int64_t i = 0; i < count; i++)
+            letters[i] &= masks[i] = load(EDGE + 8 - smaller(larger(strip->lengths[i] - 8 * w, 0), 8), 8);
     }
-    for (int i = 0; i < strip->count; i++)
-        strip->endings[i] = end < 8 ? 0 : load(labels->text + larger(starts[i] + strip->lengths[i] - 8, 0), 8);
+    for (int64_t i = 0; i < count; i++) starts[i] = larger(starts[i] + strip->lengths[i] - 8, 0);
+    if (end >= 8) load_each(labels->text, starts, count, strip->endings);
     return is_long;
 }
 
@@ -71,7 +83,7 @@ INLINE void encode_strip(const Strip *strip, uint8_t *restrict forms, uint64_t *
     uint64_t not_upper[STRIP] = {0}, not_lower[STRIP] = {0}, digits[2 * ID_WORDS][STRIP];
     for (int w = 0; w < strip->words; w++)
         for (int i = 0; i < strip->count; i++) {
-            uint64_t letters = strip->letters[w][i], mask = mask_of(strip->lengths[i] - 8 * w);
+            uint64_t letters = strip->letters[w][i], mask = strip->masks[w][i];
             digits[w][i] = digits_of(letters);
             not_upper[i] |= (letters_of(digits[w][i], UPPER_HEX) & mask) ^ letters;
             not_lower[i] |= (letters_of(digits[w][i], LOWER_HEX) & mask) ^ letters;
@@ -96,7 +108,7 @@ INLINE void encode_strip(const Strip *strip, uint8_t *restrict forms, uint64_t *
 VECTORISED Status ids_encode(const Labels *given, const int64_t *chosen, int64_t count, uint8_t *forms,
                              uint64_t *words, int64_t word_count, uint64_t *hashes) {
     Labels labels = *given;
-    Strip strip;
+    Strip strip = {0};
     for (int64_t first = 0; first < count; first += STRIP) {
         strip.count = smaller(STRIP, count - first);
         bool has_long = chosen ? fill(&strip, &labels, chosen, first) : fill(&strip, &labels, NULL, first);
