@@ -53,3 +53,13 @@ A copy whose unfitted ids lost digits, or whose running number starts elsewhere 
 | Two tests of other subjects, whose files happened to share most rows | They say `allow_overlap` |
 
 Four expected failures now pass as they stood: exports sorted by card without a fitted time, a shuffled part of repeating entries, a later part with another time of export, and a rewrite whose reader was lost.
+
+### Second reading, by a model that did not write the change
+
+| Change | Verdict |
+|---|---|
+| Vehicles, directions, months, lines, trips and bands are refused until told | Sound: an export's stamp has the same bytes. They were accepted before, so it needs the changelog. |
+| `test_steady_logs.py` was deleted whole | Weakened without need: its refusals of stamped exports still hold, and its expected failure passes. They are back in `test_shared_rows.py`. |
+| Long numbers that lost digits | Sound, and a real loss without a key, which the manual's bound names |
+| Running numbers | Weakened: moving the file from Parquet to CSV hid that a numbering from 1 in Parquet had overlaps added up. [Mended](bugs/repeats-missed-and-imagined.md). One from 5,000 has an id's bytes. |
+| `allow_overlap` in `test_inspection.py` and `test_misreads.py` | Sound: their assertions are unchanged |

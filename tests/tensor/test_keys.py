@@ -93,3 +93,10 @@ def test_a_file_that_was_sent_twice_counts_once_under_a_key(tmp_path):
     for name in ("a.csv", "a.csv.gz", "b.csv"):
         write(tmp_path / name, "id,card,stop\n1,a,x\n2,b,x\n")
     assert len(read(tmp_path, modes=["card", "stop"], key=["id"]).rows) == 2
+
+
+def test_a_key_may_have_a_date_where_rows_are_dropped(tmp_path):
+    rows = ["2025-03-03,1,A,Mill", "2025-03-03,2,B,", "2025-03-04,1,A,Pier", "2025-03-03,1,C,Quay"]
+    path = write(tmp_path / "a.csv", "day,number,card,station\n" + "\n".join(rows) + "\n")
+    found = read(path, modes=["card", "station"], key=["day", "number"], drop_incomplete=True)
+    assert [tuple(row[:2]) for row in found.rows] == [("A", "Pier"), ("C", "Quay")]

@@ -77,3 +77,35 @@ def test_a_refusal_names_the_constant_column_that_it_left_out(tmp_path):
     save(tmp_path, [taps(500)[bus:].append_column("bus", [[bus] * (500 - bus)]) for bus in range(2)])
     with pytest.raises(InputError, match="differ only in bus, which is constant in each"):
         look(tmp_path, modes=TIMED)
+
+
+def test_a_table_whose_rows_all_repeat_is_refused_beside_its_parts_by_station(tmp_path):
+    table = taps(8000).sort_by("station")
+    table = pa.table({"card": table["card"].to_numpy() % 100, "station": table["station"]})
+    save(tmp_path, cut(table, 2))
+    assert look(tmp_path) == 8000
+    save(tmp_path, [*cut(table, 2), table])
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("first", "kind", "since"), [(0, int, None), (1, float, None), (1, str, "2025-03-04")]
+)
+def test_exports_that_number_their_rows_are_not_set_apart_by_that(tmp_path, first, kind, since):
+    table, numbers = taps(6000), [np.arange(first, first + 3000).astype(kind)]
+    save(tmp_path, [table[start:][:3000].append_column("line", numbers) for start in (0, 3000)])
+    assert look(tmp_path, modes=["station", "fare"]) == 6000
+    save(tmp_path, [table[start:][:3000].append_column("line", numbers) for start in (0, 2900)])
+    with pytest.raises(InputError, match=r"count twice.*with --key, and"):
+        look(tmp_path, modes=TIMED, since=since)
+
+
+@pytest.mark.xfail(strict=True, reason="the sample takes whole cells, and may miss all of a few")
+def test_an_overlap_is_found_in_a_large_input_with_few_cells(tmp_path, monkeypatch):
+    monkeypatch.setattr(counts, "SAMPLED_ROWS", 33)  # The share that three billion rows get.
+    table = taps(100_000)
+    table = table.set_column(1, "station", [table["station"].to_numpy() + 1])  # Zeros are always sampled.
+    save(tmp_path, [table[:75_000], table[25_000:]])
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, modes=["station", "fare"])

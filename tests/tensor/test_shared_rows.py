@@ -282,3 +282,17 @@ def test_an_unfitted_column_in_another_encoding_hinders_nothing(tmp_path):
         remarks = pa.array(["Z\xfcrich".encode("latin-1")] * 800).view(pa.string())
         pq.write_table(pa.table(timetable(day, 140) | {"remark": remarks}), tmp_path / f"{day}.parquet")
     assert look(tmp_path, **TIMETABLE) == 1600
+
+
+@pytest.mark.parametrize(
+    "stamps", [("a", ""), (0, 1), ("03.03.2025", "04.03.2025"), ("03Mar2025", "04Mar2025")]
+)
+@pytest.mark.parametrize("is_steady", [True, False])
+def test_a_logs_exports_are_not_set_apart_by_their_stamps(tmp_path, stamps, is_steady):
+    seconds = range(0, 54_000, 60) if is_steady else sorted(random.Random(0).choices(range(54_000), k=900))
+    times = [datetime(2025, 3, 3) + timedelta(seconds=each) for each in seconds]
+    for number, stamp in enumerate(stamps):
+        table = {"export": [stamp] * 600, "route": ["R1"] * 600, "time": times[300 * number :][:600]}
+        save(tmp_path / f"{number}.csv", table)
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, modes=["route", "time:hour-of-week"])

@@ -3,6 +3,7 @@
 Rules:
 - Whole rows are compared only where over `SUSPECT_SHARE` of a file's rows repeat in the fitted columns.
 - A column that is constant in each file, such as the time of an export, is left out, unless folders give it.
+  So is one that numbers each file's rows.
 - Two files are refused if they share more rows than the repeats within each explain. So are one and the rest.
 - If the sample is too thin to judge two files, they are sampled again by themselves.
 - Cells may recur in tables of counts. So with a value, nearly all cells that both have must agree in it.
@@ -89,7 +90,9 @@ def refuse_repeats(
     paths, ids = [files[at].path for at in by_file], RowSample.union(sample for _, sample in found).ids
     constant = set.intersection(*(set(sample.constants) for sample in by_file.values()))
     constant -= {name.lower() for at in by_file for name, _ in files[at].partitions}
-    samples = [sample.without(constant) for sample in by_file.values()]
+    numbering = set.intersection(*(set(own.row_numbers()) for own in by_file.values()))
+    ids = tuple(name for name in ids or () if name not in numbering or len(by_file) == 1)
+    samples = [sample.without(constant, numbering) for sample in by_file.values()]
     rows = [sample.with_values() for sample in samples]
     advice = _ADVICE.format(key=f", as in --key {ids[0]} if that is unique through all files" if ids else "")
 
@@ -123,10 +126,10 @@ def refuse_repeats(
 
 
 def _copied(one: RowSample, other: RowSample, schema: Schema, has_ids: bool) -> tuple[float, float]:
-    """The share of the smaller that is in the other, or 0 if chance explains it; and their `_excess`."""
+    """The share of the smaller that is in the other, or 0 if chance explains it; and the deviations."""
     a, b = _multiplicities(one.with_values(), other.with_values())
     shared, fewer = int(np.minimum(a, b).sum()), min(len(one.rows), len(other.rows))
-    excess, (agreeing, telling, disagreeing) = _excess(a, b), _values(one, other)
+    excess, (agreeing, telling, disagreeing) = max(_excess(a, b), _ties(a, b)), _values(one, other)
     is_proven = excess > DEVIATIONS or (has_ids and shared > SUSPECT_SHARE * fewer)
     has_times = bool(schema.dated_mode or one.times or other.times)
     if (
@@ -211,6 +214,15 @@ def _excess(a: Array, b: Array) -> float:
     ratio, pairs = b.sum() / a.sum(), (a + b) * (a + b - 1) / 2
     terms = a * b - (ratio * a * (a - 1) + b * (b - 1) / ratio) / 2
     return float((terms[pairs > 0] / np.sqrt(pairs[pairs > 0])).sum()) / math.sqrt(np.count_nonzero(pairs))
+
+
+def _ties(a: Array, b: Array) -> float:
+    """Rows that repeat exactly as often in both files, less those that do not, in deviations.
+
+    Drawn independently, a row that both have, and one repeats, ties with a chance of at most 3/7.
+    """
+    are_tied = (a == b)[a * b > 1]
+    return (2 * int(are_tied.sum()) - len(are_tied)) / math.sqrt(max(1, len(are_tied)))
 
 
 def _values(one: RowSample, other: RowSample) -> tuple[int, int, int]:

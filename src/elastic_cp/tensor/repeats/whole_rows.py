@@ -1,12 +1,14 @@
 """A sample of a piece's whole rows, as hashes that are the same in any format."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+import contextlib
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded
 from elastic_cp.tensor.labels import Labels, row_hashes
 from elastic_cp.tensor.repeats.cells import cell_hashes
 from elastic_cp.tensor.repeats.counts import sampled
@@ -16,6 +18,13 @@ ROWS_SEARCHED_FOR_IDS = 1 << 18
 FEWEST_ROWS_WITH_IDS = 20
 NEARLY_UNIQUE = 0.95
 """An id is not quite unique among the distinct rows of a feed that also sends corrections."""
+
+
+class Numbering(msgspec.Struct, frozen=True, eq=False):
+    """A column that goes up by one from each row to the next."""
+
+    first: int
+    terms: np.ndarray
 
 
 class RowSample(msgspec.Struct, frozen=True, eq=False):
@@ -32,12 +41,23 @@ class RowSample(msgspec.Struct, frozen=True, eq=False):
     """Those that have dates, with times or without."""
     ids: tuple[str, ...] | None = None
     """The columns that are unique but for repeated rows, where that was looked into."""
+    numberings: dict[str, Numbering] | None = None
+    """None if no row was kept."""
 
     @staticmethod
     def union(parts: Iterable["RowSample"]) -> "RowSample":
         parts = [RowSample(np.empty(0, np.uint64), np.empty(0), np.empty(0, np.uint64)), *parts]
         constants = [set(part.constants.items()) for part in parts if len(part.rows)]
         ids = [set(part.ids) for part in parts if part.ids is not None]
+        numbered = [part.numberings for part in parts if part.numberings is not None]
+        numberings = {
+            name: Numbering(
+                min(own[name].first for own in numbered),
+                np.concatenate([own[name].terms for own in numbered]),
+            )
+            for name in (numbered[0] if numbered else ())
+            if all(name in own for own in numbered)
+        }
         return RowSample(
             np.concatenate([part.rows for part in parts]),
             np.concatenate([part.values for part in parts]),
@@ -46,13 +66,23 @@ class RowSample(msgspec.Struct, frozen=True, eq=False):
             tuple(sorted({name for part in parts for name in part.times})),
             tuple(sorted({name for part in parts for name in part.dates})),
             tuple(sorted(set.intersection(*ids))) if ids else None,
+            numberings if numbered else None,
         )
 
-    def without(self, constant: Collection[str]) -> "RowSample":
-        """It still lists their terms."""
+    def row_numbers(self) -> dict[str, Array]:
+        """Of a whole file: the terms of the columns that count its rows from 0 or 1."""
+        return {name: own.terms for name, own in (self.numberings or {}).items() if own.first in (0, 1)}
+
+    def without(self, constant: Collection[str], numbering: Collection[str]) -> "RowSample":
+        """It still lists the constants' terms."""
+        term = np.uint64(sum(self.constants[name] for name in constant) % 2**64)
+        rows = self.rows - term
+        for name in numbering:
+            rows -= self.row_numbers()[name]
         return msgspec.structs.replace(
             self,
-            rows=self.rows - np.uint64(sum(self.constants[name] for name in constant) % 2**64),
+            rows=rows,
+            numberings=None,
             times=tuple(name for name in self.times if name not in constant),
             dates=tuple(name for name in self.dates if name not in constant),
         )
@@ -69,7 +99,10 @@ def sample_of(batches: Iterable[Batch], schema: Schema, share: float, *, seeks_i
     parts, searched = [], []
     unsearched = ROWS_SEARCHED_FOR_IDS if seeks_ids else 0
     for batch in batches:
-        parts.append(_sample(batch, *sampled(batch, schema, share))[0])
+        part, terms = _sample(batch, *sampled(batch, schema, share))
+        if len(batch.values):
+            numberings = {name: Numbering(first, terms.get(name, part.rows)) for name, first in _runs(batch)}
+            parts.append(msgspec.structs.replace(part, numberings=numberings))
         if unsearched > 0:
             at, hashes = sampled(batch, schema, 1.0)
             searched.append(_sample(batch, at[:unsearched], hashes[:unsearched]))
@@ -88,6 +121,23 @@ def _sample(batch: Batch, at: Array, hashes: Array) -> tuple[RowSample, dict[str
     times = tuple(name for name, kind in kinds.items() if kind == "times")
     dates = tuple(name for name, kind in kinds.items() if kind != "other")
     return RowSample(sum(terms.values(), hashes), values, hashes, constants, times, dates), terms
+
+
+def _runs(batch: Batch) -> Iterator[tuple[str, int]]:
+    """The columns that go up by one, each with its number for the first row that was read."""
+    places = np.arange(len(batch.values)) if batch.kept_at is None else batch.kept_at
+    for name, column in batch.others.items():
+        # A few rows rule out most columns.
+        if all(len(firsts := _firsts(column[:stop], places[:stop])) == 1 for stop in (3, len(places))):
+            yield name, firsts.pop()
+
+
+def _firsts(column: pa.Array, places: Array) -> set[int]:
+    with contextlib.suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
+        if not (numbers := decoded(column).cast(pa.int64())).null_count:
+            firsts = as_numpy(numbers) - places
+            return {int(firsts.min()), int(firsts.max())}
+    return set()
 
 
 def _ids(searched: Sequence[tuple[RowSample, Mapping[str, Array]]]) -> tuple[str, ...] | None:
