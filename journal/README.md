@@ -28,6 +28,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [matching](matching.md) | Matching the blocks' components at the first exchange | Superseded by search |
 | [heavy-slices](heavy-slices.md) | One label with a tenth of the entries | Its cure is superseded by samples-by-weight |
 | [skewed-blocks](skewed-blocks.md) | Unequal blocks and slow workers | Its cures are superseded by search and training |
+| [hubs](hubs.md) | Searching beside a giant station | Stands |
+| [choosing-the-rank](choosing-the-rank.md) | Scoring a small table's ranks on the same cells | Stands |
 
 ## Losses other than Poisson
 
@@ -40,6 +42,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [shared-slices](shared-slices.md) | Five faults where blocks share the long mode | Stands |
 | [gaussian-reseeding](gaussian-reseeding.md) | Leaving a poor Gaussian optimum | Superseded by every-loss |
 | [gaussian-settling](gaussian-settling.md) | Ending a Gaussian fit | Superseded by every-loss |
+| [log-link-prior](log-link-prior.md) | A prior, and one solver for the log links | Stands; replaces the dense and the short steps of log-links |
 
 ## Comparisons
 
@@ -69,6 +72,9 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [shuffling-in-groups](shuffling-in-groups.md) | Fewer bytes, peers and barriers | Stands |
 | [loading-in-the-cache](loading-in-the-cache.md) | Small batches, huge pages, and squeezed chunks and blocks | Stands |
 | [resuming-a-load](resuming-a-load.md) | Receipts, so that a failure costs only the lost blocks | Stands |
+| [declared-folders](declared-folders.md) | Declared folders, in place of guessing where the input lives | Stands |
+| [manifests](manifests.md) | The exporter's list of files, and where it is checked | Stands |
+| [raw-taps](raw-taps.md) | Generating a feed in order of time, with known totals | Stands |
 
 ## The protocol
 
@@ -100,6 +106,11 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [start-up](start-up.md) | Where a small fit's time goes | Stands |
 | [assumptions](assumptions.md) | What the code assumes of SQLite, etcd, TLS and others | Stands |
 | [upgrading](upgrading.md) | A job that was running during an upgrade | Stands |
+| [full-links](full-links.md) | A budget for bytes in flight, and telling starvation from a cut | Stands; replaces the last section of transport |
+| [zones](zones.md) | Copies in different zones, or far apart by name, with the odds | Stands; triples are no longer neighbours, as earlier entries have them |
+| [disk-ids](disk-ids.md) | A record off each disk, in place of `/etc/fstab` | Stands |
+| [ledger-rollbacks](ledger-rollbacks.md) | Stalling when the ledger has gone back | Stands |
+| [s3-as-modelled](s3-as-modelled.md) | Checksums, prefixes, ranges, repetitions and `If-Match` | Stands |
 
 ## Results and answers
 
@@ -118,6 +129,10 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [closures](closures.md) | Finding a closure that repeats | Stands |
 | [object-storage](object-storage.md) | A whole result without a rename | Stands |
 | [verifying-at-full-size](verifying-at-full-size.md) | A second opinion on 3 billion nonzeros | Stands |
+| [private-until-named](private-until-named.md) | Which labels, dates and components may be shared | Stands; replaces the-client's part on hiding people |
+| [named-periods](named-periods.md) | The user names the period | Stands |
+| [new-patterns](new-patterns.md) | Free components beside the earlier patterns | Stands |
+| [verifying-keys](verifying-keys.md) | Settling keys a second time, also across machines | Stands |
 
 ## Testing
 

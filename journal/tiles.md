@@ -41,3 +41,32 @@ Blocks come out byte for byte as before, so a stored job's hashes of its blocks 
 
 - The drafts of keys and of rows were first told apart by their grids. The simulator showed at once that a load which goes on after a failure then took the keys' grid for the tensor's.
 - A segment's header with 16 bytes for each range broke the limit of 8.01 bytes a row in `test_blocks.py`. The ends now take the bytes that they need.
+
+## First tuning
+
+100 million raw rows with 1.4 million cards, in Parquet with zstd, loaded by four nodes on four vCPUs of a crowded Xeon. CPU ns a row from `perf`, one run each; runs differ by about 10%.
+Loading took 13.7 s at 6a687fa, 10.4 s as first written, and 7.3 to 8.2 s after these changes. Tidy integers took 3.6 and then 3.1 to 3.4 s.
+
+| Change | Before | After |
+|---|---|---|
+| Codes in use, numerals, hours and quarters by one native loop each, in place of NumPy's several passes | 84 in NumPy | 35, and 11 in those loops |
+| No search for groups where a batch's first ids all differ | 10 | 0 |
+| Ids encoded and hashed a strip at a time | 23 | 24 |
+| The same with plain loads in place of gathers, and masks from a table, since GCC 12 did not vectorise the shift that made them | 24 | 17 |
+| Counts summed without a branch for each row | 11 | 4 |
+| Equals sought only among rows that share a cell, and ones tallied apart | 25 | 18 |
+| Integers near the first, such as quarters, coded without hashing | 5 | under 2 |
+
+Wrong guesses:
+
+- That batches of a million rows were the trouble, since each pass goes to main memory. With 65,000, 131,000 and 262,000 rows the whole load took 419, 381 and 365, against 347: the interpreter and the stations' dictionary cost more than the cache gives.
+- That fusing a field's reading and writing, and a loop without calls for groups of one, would matter: 32 became 28, which is within the noise.
+
+| What is left | ns | Limit, estimated, and the way to it |
+|---|---|---|
+| Arrow: zstd, decoding, and its copies | 95 | 45, the decompression alone. It needs a reader of our own for plain text pages. |
+| NumPy, the readers' checks and the interpreter | 70 | 15. The cards' bytes are scanned four times for their least. |
+| Scatter | 45 | 15, if ranges, packing and routing share one pass |
+| Lanes and tiles | 40 | 20, if a segment that already has the run's packing is not packed again |
+| Open | 40 | 25 |
+| Sockets and pages | 40 | 15 |

@@ -8,39 +8,23 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
-| [A machine whose share failed to mount can stall jobs that could go on](a-failed-share-can-stall-jobs.md) |  |
-| [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
-| [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
-| [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
-| [Ledger hosts whose disks were not mounted founded a new ledger](a-lone-ledger-host-without-its-disk-founds-a-ledger.md) |  |
-| [`changes` credits a new pattern's counts to the earlier components](a-new-pattern-is-credited-to-old-ones.md) |  |
-| [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
-| [A hung share that is mounted anew keeps a job stalled for minutes](a-remount-is-noticed-late.md) |  |
-| [A short `--time-limit` gives a far worse fit under `poisson-log`](a-short-limit-halves-a-log-links-fit.md) | fits-20 |
-| [A disk from before a restore won a plain `resume`, and the jobs since the restore were lost](an-old-disk-won-a-plain-resume.md) |  |
-| [A silent machine's own disk passed for the folder that the others mount from a server](an-own-disk-passed-for-the-servers-folder.md) |  |
-| [`anomalies` takes each cent for an event](anomalies-takes-cents-for-counts.md) |  |
-| [A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice](faint-tables-beyond-poisson.md) | fits-12 |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
-| [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
-| [Logs under bare mount points won a plain `resume`, and jobs were lost](logs-under-bare-mount-points-won-a-plain-resume.md) |  |
-| [`poisson-log` failed as diverging on ordinary sparse counts, and gave no result](poisson-log-kept-diverging.md) | fits-11 |
-| [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
-| [Two stray quotes swallowed every row between them](rows-swallowed-by-stray-quotes.md) | input-1 |
-| [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
-| [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
-| [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
-| [A month with one Monday fewer was reported as "Monday has 18% fewer taps"](the-calendar-was-reported-as-a-change.md) |  |
-| [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
+| [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
 
-## No fix exists
+## Limits, which the manual states
 
 | Bug | Cases |
 |---|---|
 | [A damaged copy counts as a copy until it is read](a-damaged-copy-counts-until-it-is-read.md) |  |
+| [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
-| [The files of a machine that has never joined are left out](a-machine-that-never-joined-is-not-waited-for.md) |  |
+| [A loaded job did not outlive two machines just after a save](a-loaded-job-did-not-outlive-two-machines.md) |  |
+| [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
+| [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
+| [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
+| [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
+| [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
 
 ## Fixed
 
@@ -52,15 +36,19 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [An `on_status` that asked the cluster anything hung the export, and so did closing a Cluster under another thread](a-callback-hung-the-export.md) | clients-6 |
 | [After a local cluster was restored, an open client worked on the ledger that had been moved aside](a-client-wrote-to-a-local-ledger-that-was-moved-aside.md) |  |
 | [A clone of a ledger host voted under the original's id](a-clone-of-a-ledger-host-voted-under-its-id.md) |  |
+| [With `--modes`, a column of counts was passed over](a-column-of-counts-was-passed-over.md) |  |
 | [A submission was refused as bad input while its own machine's nodes were starting](a-command-beside-its-machines-start-was-refused.md) |  |
 | [A coordinator built on a record that had gone back within its epoch](a-coordinator-wrote-on-a-record-that-had-gone-back.md) |  |
 | [A copy of a running local cluster joined the original](a-copy-of-a-local-cluster-joined-the-original.md) |  |
 | [One machine's dead data disk failed every new job](a-dead-data-disk-failed-every-job.md) |  |
 | [One dead data folder blocked reading from the others](a-dead-data-folder-blocked-the-others.md) | storage-13 |
+| [Two nodes of a machine that nobody could call passed the lease between them](a-deaf-machines-nodes-passed-the-lease-between-them.md) |  |
 | [An upload went on after its job was deleted](a-deleted-upload-went-on.md) |  |
 | [A deposed leader's handlers never returned](a-deposed-leaders-handlers-never-returned.md) |  |
 | [A drain stalled a job that was loading, and waited for the save that it was meant to cure](a-drain-stalled-the-job-that-it-was-to-move.md) | storage-5, storage-10, operator-10 |
 | [A failed `assign --cluster` left its job and the uploaded cards](a-failed-assign-left-its-cards.md) | restore-13 |
+| [A machine whose share failed to mount can stall jobs that could go on](a-failed-share-can-stall-jobs.md) |  |
+| [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
 | [A fit converged two passes after a recovery, while its loss was rising](a-fit-converged-on-a-rising-loss-after-a-recovery.md) |  |
 | [A `fit --cluster` that began while the ledger had no majority ignored `--stall-timeout`](a-fit-that-began-without-the-ledger-ignored-its-timeout.md) |  |
 | [A forked child that exited deleted its parent's only copy of a fit, or hung](a-forked-child-deleted-its-parents-fit.md) | clients-5 |
@@ -72,6 +60,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A job failed as bad input when only its own share of the machines lacked a file](a-jobs-share-was-taken-for-all-machines.md) |  |
 | [Kills for lack of memory failed a job that was not using the node](a-lack-of-memory-was-blamed-on-a-bystander.md) |  |
 | [A data disk that was mounted after the start left the nodes unable to read or write](a-late-data-disk-left-the-nodes-unable-to-write.md) |  |
+| [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
 | [A machine whose shared mount came after its nodes' start stalled every job once it died](a-late-mount-was-not-known-once-its-machine-died.md) |  |
 | [A request that landed late opened an export to object storage again](a-late-request-opened-an-export-again.md) |  |
 | [One S3 request that landed late destroyed or mixed results, and the export ended with 0](a-late-s3-request-destroyed-results.md) | clients-1 |
@@ -81,12 +70,16 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [The manual's replacement began with a drain, which a ledger host without nodes refuses](a-ledger-host-without-nodes-had-no-steps-for-its-replacement.md) |  |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
 | [Under a log link, `predictive_fit` was 0.1 to 0.4 too low on real trips](a-log-links-predictive-fit-was-far-too-low.md) |  |
+| [Ledger hosts whose disks were not mounted founded a new ledger](a-lone-ledger-host-without-its-disk-founds-a-ledger.md) |  |
 | [A lost greeting hid which machine was cut off](a-lost-greeting-hid-a-cut.md) |  |
 | [A machine that was started on another cluster's data directory joined this one](a-machine-joined-on-another-clusters-directory.md) |  |
+| [The files of a machine that has never joined are left out](a-machine-that-never-joined-is-not-waited-for.md) |  |
 | [Nothing showed a ledger member that was out while the others served](a-member-that-was-out-went-unreported.md) |  |
 | [A job stayed stalled for 40 s after a hung listing was mended](a-mended-listing-was-noticed-late.md) |  |
+| [A night's last rows hid a missing day, and a baseline could be of another value](a-missing-day-behind-a-night.md) |  |
 | [A missing mount was forgotten, or excused whatever it had been](a-missing-mount-was-excused-whatever-it-had-been.md) |  |
 | [A stall of a moment let a later large job take the place of one that was running](a-moments-stall-reordered-the-queue.md) |  |
+| [`changes` credits a new pattern's counts to the earlier components](a-new-pattern-is-credited-to-old-ones.md) |  |
 | [A node that was away at a scrub kept its damaged copies for 12 more hours](a-node-that-was-away-missed-its-scrub.md) |  |
 | [A node that was set aside stayed in a view, and a queued job hid the stall](a-node-that-was-set-aside-stayed-in-a-view.md) | history-4 |
 | [Under a log link, one pass took many times the `--time-limit`](a-pass-outlasts-the-time-limit.md) | fits-19 |
@@ -96,6 +89,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A rank without a predictive fit paid its whole error, and one that was never measured counted as 0](a-rank-without-a-figure-paid-its-whole-error.md) |  |
 | [A refusal named the node's copy of an uploaded file](a-refusal-named-the-nodes-copy-of-an-upload.md) |  |
 | [A refusal for size could say that 2.1 GB does not fit in 2.1 GB](a-refusal-said-that-x-does-not-fit-in-x.md) |  |
+| [A hung share that is mounted anew keeps a job stalled for minutes](a-remount-is-noticed-late.md) |  |
 | [A replaced ledger host took its old member id, never served, and blocked every later replacement](a-replaced-host-took-its-old-id.md) |  |
 | [`report --out` to a prefix in object storage hung for ten minutes, and blamed the server](a-report-to-a-prefix-hung.md) |  |
 | [One row from a reset clock hid a week's dates](a-reset-clock-hid-a-weeks-dates.md) |  |
@@ -106,6 +100,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A rolling restart failed an upload](a-rolling-restart-failed-an-upload.md) | storage-8 |
 | [A round id as R writes it was refused in a sorted file](a-round-id-from-r-was-refused.md) |  |
 | [A pandas Series was refused as a later week's input](a-series-was-refused-as-later-input.md) |  |
+| [A short `--time-limit` gives a far worse fit under `poisson-log`](a-short-limit-halves-a-log-links-fit.md) | fits-20 |
+| [With two zones, a slow save named healthy machines](a-slow-keeper-was-not-named.md) |  |
+| [An overdue version blamed "a disk or a link", and named no machine](a-slow-save-named-no-machine.md) |  |
 | [A small warm-started job never said `loaded`](a-small-warm-job-never-said-loaded.md) | history-11 |
 | [A native library that was built from older sources was loaded](a-stale-native-library-was-loaded.md) |  |
 | [The wait of a stalled job counted against `--time-limit`](a-stall-used-up-the-time-limit.md) |  |
@@ -122,6 +119,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A warm start gave a pattern that was still there another component's number](a-warm-start-renumbered-patterns.md) | analyst-12, fits-8 |
 | [A wiped machine was `up` before its copies were back, so replacing the next one lost jobs](a-wiped-machine-was-up-before-its-copies-were-back.md) |  |
 | [One wrong bit in one member's database gave wrong answers, and then split the ledger](a-wrong-bit-in-one-database-split-the-ledger.md) |  |
+| [Clients and nodes logged "Fatal error on SSL protocol"](abandoned-ledger-connections-logged-fatal-errors.md) |  |
 | [After `forget` all nodes were `up` while files lacked their copies, and going by that lost a finished job](all-were-up-after-forget-while-copies-were-wanting.md) |  |
 | [An etcd that confirms a write before it is on disk was accepted](an-early-etcd-confirmed-writes-too-soon.md) |  |
 | [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
@@ -132,15 +130,20 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [An early interrupt left a job with neither its id nor advice, and a closed terminal gave status 1](an-interrupt-left-a-job-unnamed.md) | clients-23 |
 | [An interrupted export to S3 left the cards' rows in open uploads](an-interrupted-s3-export-left-cards.md) | clients-7 |
 | [A refusal that quoted a name which is not UTF-8 wedged the job](an-odd-file-name-wedged-the-coordinator.md) | design-4 |
+| [A disk from before a restore won a plain `resume`, and the jobs since the restore were lost](an-old-disk-won-a-plain-resume.md) |  |
 | [An open result answered from its replacement, and a command with another job's result](an-open-result-answered-from-its-replacement.md) | clients-2, clients-19, clients-22 |
 | [An outage of the ledger in the middle of a submission ignored `--stall-timeout`](an-outage-during-a-submission-ignored-the-timeout.md) |  |
 | [An export that ended during an outage left its rows in open uploads](an-outage-left-an-exports-uploads-open.md) |  |
+| [A silent machine's own disk passed for the folder that the others mount from a server](an-own-disk-passed-for-the-servers-folder.md) |  |
 | [A disk that was not mounted passed for a machine without input](an-unmounted-disk-passed-for-no-input.md) |  |
 | [`anomalies --since` filtered by another column than `fit` did](anomalies-filtered-by-another-column.md) | analyst-11 |
 | [`anomalies` listed a hundred cells that had not changed](anomalies-listed-the-models-own-errors.md) |  |
 | [`anomalies` said "no anomalies" when a station was shut at the same hours of every working day](anomalies-missed-a-daily-closure.md) |  |
 | [Against one earlier week, `anomalies` missed outages on the day of that week's holiday](anomalies-misses-outages-after-a-holiday.md) |  |
+| [`anomalies` listed an ordinary week against eight, and a table's own week](anomalies-of-ordinary-weeks.md) |  |
 | [`anomalies` judged partial days, passed over missing ones, and listed every new date](anomalies-passed-over-missing-days.md) |  |
+| [`anomalies` takes each cent for an event](anomalies-takes-cents-for-counts.md) |  |
+| [Another name for a local folder fitted one machine's part](another-name-for-a-local-folder-fitted-one-part.md) |  |
 | [`assign` without input gave the rows of a `beta` fit as counts](assign-gave-a-beta-fits-rows-as-counts.md) |  |
 | [`assign` without input gave shrunken sums and odds as counts](assign-gave-counts-that-were-none.md) |  |
 | [`assign` lost counts, was biased by a long fixed mode, and depended on the number of nodes](assign-lost-and-moved-counts.md) | restore-15, history-12 |
@@ -162,9 +165,12 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A client or machine of an earlier release rewrote newer jobs without their newer fields](earlier-release-rewrote-jobs.md) | operator-7, operator-12 |
 | [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
 | [Machines with one host name were taken for one disk](equal-host-names-were-taken-for-one-disk.md) | storage-9a, storage-9b, operator-6a |
+| [The manual let an operator go from an early etcd 3.5 to 3.6](etcd-3-6-needs-a-late-3-5.md) |  |
 | [A host whose `etcd/` was a mount point never joined the ledger anew](etcd-on-its-own-disk-never-joined-anew.md) |  |
+| [A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice](faint-tables-beyond-poisson.md) | fits-12 |
 | [Default `poisson` said "converged" at the null model on a dense table of large counts](faint-tables-converged-at-the-null-model.md) | fits-12, fits-18a |
 | [On a faint table, `predictive_fit` was far too low and `assign` gave nearly even rows](faint-tables-predict-and-assign-wrongly.md) | fits-12 |
+| [The report and the dashboard misled or left things out](faults-of-the-pages.md) |  |
 | [A component that three cards made was not marked](few-cards-unwarned.md) | pages-2 |
 | [A restart with fewer nodes hid every copy of some files](fewer-nodes-hid-every-copy.md) |  |
 | [After the ledger went back, nothing could remove the files of the jobs that it had lost](files-of-jobs-that-the-ledger-lost-stayed-for-good.md) | restore-12 |
@@ -178,17 +184,22 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A signal during `--overwrite` left the replaced result hidden, and half of it came back later](half-of-a-replaced-result-came-back.md) | clients-15 |
 | [`predictive_fit` was too low at a low rank, and on sparse tensors of full boxes](held-cells-were-a-fibre-or-a-zero.md) |  |
 | [Hosts that were replaced "one at a time", as the manual said, lost converged jobs](hosts-replaced-in-turn-lost-jobs.md) |  |
+| [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
 | [Ids that had been through floating point were merged or split](ids-rounded-by-floating-point.md) | input-4 |
 | [A warm start, `assign` and `anomalies` dropped options that they were to inherit](inherited-options-dropped.md) | input-6, analyst-4, analyst-7, analyst-15 |
+| [Keys in a read-only Secret volume were refused, with advice that could not work](keys-in-a-secret-volume-were-refused.md) |  |
+| [Keys that were limited to a prefix could not write a result there](keys-limited-to-a-prefix-could-not-write.md) |  |
 | [Keys without the right to delete passed the check of `--out s3://`, and failed only after the fit](keys-that-could-not-delete-failed-after-the-fit.md) |  |
 | [`to_ktensor` shifted the indices of a FROSTT file in which one was unused](ktensor-shifts-indices.md) |  |
 | [A link that lost only large packets held a job for minutes, with no stall shown](large-replies-were-lost-with-no-stall.md) |  |
 | [A loaded job failed because the holders of a block were late](late-holders-failed-a-loaded-job.md) | storage-17 |
 | [Machines that joined after a listing were taken to have its files, so their real holders could go](later-machines-were-taken-to-have-the-input.md) |  |
+| [Ledger hosts kept each other's identities after swapping addresses, and one with a new name never joined](ledger-hosts-with-new-names-or-addresses.md) |  |
 | [Values and ridges inside their documented range failed the job](legal-magnitudes-failed.md) | fits-5 |
 | [`fit` ignored a `--leave-out` list that came from a pipe or a generator](list-from-a-pipe-ignored.md) | input-9 |
 | [A `--leave-out` list in another case matched only in part, and `inspect` accepted one that matched nothing](list-matched-in-part.md) | input-25, input-15 |
 | [Labels on a list to leave out stayed in the fit](listed-labels-stayed-in-the-fit.md) |  |
+| [Logs under bare mount points won a plain `resume`, and jobs were lost](logs-under-bare-mount-points-won-a-plain-resume.md) |  |
 | [A job of 5,000 uploaded files seemed stuck in the queue](many-uploads-seemed-stuck.md) |  |
 | [The metrics said `up 0` when a job was deleted during a scrape](metrics-down-after-delete.md) |  |
 | [One file of midnights turned every file's hours into dates](midnights-turned-hours-into-dates.md) |  |
@@ -214,7 +225,11 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [An I/O error on one machine's mount failed the job as bad input](one-machines-io-error-failed-the-job.md) | storage-3 |
 | [`007` and `7`, or `4120.1` and `4120.10`, became two labels without a word](one-number-under-two-labels.md) | input-17, input-21 |
 | [One old or foreign disk replaced a serving ledger](one-old-or-foreign-disk-replaced-a-serving-ledger.md) |  |
+| [Only a folder's first marker counted](only-a-folders-first-marker-counted.md) |  |
+| [Only one of the limits on memory was seen](only-one-limit-on-memory-was-seen.md) |  |
 | [Ordinary files were refused with a wrong cause](ordinary-files-refused.md) | input-13 |
+| [Four misreadings of Parquet's footers and Arrow's errors](parquet-footers-went-unheeded.md) |  |
+| [`poisson-log` failed as diverging on ordinary sparse counts, and gave no result](poisson-log-kept-diverging.md) | fits-11 |
 | [`poisson-log` ended 30% short on some tensors](poisson-log-rested-at-a-poor-optimum.md) | fits-13 |
 | [`predict` did not read labels as `fit` had](predict-missed-labels.md) | clients-10 |
 | [`predictive_fit` was far off on small dense tables, most of all under the Bernoulli losses](predictive-fit-is-far-off-on-small-dense-tables.md) |  |
@@ -231,16 +246,20 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A command by root left a local ledger that its owner could not open](root-took-over-a-local-ledger.md) |  |
 | [A card's assignment depended on how other cards spelled a station](row-depends-on-others-spelling.md) |  |
 | [A row number that restarted in each file became a mode](row-number-as-a-mode.md) | input-22 |
+| [Converted factors had shifted or misnamed rows, and copies of a result lost their files](rows-in-two-orders-and-results-that-died.md) |  |
+| [Two stray quotes swallowed every row between them](rows-swallowed-by-stray-quotes.md) | input-1 |
 | [While S3 was throttling, `--stall-timeout` and signals were ignored, and renewed keys were never taken up](s3-throttling-ignored-timeouts-and-signals.md) | clients-8, clients-9 |
 | [`status` said "safe to stop" of machines that jobs or the ledger still needed](safe-to-stop-was-said-too-soon.md) | history-1, storage-2, operator-1, operator-10, design-6 |
 | [On clustered nonzeros the reported fit was far from the true one, and above 1](sampled-zeros-gave-a-fit-above-one.md) | fits-1 |
 | [A second header that differed by a byte was fitted as a row](second-header-read-as-a-row.md) | input-5 |
+| [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
 | [On dense tables, `predictive_fit` was up to 0.06 too high at too high a rank](spare-components-inflated-the-predictive-fit.md) |  |
 | [`status` advised giving up the very host that it ran on](status-advised-giving-up-the-host-that-it-ran-on.md) |  |
 | [`status` said `queued` while nobody led the cluster](status-said-queued-while-nobody-led.md) |  |
 | [`status` without a job waited for one paused machine several times, and showed the stall late](status-waited-for-a-paused-machine-in-turns.md) |  |
 | [Superseded files were fitted through a link, and from Databricks' folders](superseded-files-behind-links-and-commits.md) | input-18 |
 | [Two test clusters could draw the same loopback addresses](test-clusters-could-share-addresses.md) |  |
+| [A month with one Monday fewer was reported as "Monday has 18% fewer taps"](the-calendar-was-reported-as-a-change.md) |  |
 | [The client sent only its own part of the input, or nothing](the-clients-files-were-not-compared.md) | history-2, storage-4, clients-12 |
 | [With several ranks and a time limit, the first rank could leave the later ones no time](the-first-rank-takes-the-whole-time-limit.md) |  |
 | [The memory estimate left out the measuring of a version, and the fit afresh](the-memory-estimate-is-under-for-beta.md) |  |
@@ -249,6 +268,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [The manual's restore failed where `etcd/` was a mount point](the-restore-failed-on-a-mount-point.md) |  |
 | [The final save waited without bound for the fit behind `predictive_fit`](the-save-waited-for-the-predictive-fit.md) | fits-9 |
 | [A period that the user gave ran on past `--time-limit`](the-time-limit-did-not-bound-a-period.md) | fits-10 |
+| [A warm result shared the earlier one's private dates and staff](the-warm-start-was-shared-unjudged.md) |  |
 | [Run twice, the weekly script started from its own week and overwrote it](the-weekly-script-overwrote-its-own-week.md) |  |
 | [`1.200` beside `3,5` was read as 1.2, unless the delimiter was a semicolon](thousands-read-as-a-fraction.md) | input-19 |
 | [`--method tied --pull 0` ended with an internal error](tied-pull-of-zero.md) | fits-7 |
