@@ -64,4 +64,7 @@ Slices are now grouped by a k-d tree, and half of a pool mixes the labels of its
 A new row starts as whichever of 200 solved slices suits it best. On 100,000 riders at rank 32 and six cores, a limit of 2 s gave 0.480 for 0.440 before, and one of 5 s 0.490 for 0.502. With 40 s it now reaches 0.539, under the prior.
 So the gain is where only one round is made. With 100,000 labels in a second mode, the least work of a job takes about half a second more than its 7 s.
 
-**Left.** A first version waits for the fit behind `predictive_fit`, which on that week takes about a minute on two nodes. The job can show as stalled meanwhile.
+## The first version
+
+It waited for the fit behind `predictive_fit`, which on that week takes about a minute on two nodes, so the job showed as stalled and had nothing saved.
+In a job of one rank, only the final version now waits over 5 s for it. A job of several ranks can still stall so.

@@ -49,3 +49,11 @@ async def test_nor_does_that_of_several_ranks(world):
     seconds, record = await seconds_with_a_slow_fit_afresh(world, ranks=2)
     assert seconds < 5 + 2 * (GRACE_S + 4) and record.state == "stopped"
     assert any("not every rank has a predictive fit" in event.text for event in record.events)
+
+
+@scenario()
+async def test_versions_are_saved_while_the_fit_behind_the_predictive_fit_goes_on(world):
+    world.wires.delays.append(lambda flight: flight.kind == "FitAfresh" and 200.0)
+    record = await finished(world, await users.submit(world, exchanges=ENDLESS, time_limit_s=15))
+    world.wires.delays.clear()
+    assert len(record.history) > 1 and record.history[0].seconds < 15

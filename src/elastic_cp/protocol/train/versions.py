@@ -178,7 +178,7 @@ class Versions:
             if not np.isfinite(squares).all():
                 raise Diverged
             shards = view.folder(path, [saved.stored])
-            validated = await predicting.terms(view, layout, pin.step, sums)
+            validated = await predicting.terms(view, layout, pin.step, sums, pin.verdict in FINAL_STATES)
             score = await scoring
         finally:
             abandon(scoring)
