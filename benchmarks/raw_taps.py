@@ -33,12 +33,14 @@ PHASES = ("list", "survey", "shuffle", "labels", "build", "search", "train", "sa
 
 
 def generate(folder: Path, scale: float) -> None:
-    parts = len(os.sched_getaffinity(0))
+    cores = len(os.sched_getaffinity(0))
     for name, riders, options in (
         ("weeks", 22_000_000, ["--raw", "--weeks", 8]),
         ("gzip", 5_500_000, ["--raw", "--format", "csv.gz"]),
         ("tidy", 40_000_000, ["--kind", "neighbourhoods"]),
     ):
+        # Each part has a thread for every core, and a thread of raw taps holds a large batch.
+        parts = max(1, cores // 4) if "--raw" in options else cores
         generated(folder / name, "--riders", round(riders * scale), *options, parts=parts)
     for name, riders in SMALL_RIDERS.items():
         generated(folder / name, "--riders", riders, "--stations", 1200)
