@@ -2,6 +2,8 @@
 
 import functools
 import random
+import tempfile
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -24,14 +26,14 @@ GRID = (4, 1, 1)
 
 
 @pytest.fixture(scope="module")
-def feed(tmp_path_factory):
+def feed():
     """An earlier version of a row lies in an earlier file, or earlier in the same one."""
     rng, files = random.Random(0), [[] for _ in range(inputs.FILE_COUNT)]
     for tap, row in enumerate(inputs.ROWS):
         while rng.random() < 0.3:
             files[rng.randint(0, tap % len(files))].append((row[0], rng.choice([row[1], "gone"]), 9, 77, tap))
         files[tap % len(files)].append((*row, tap))
-    folder = tmp_path_factory.mktemp("feed")
+    folder = Path(tempfile.mkdtemp(dir=inputs.top()))
     for day, rows in enumerate(files):
         columns = zip((*inputs.MODES, "count", "tap"), zip(*rows, strict=True), strict=True)
         pq.write_table(pa.table(dict(columns)), folder / f"day-{day}.parquet")
