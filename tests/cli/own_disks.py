@@ -14,7 +14,6 @@ import pyarrow.parquet as pq
 from elastic_cp import Cluster
 from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.node import Node
-from elastic_cp.protocol.nodes import membership
 from tests.cluster.machines import Machines
 from tests.cluster.waiting import eventually
 
@@ -71,7 +70,6 @@ class Site:
 
 def _node_in_its_folder(host):
     os.chdir(os.environ["OWN_DISK"])
-    membership.FLAKY_LOSSES = 100  # The tests stop one machine again and again, each for its own reason.
     return Node(host)
 
 

@@ -6,9 +6,10 @@ import pytest
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.nodes.membership import FLAKY_LOSSES, SET_ASIDE_S
 from tests.simulation import inputs, users
 from tests.simulation.faults import Faults
-from tests.simulation.scenarios import finished, followers, scenario, stalled
+from tests.simulation.scenarios import finished, followers, play, scenario, stalled
 from tests.simulation.world import World
 
 
@@ -57,3 +58,47 @@ async def test_a_forgotten_machine_is_not_waited_for_until_it_is_back(world):
     await users.assembled(world)
     await stalled(world, await users.submit(world), f"is not mounted on {gone.machine}")
     world.unmounted.clear()
+
+
+@scenario()
+async def test_a_share_that_no_machine_has_ever_shown_is_refused_as_having_no_files(world):
+    world.unmounted += [place.machine for place in world.places]
+    job = await users.submit(world)
+    await users.until(world, lambda: world.records[job].ended)
+    assert world.records[job].bad_input and "no table file is there" in world.records[job].reason
+    await world.control.delete(job)
+    world.unmounted.clear()
+    await finished(world, await users.submit(world))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_machine_that_is_set_aside_for_restarts_reads_its_own_files_and_gets_no_work(seed):
+    async def restarts(world):
+        await users.assembled(world)
+        flaky = followers(world)[0]
+        world.input_holders = [[flaky.machine], *[[world.leader.machine]] * (inputs.FILE_COUNT - 1)]
+        for _ in range(FLAKY_LOSSES):
+            flaky.kill()
+            flaky.start()
+            await asyncio.sleep(2)
+        record = await finished(world, await users.submit(world), within_s=SET_ASIDE_S / 2)
+        assert flaky.machine not in record.machines
+
+    play(restarts, World(seed, 3 + seed, 1))
+
+
+@pytest.mark.parametrize("up_s", [0.1, 0.3, 0.7])
+def test_a_job_outlasts_a_holder_that_keeps_restarting(up_s):
+    async def restarts(world):
+        await users.assembled(world)
+        flaky = followers(world)[0]
+        world.input_holders = [[flaky.machine]] * inputs.FILE_COUNT
+        for turn in range(30):
+            if turn == FLAKY_LOSSES + 2:
+                submitting = asyncio.create_task(users.submit(world))
+            flaky.kill()
+            flaky.start()
+            await asyncio.sleep(up_s)
+        await finished(world, await submitting, within_s=SET_ASIDE_S / 2)
+
+    play(restarts, World(0, 4, 1))

@@ -147,9 +147,11 @@ async def test_a_machine_that_keeps_crashing_is_not_offered_the_lease(world):
         restart(crashing)
         await asyncio.sleep(1)
     world.input_holders = [[crashing.machine]] * 4
-    await stalled(world, await users.submit(world), "no usable node can read")
+    world.unmounted.append(crashing.machine)
+    await stalled(world, await users.submit(world), "is not mounted")
     await asyncio.sleep(15)
     assert world.leader is leader and world.lease.term == 1, "the lease was offered"
+    world.unmounted.clear()
 
 
 def without_its_own_patience(self, deference_s=election.Election._deference_s):

@@ -80,8 +80,8 @@ class Coordinator:
         self._missed: set[str] = set()
         """Refusals for want of a readable file, since training last began."""
         self._blind = Blind()
-        self._reads_on_drained = False
-        """The job has stalled without the drained machines, which may have input that it has yet to load."""
+        self._has_extra_readers = False
+        """The job has stalled without the nodes that are drained or set aside, which may have input."""
 
     def learn(self, record: JobRecord) -> None:
         self._newest = record
@@ -229,12 +229,12 @@ class Coordinator:
         return attempt
 
     def _with_readers(self, share: Share) -> Share:
-        if not (readers := self._drained_readers() if self._reads_on_drained else []):
+        if not (readers := self._extra_readers() if self._has_extra_readers else []):
             return share
         members = sorted({*share.members, *readers}, key=lambda node: node.id)
         return dataclasses.replace(share, members=members)
 
-    def _drained_readers(self) -> list[Member]:
+    def _extra_readers(self) -> list[Member]:
         """They get no work and no copies. The watch leaves them once the blocks are stored."""
         members, sources = self._cluster.members, self._claim.sources
         if is_past_input(self._writer.record):
@@ -242,9 +242,14 @@ class Coordinator:
         places = {
             place for s in sources for place in (s.upload.stored.holders if s.upload else s.machines or ())
         }
-        drained = filter(members.roster.is_drained, members.alive())
+        usable = set(members.usable())
+        idle = (
+            node
+            for node in members.alive()
+            if members.roster.is_drained(node) or not (node in usable or members.is_aside_for_cut(node))
+        )
         may_be_any = not sources or bool(self._blind.machines and sources[0].machines is None)
-        return [node for node in drained if may_be_any or places & {node.id, node.machine}]
+        return [node for node in idle if may_be_any or places & {node.id, node.machine}]
 
     async def _take_share(self) -> Share | None:
         """The ledger learns of the jobs' turns in the order in which they were given.
@@ -254,7 +259,7 @@ class Coordinator:
         """
         allocation, writer = self._cluster.allocation, self._writer
         usable = self._cluster.members.usable()
-        if len({node.machine for node in usable}) < 2 and not (self._claim.share or self._reads_on_drained):
+        if len({node.machine for node in usable}) < 2 and not (self._claim.share or self._has_extra_readers):
             return Share.of_all(usable)  # It stalls on these, and takes no turn from a job that just has.
         while share := allocation.take(self._claim):
             workers = tuple(node.id for node in share.workers)
@@ -295,10 +300,10 @@ class Coordinator:
         if view.workers != Share.of_all(view.usable).workers:  # Other nodes may have what it lacks.
             self._claim.wants_all = True
             return None
-        if view.opened and not self._reads_on_drained and self._drained_readers():
-            self._reads_on_drained = True
+        if view.opened and not self._has_extra_readers and self._extra_readers():
+            self._has_extra_readers = True
             return None
-        self._reads_on_drained = False
+        self._has_extra_readers = False
         await self._writer.set_state("stalled", str(stall))
         self._cluster.allocation.step_aside(self._claim)
         if isinstance(stall, Hindrance):
