@@ -45,3 +45,15 @@ Tables under a bare mount point at the very first listing are stamped, and the r
 
 `tests/listing/` runs the production code on real folders and links, with seeded losses. The simulator's `test_declared_folders.py` lets any machine lose its mount or join late, among its other faults.
 Earlier scripts that kept input on own disks under `--data-folder` now get the refusal. Copies with one added `cluster declare` give their earlier right results.
+
+## A second reading
+
+By a model that did not write the change.
+
+- **The story that lists a share before all machines lose it** is sound, since a share that was never seen cannot be told from a mistyped name. That left the case without a test in the simulator, so `a_share_that_no_machine_has_ever_shown...` now requires its refusal.
+- **The three tests that now delete their input** keep their assertions, and the loss of every mount has a test of its own. The test of a remount and the export's staging only follow what a real machine shows.
+- **`the_absent_and_the_bare...`** asks for more waiting before the declaration, and none after it. It is no weaker.
+- **The twelve scripts** each add one true declaration before the fault, and change no check. Six of their cases were run again, and were right.
+- The deleted tests of the guessing were not compared one by one with `tests/listing/`.
+
+That reader found [a part fitted in silence](bugs/another-name-for-a-local-folder-fitted-one-part.md) and [a marker that was ignored](bugs/only-a-folders-first-marker-counted.md).
