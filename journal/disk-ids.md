@@ -51,6 +51,8 @@ The hidden original is not deleted, because the mount may be a passing one.
 
 ## Cost and limits
 
+Later testing found [three gaps](bugs/an-earlier-copy-passed-for-the-recorded-disk.md), so stops are counted too.
+
 - A service whose user has no home needs one more command in its setup.
 - Beginning anew takes a new `cluster init`. A backup from before a disk was replaced or moved takes the operator's word.
 - A machine that loses its record together with its disk is a new machine. If all ledger hosts are, they found a ledger; if one is, within two seconds of a start, its disk can still be disputed.
@@ -59,3 +61,11 @@ The hidden original is not deleted, because the mount may be a passing one.
 ## Tests
 
 `tests/cluster/test_disk_ids.py` has seeded orders of mounts, copies and crashes. `test_unmounted_ledger.py` and `test_unmounted_nodes.py` run machines with etcd, and `tests/upgrade/test_disk_ids.py` starts from 6a687fa.
+
+A model that did not write the change read the replaced tests:
+
+- `test_unmounted_ledger.py`, `test_unmounted_nodes.py`: as strict, with real members. The cases that went were about `/etc/fstab`, `no-disk` and beginning anew on an emptied disk.
+- `test_lost_disks.py`: the same assertion, on lives from a real wipe. Sound.
+- `test_backups.py`: weaker, as the script is, by the last limit above. It cannot be mended without the script knowing where the records are.
+- `test_ledger_disks.py`, `test_ledger_seats.py`: removing the records only stages the cases, and no assertion changed. `_until_serving` is the part that the test was about.
+- `test_resuming.py`, `upgrade/test_resumed_ledgers.py`: only the staging changed.

@@ -26,3 +26,6 @@ Nobody notices if no leader or successor ran throughout, which is how a restore 
 `tests/simulation/test_going_back.py` loses a finished fit with and without the lease, and as the leader dies, and restarts every node before the consent. Its earlier stories now give the consent, and its restored ledger counts revisions from where it went back to, as etcd does.
 `tests/cluster/test_rollback.py` takes real members back under running workers, and follows both of the manual's choices. No virtual machine was restored.
 The expected failure asked the hosts to tell two stories apart by equal reports. It now asserts that the reports are equal.
+
+A model that did not write the change read these. The consent removes no assertion from the earlier stories, and the equal reports show that the expected failure could not be met.
+It also took real members back while a client kept submitting: the next job stalled, the nodes' files stayed, a plain `resume` was refused, and after `--lose-history` that job and ten more converged.

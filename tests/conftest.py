@@ -4,6 +4,8 @@ import os
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # No test may ask a cloud's metadata service for keys or a region.
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+# Nor may a machine record its disks in the real home folder.
+os.environ["XDG_STATE_HOME"] = os.devnull
 
 
 def pytest_collection_modifyitems(items):

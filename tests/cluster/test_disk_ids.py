@@ -1,7 +1,9 @@
 """A folder's stamp and its record, without any machine."""
 
+import contextlib
 import random
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -41,7 +43,8 @@ def test_no_order_of_mounts_copies_and_crashes_brings_back_older_data(tmp_path, 
         except KeyboardInterrupt:
             continue
         finally:
-            disk.release()
+            with contextlib.suppress(KeyboardInterrupt):
+                disk.release()
         (folder / "saved").write_text(str(saved := saved + 1))
         if draw.random() < 0.3:
             shutil.copytree(folder, hidden(folder, "bare" if is_mounted else "disk"), dirs_exist_ok=True)
@@ -88,3 +91,50 @@ def test_a_machine_is_refused_that_could_record_its_disk_only_on_that_disk(
     monkeypatch.setenv("HOME", str(tmp_path / "elsewhere"))
     disk_ids.Records(config, tmp_path / "disk/data", "m")
     assert (tmp_path / "elsewhere/.local/state/elastic-cp").is_dir()
+
+
+@pytest.mark.parametrize("stops_first", [False, True])
+def test_a_copy_of_a_running_folder_does_not_pass_for_it(tmp_path, config, monkeypatch, stops_first):
+    table, folder = Mounts(tmp_path, monkeypatch), tmp_path / "data"
+    records = disk_ids.Records(config, folder, "m")
+    (disk := records.of_node(folder)).stamp()
+    shutil.copytree(folder, hidden(folder, "disk"))
+    (folder / "saved").touch()
+    if stops_first:
+        disk.release()
+    table.mount(folder)
+    disk.release()
+    assert records.of_node(folder).is_missing
+    shutil.copytree(hidden(folder, "bare"), folder, dirs_exist_ok=True)
+    assert not records.of_node(folder).is_missing and not records.of_node(folder).is_replaced
+
+
+def test_a_disk_is_missed_that_also_holds_the_cluster_file(tmp_path, monkeypatch):
+    def run():
+        if not (disk := disk_ids.Records(config, point / "data", "m").of_node(point / "data")).is_missing:
+            disk.stamp()
+            disk.release()
+        return not disk.is_missing
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    table, point = Mounts(tmp_path, monkeypatch), tmp_path / "srv"
+    point.mkdir()
+    config = init(point / "cluster.json", ["alpha"], ())
+    assert run() and not (tmp_path / "state").exists()
+    shutil.copytree(point, hidden(point, "disk"))
+    table.mount(point)
+    assert run()
+    table.unmount(point)
+    assert not run()
+    table.mount(point)
+    assert run()
+
+
+def test_another_users_record_does_not_pass_for_none(tmp_path, config, monkeypatch):
+    def deny(path):
+        raise PermissionError(path)
+
+    records = disk_ids.Records(config, tmp_path / "data", "m")
+    monkeypatch.setattr(Path, "read_bytes", deny)
+    with pytest.raises(InputError, match=r"chown -R \d+ .*cluster\.disks$"):
+        records.of_node(tmp_path / "data")

@@ -1,6 +1,6 @@
 """Tells whether a folder of a machine's data is the one that the machine last used.
 
-Each start stamps the folder, in `disk.json`, and keeps a copy of the stamp off that disk: the *record*.
+Each start and stop stamps the folder, in `disk.json`, and keeps a copy off that disk: the *record*.
 A folder's *place* is its path within its own file system. That differs between a disk and its bare mount
 point, and is the same on a disk that was wiped or exchanged.
 
@@ -41,6 +41,7 @@ class Stamp(msgspec.Struct, frozen=True, omit_defaults=True):
     format: int
     id: str
     starts: int = 0
+    """Stops count too, so that a copy of a running folder is an earlier one."""
     path: str = ""
     place: str = ""
     mount_point: str = ""
@@ -83,14 +84,21 @@ class Records:
         return DiskId(folder, self._paths(f"nodes-{nodes}/{folder.name}"), blank)
 
     def _paths(self, name: str) -> list[Path]:
-        return [folder / f"{self._cluster}-{name}.json" for folder in self._folders]
+        paths = [folder / f"{self._cluster}-{name}.json" for folder in self._folders]
+        try:
+            paths[0].read_bytes()
+        except OSError as error:
+            if isinstance(error, PermissionError):  # It would pass for no record, and could not be renewed.
+                command = shlex.join(["chown", "-R", str(os.getuid()), str(self._folders[0])])
+                raise InputError(f"cannot read the record {paths[0]}; run as root: {command}") from error
+        return paths
 
 
 class DiskId:
     """A folder as it was found. `records` are the paths that its record may have; the first is written."""
 
     def __init__(self, folder: Path, records: Sequence[Path], blank: Stamp) -> None:
-        self._folder, self._record_path, self._blank = folder, records[0], blank
+        self._folder, self._record_paths, self._blank = folder, records, blank
         self._stamp = read_stamp(folder / STAMP) or blank  # First, so that an automounter has mounted it.
         self._real = mounts.real(folder)
         self._mount = mounts.holding(self._real, mounts.table())
@@ -149,11 +157,7 @@ class DiskId:
             self._close()
             self._opened = os.open(self._folder, os.O_RDONLY)
             (self._folder / NOT_IN_USE).unlink(missing_ok=True)
-            files.write_durably(self._folder / STAMP, json_files.encode(stamp))
-            self._stamp = stamp
-            files.make_folder(self._record_path.parent)
-            files.write_durably(self._record_path, json_files.encode(stamp))
-            self._record = stamp
+            self._write(self._folder, stamp)
 
     def require_same_mount(self) -> None:
         if mounts.holding(mounts.real(self._folder), mounts.table()) != self._mount:
@@ -162,14 +166,31 @@ class DiskId:
     def release(self) -> None:
         """Once nothing uses the folder. If a new disk now hides it, its files are copied there."""
         table = mounts.table()
-        is_hidden = self._mount in table and mounts.holding(self._real, table) != self._mount
         try:
-            if is_hidden and self._opened is not None:
-                _copy(Path(f"/proc/self/fd/{self._opened}"), self._folder)
+            if self._opened is None or self._mount not in table:
+                return
+            held = Path(f"/proc/self/fd/{self._opened}")
+            with contextlib.suppress(OSError):
+                if self._stamp == read_stamp(held / STAMP) == read_stamp(self._record_paths[0]):
+                    self._write(held, msgspec.structs.replace(self._stamp, starts=self._stamp.starts + 1))
+            if mounts.holding(self._real, table) != self._mount:
+                _copy(held, self._folder)
         except OSError as error:
             log.warning("cannot copy %s onto the disk that hides it: %s", self._folder, error)
         finally:
             self._close()
+
+    def _write(self, folder: Path, stamp: Stamp) -> None:
+        """A record on the folder's own disk is copied and hidden with it, so then the others are kept too."""
+        files.write_durably(folder / STAMP, json_files.encode(stamp))
+        self._stamp = stamp
+        first, *others = self._record_paths
+        _write_record(first, stamp)
+        self._record = stamp
+        if self._mount.point.name and mounts.real(first).is_relative_to(self._mount.point):
+            for path in others:
+                with contextlib.suppress(OSError):
+                    _write_record(path, stamp)
 
     def _record_of_another(self) -> Stamp | None:
         record, stamp = self._record, self._stamp
@@ -191,6 +212,11 @@ def giving_up(records: Iterable[Path]) -> str:
     """The operator's word that the recorded folders are gone, and that the present ones count."""
     command = shlex.join(["rm", "-r", *map(str, records)])
     return f"only if that data is gone for good, run `{command}` on that machine, and restart it"
+
+
+def _write_record(path: Path, stamp: Stamp) -> None:
+    files.make_folder(path.parent)
+    files.write_durably(path, json_files.encode(stamp))
 
 
 def _copy(hidden: Path, folder: Path) -> None:

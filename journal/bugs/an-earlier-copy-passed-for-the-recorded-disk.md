@@ -1,0 +1,16 @@
+# An earlier copy of the data passed for the recorded disk
+
+Status: fixed.
+Cases: a later find
+
+**Found by** independent testing (model-run), with real mounts and a lone ledger host. In the first two cases a finished job left the ledger, and only a worker that ran throughout noticed.
+
+| Story | Cause | Fix |
+|---|---|---|
+| The data is copied to a new disk while the machine runs, and that disk is mounted later | Only starts were counted, so the copy had the recorded stamp | A stop counts too, and is written through the folder that is held open |
+| The cluster file is moved to a disk with the data, the originals stay beneath, and the disk is later not mounted | The record lay beside the cluster file, so the hidden data had its own | Such a record is also kept in the user's folder for state. Both are kept, since a container's home may not last. |
+| `node` is tried as root, and then run as the service's user | Root's records could not be read, and passed for none. The nodes' could not be renewed either, and nothing said so. | `node` refuses, and prints the `chown` |
+
+**Limits.** A copy from a run that ended in a crash still passes. Stamping every few seconds would only narrow that. A machine whose cluster file and home both lie on the data's disk is not refused, since that is the ordinary layout under `/home`.
+
+**Test.** `tests/cluster/test_disk_ids.py`. Its seeded crashes now also hit the stamp of a stop.
