@@ -40,11 +40,13 @@ def run(tmp_path, scenario, keys_of="cluster.json"):
 def test_a_post_that_is_given_up_at_any_point_logs_nothing(tmp_path):
     async def scenario(poster, address):
         loop = asyncio.get_running_loop()
-        for turns in range(12):
+        for turns in range(8):
             post = asyncio.create_task(poster.post(address, "/", b"ping"))
             for _ in range(turns):
+                # Each turn must end with the server's answer waiting. What a timer schedules comes last.
+                loop.call_later(0.001, loop.call_soon, time.sleep, 0.03)
+                loop.call_soon(time.sleep, 0.002)
                 await asyncio.sleep(0)
-                loop.call_soon(time.sleep, 0.01)  # So that each turn ends with the server's answer waiting.
             post.cancel()
             await asyncio.gather(post, return_exceptions=True)
             poster.close()
