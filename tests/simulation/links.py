@@ -12,14 +12,14 @@ from dataclasses import dataclass
 from elastic_cp.protocol.core.budget import Backlog, Budget, is_bulk, is_prompt
 from elastic_cp.protocol.core.starvation import LOOK_EVERY_S, Standstill, Verdict
 
-PACKET_BYTES = 8192
 FIRST_REPEAT_S = 0.2
 
 
 class Links:
-    def __init__(self, world, bytes_per_s, queue_s, extra_bytes):
+    def __init__(self, world, bytes_per_s, queue_s, packet_bytes, extra_bytes):
         """The tensor is tiny, so `extra_bytes` has what to add to a request and to its reply, by its kind."""
-        self.world, self.after = world, world.scheduler.after
+        assert bytes_per_s * queue_s > 3 * packet_bytes, "every real queue holds a few packets"
+        self.world, self.after, self.packet_bytes = world, world.scheduler.after, packet_bytes
         self._bytes_per_s, self._queue_s, self._extra_bytes = bytes_per_s, queue_s, extra_bytes
         self._free_at = defaultdict(float)
         self._budgets = defaultdict(Budget)
@@ -81,7 +81,7 @@ class Stream:
         self._messages, self._unsent, self._window = [], deque(), deque()
         self._unacknowledged_bytes, self._window_packets = 0, 2
         self._moved_at, self._standstill = -math.inf, None
-        self._is_watched = self._is_trying = False
+        self._is_watched = self._is_trying = self._is_trial = False
 
     def backlog(self):
         return Backlog(0 if self.is_closed else self._unacknowledged_bytes)
@@ -104,8 +104,9 @@ class Stream:
         if not self._unacknowledged_bytes:
             self._moved_at = self._links.world.now
         self._unacknowledged_bytes += size
-        for left in range(size, 0, -PACKET_BYTES):
-            self._unsent.append(Packet(min(left, PACKET_BYTES), ends if left <= PACKET_BYTES else None))
+        full = self._links.packet_bytes
+        for left in range(size, 0, -full):
+            self._unsent.append(Packet(min(left, full), ends if left <= full else None))
         self._fill_window()
 
     def _fill_window(self):
@@ -141,7 +142,8 @@ class Stream:
         now = self._links.world.now
         still_s = now - self._moved_at if self._unacknowledged_bytes else 0.0
         verdict = self._standstill.judge(now, still_s, self.silence_s)
-        if verdict is Verdict.CUT or not self._process.alive:
+        is_replaced = self._is_trial and still_s > 1.5 * LOOK_EVERY_S  # At its second look, as in TcpNetwork.
+        if verdict is Verdict.CUT or is_replaced or not self._process.alive:
             self.is_closed = True
             for message in self._messages:
                 message.on_failure()
@@ -162,5 +164,5 @@ class Stream:
 
         self._links.world.counts["trials of a path"] += 1
         trial = Stream(self._links, self._process, self._route, self._is_cut)
-        trial.silence_s, trial._is_trying, self._is_trying = self.silence_s, True, True
-        trial._write(PACKET_BYTES, trial.expect(succeed, end))
+        trial._is_trial = self._is_trying = True
+        trial._write(self._links.packet_bytes, trial.expect(succeed, end))

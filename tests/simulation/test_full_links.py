@@ -11,7 +11,7 @@ from tests.simulation.scenarios import finished, followers, play, stalled, writt
 from tests.simulation.world import World
 
 BYTES_PER_S = 1e6
-QUEUES_S = (0.05, 3.0)
+QUEUES_S = (0.005, 0.05, 3.0)
 EXTRA_BYTES = {
     "Deliver": (300_000, 0),
     "Put": (300_000, 0),
@@ -24,7 +24,8 @@ EXTRA_BYTES = {
 
 def thin_world(queue_s, seed=0):
     world = World(seed, machines=4, nodes_a_machine=4)
-    world.wires.links = Links(world, BYTES_PER_S, queue_s, EXTRA_BYTES)
+    packet_bytes = 1500 if queue_s < 0.05 else 8192  # Jumbo frames are quicker to simulate.
+    world.wires.links = Links(world, BYTES_PER_S, queue_s, packet_bytes, EXTRA_BYTES)
     return world
 
 
