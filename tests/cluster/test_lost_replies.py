@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import errno
 import socket
 import struct
 import sys
@@ -9,7 +10,7 @@ import sys
 import numpy as np
 import pytest
 
-from elastic_cp.cluster.network import connection, server
+from elastic_cp.cluster.network import connection, server, sockets
 from elastic_cp.cluster.setup import init
 from elastic_cp.protocol.core.ports import Unreachable
 from tests.cluster.echo import Echo
@@ -70,3 +71,23 @@ def test_a_caller_that_does_not_read_for_a_while_keeps_its_connection(peer):
         assert len(await call) == 3_000_000 and not line.closed
 
     peer.run(scenario)
+
+
+@pytest.mark.parametrize("told_bytes", [None, 104, 224], ids=["no TCP_INFO", "Linux 3.10", "Linux 4.19"])
+def test_a_kernel_that_tells_nothing_keeps_the_time_itself(told_bytes):
+    class Reticent(socket.socket):
+        def getsockopt(self, level, option, *size):
+            if option != socket.TCP_INFO:
+                return super().getsockopt(level, option, *size)
+            if told_bytes is None:
+                raise OSError(errno.ENOPROTOOPT, "Protocol not available")
+            return super().getsockopt(level, option, told_bytes)
+
+    with sockets.listen("127.0.0.1", 0) as listener, Reticent() as sock:
+        sockets.watch(sock, 3, 15)
+        sock.connect(listener.getsockname())
+        state = sockets.state(sock)
+        assert not (state.is_unread or state.suits_reno or state.unacknowledged_bytes)
+        assert sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == (
+            15_000 if told_bytes else 3000
+        )

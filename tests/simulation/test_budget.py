@@ -74,6 +74,17 @@ def test_what_was_earned_on_a_free_link_is_not_spent_on_a_full_one_later():
     run(story)
 
 
+def test_a_pause_costs_a_long_free_link_no_round_trips():
+    async def story():
+        shared, flow = Budget(), Flow(Link(1e9, round_trip_s=0.08))
+        await flow.send(shared, 10**6)
+        for _ in range(3):
+            await asyncio.sleep(10)
+            assert await flow.send(shared, 10**6) < 0.08
+
+    run(story)
+
+
 def test_a_prompt_message_goes_first_but_starves_no_other():
     async def story():
         link, shared = Link(1e6), Budget()

@@ -65,8 +65,8 @@ class Connection(asyncio.Protocol):
         """Returns when all is handed over or the connection has closed. Safe to cancel."""
         if self._room is not None:  # It may not know yet where the peer is.
             await self._wait_for_room()
-        size = sum(map(len, body))
-        budget = self._budget if request and is_bulk(request, size) else None
+        size = sum(map(len, body)) if self._budget else 0
+        budget = self._budget if size and request and is_bulk(request, size) else None
         has_begun = False
         try:
             for frame in frames.split(call, kind, method, body, self._frame_bytes if budget else None):

@@ -54,6 +54,8 @@ def listen(host: str, port: int) -> socket.socket:
 def watch(sock: socket.socket, silence_s: float, limit_s: float) -> None:
     """Probes the peer's kernel a few times in `silence_s`. Fails after `limit_s` without an answer."""
     if sys.platform == "linux":
+        if not state(sock).packet_bytes:  # Then only the kernel can notice the silence.
+            limit_s = silence_s
         probe_gap_s = max(1, int(silence_s / 4))
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, probe_gap_s)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, probe_gap_s)
@@ -68,14 +70,19 @@ def stop_probing(sock: socket.socket) -> None:
 
 
 def state(sock: socket.socket) -> TcpState:
+    """Empty where the kernel does not tell, as in some sandboxes."""
     if sys.platform != "linux":
         return TcpState()
-    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size).ljust(_TCP_INFO.size, b"\xff")
+    try:
+        info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        unacknowledged = fcntl.ioctl(sock.fileno(), termios.TIOCOUTQ, bytes(4))
+    except OSError:
+        return TcpState()
     is_losing, packet_bytes, data_ms, ack_ms, usual_us, bytes_per_s, least_us, room_bytes = _TCP_INFO.unpack(
-        info
+        info.ljust(_TCP_INFO.size, b"\xff")
     )
     return TcpState(
-        int.from_bytes(fcntl.ioctl(sock.fileno(), termios.TIOCOUTQ, bytes(4)), sys.byteorder),
+        int.from_bytes(unacknowledged, sys.byteorder),
         packet_bytes,
         min(data_ms, ack_ms) / 1e3,
         0.0 if least_us == _UNKNOWN else least_us / 1e6,

@@ -32,6 +32,8 @@ LATE_S = 1.0
 """A connection whose bytes take longer gets no more until they have arrived, and holds up no other."""
 FORGOTTEN_AFTER_S = 5.0
 """Without a frame for so long, the budget is earned anew, since others may have filled the link."""
+FAR_S = 0.005
+"""What was earned over a longer round trip is not forgotten, since it takes several to earn."""
 SOONEST_LOOK_S, LATEST_LOOK_S = 0.001, 0.008
 
 
@@ -84,7 +86,7 @@ class _Waiter(NamedTuple):
 
 class Budget:
     def __init__(self) -> None:
-        self._earned_bytes = 0.0
+        self._earned_bytes = self._kept_bytes = 0.0
         self._used_bytes = 0
         self._granted_bytes = 0
         """To waiters that have yet to wake."""
@@ -98,12 +100,13 @@ class Budget:
 
     async def spend(self, flow: Flow, size: int, *, prompt: bool) -> None:
         """Returns when so many bytes may be written, which must be done at once. Safe to cancel."""
-        if now() - self._spent_at > FORGOTTEN_AFTER_S:
+        if (time := now()) - self._spent_at > FORGOTTEN_AFTER_S:
             self._count()
-            self._earned_bytes = 0.0
-        if not self._waiters and not self._admits(flow):
+            self._earned_bytes = min(self._earned_bytes, self._kept_bytes)
+        if not (is_admitted := self._admits(flow)) and not self._waiters:
             self._count()
-        if not self._admits(flow):
+            is_admitted = self._admits(flow)
+        if not is_admitted:
             loop = asyncio.get_running_loop()
             if not self._waiters:
                 loop.call_later(SOONEST_LOOK_S, self._look, SOONEST_LOOK_S)
@@ -114,9 +117,9 @@ class Budget:
             finally:
                 if turn.done() and not turn.cancelled():
                     self._granted_bytes -= size
-        account = self._accounts[flow]
-        self._spent_at = now()
-        account.frames.append((self._spent_at, size))
+            time = now()
+        account, self._spent_at = self._accounts[flow], time
+        account.frames.append((time, size))
         account.sent_bytes += size
         self._used_bytes += size
 
@@ -154,6 +157,8 @@ class Budget:
             for written_at, size in account.take_arrived(left_bytes):
                 # It may have arrived just after the last count. A busy process must not blame its link.
                 self._earn(size, self._counted_at - written_at, QUEUE_S + 2 * round_trip_s)
+                if round_trip_s > FAR_S:
+                    self._kept_bytes = self._earned_bytes
                 began, total_bytes = min(began, written_at), total_bytes + size
             if not account.frames:
                 del self._accounts[flow]
