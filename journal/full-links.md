@@ -81,10 +81,41 @@ Seconds until a client is told of the stall. The fault struck 5 s into the load,
 
 With direct rows, 48 nodes' handshakes fill four cores at that moment, and the promise is missed. On twelve the links were 98% full. There the job takes 24.5 s at 50 ms, with 0 stalls, and its bytes need 18.2 s.
 
+## A second reading
+
+By a model that did not write the change, on seven cores of the same crowded machine.
+
+**Most of the misses were lack of processors.** At 50 ms the job took 26.3 s, and its bytes need 18.1 s: 1.45 times. It is queued for the first 4 s, on free links too, and each second's busiest link needs 20.0 s.
+With links 98% full, lost large packets showed after 2.7 s, a pause after 3.2 s and a closed port after 3.9 s.
+
+**Forgetting the budget cost round trips.** On a free link of 80 ms under BBR, 2 MB after a pause took 0.35 s, against 0.14 s at 6a687fa. What was earned over more than 5 ms is now kept, and it takes 0.19 s.
+Longer sendings take the same as before: 2.23 s against 2.27 s, and 3.80 s against 3.79 s.
+
+**Jumbo frames do no harm.** At 1 Gbit/s the transport alone took 1.95 s against 2.34 s (BBR, 5 ms), and 1.67 s against 1.65 s (CUBIC, 50 ms). At 25 Mbit/s no call failed.
+
+**A kernel that refused `TCP_INFO` would have raised in each look.** Such a connection is now not paced, and the kernel's own timeout keeps the promised silence. This was tested with a stand-in socket only.
+
+| Test or script | Verdict |
+|---|---|
+| The story's 5 ms case, which was dropped | The model was wrong twice. Its queue held less than one packet, and it did not replace a lost trial as the transport does. With packets of 1,500 bytes 1 seed of 10 stalled, and with both mended none. The old behaviour stalls in all 10. Put back. |
+| `test_https.py` | It paused before the client's greeting was written. It now pauses after, and failed with the old client in three runs of three. |
+| `test_lost_replies.py` | As strict as before: four looks past the server's limit. |
+| `test_budget.py` | Its bound of 0.2 s was fitted to the result, so it guards only against getting worse. |
+| The job's script with added cases | The workload is unchanged. |
+
 ## Limits
 
-- On free links the transport alone is slower than at 6a687fa, in three alternating runs: calls of 100 bytes took 2.70 to 2.72 s against 2.42 to 2.54, of 25 kB 0.83 to 0.86 against 0.76 to 0.81, and of 4 MB 1.77 to 1.95 against 1.76 to 1.86.
-  For the smallest that is about 8 microseconds a call, at both ends together.
-- Like any rule that goes by delay, the budget gives way to traffic that keeps the queue long. Beside one CUBIC stream on a queue of 200 ms, the transport took 2.95 s against 2.39 s.
-  At worst a node is left two frames of 16 KiB in each round trip, which on a fast link would cost far more (not measured).
-- Long round trips were only simulated.
+- On free links the transport alone is slower than at 6a687fa when processors are the limit. In four alternating runs, calls of 100 bytes took 1.05 to 1.08 s against 0.96 to 1.03.
+  Those of 25 kB took about 12% longer in most runs (-4 to 62% in all twelve), and those of 4 MB 0.94 to 0.96 s against 0.91 to 0.97. That is 7 to 30 microseconds a call, and a profile shows no single cause.
+- A process's first burst on a long path takes two more round trips: 0.39 s against 0.22 s at 80 ms. A larger first budget there is unsafe, since a connection that opens on a full link looks just as far.
+- Like any rule that goes by delay, the budget gives way to traffic that keeps the queue long. These are seconds at 1 Gbit/s, beside 16 streams into one machine (`--machines 3 --nodes 4 --compete 16 --bytes 500000`):
+
+  | Queue | 6a687fa | Now | `LEAST_BYTES` of 64 KiB | Of 256 KiB |
+  |---|---|---|---|---|
+  | CUBIC, 20 ms | 0.84 | 0.83 | | |
+  | CUBIC, 50 ms | 1.23 | 0.77 | | |
+  | CUBIC, 100 ms | 1.78 | 6.35 | | |
+  | CUBIC, 200 ms | 3.37 | 23.5 | 7.84 | 3.20 |
+  | BBR, 200 ms | 0.45 | 0.42 | | |
+
+  A floor of 256 KiB mends that. But at 25 Mbit/s with a queue of 1 s, it raises an urgent call's median from 0.13 to 0.68 s. The right floor follows the link's speed, which a node does not know.

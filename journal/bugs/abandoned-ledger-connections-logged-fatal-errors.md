@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** The ledger's client uses the transport's own TLS layer. Three runs of a busy cluster had logged it 3, 3 and 10 times; eight clusters since have not.
 
-**Test.** `tests/cluster/test_https.py` cancels a request at each turn of the loop. We could not make the race certain, so it passes with the old client too.
+**Test.** `tests/cluster/test_https.py` cancels a request at each turn of the loop. Each turn ends with the server's answer waiting, which makes the old client log it.
