@@ -25,3 +25,16 @@ It takes 12. Damping and shorter steps alone reached 0.29 on the first row.
 **Test.** `test_the_negative_binomial_loss_fits_large_counts` and `..._counts_in_a_large_unit` in tests/model/test_magnitudes.py. At 1e17 the fit ends as `stopped`, 5% short after 150 exchanges: the optimum's entries span more than float32 does.
 
 **Cost.** Such tensors draw 12 zeros for each nonzero, where they drew up to 2.
+
+**That test later failed on another processor**, with 322 exchanges for at most 300. The fit was done after 20, and then jittered by 0.5% until the stopping rule had averaged that away.
+Over half of the draws fell on nearly sure ones and were dropped, and the momentum kept the noise of the rest going. On six fits of four such tensors:
+
+| Change | Exchanges | The test's fit |
+|---|---|---|
+| None | 17 to 322 | 0.7010 |
+| A momentum of 0.8 | 13 to 146 | 0.7031 |
+| Shorter steps of the slices | 16 to over 600 | 0.6977 |
+| Ten times the prior, which cost another tensor 0.4% | 22 to 98 | 0.7041 |
+| Four times the draws | 12 to 28 | 0.7043 |
+
+So fine steps now divide their draws by the square of the share that is kept, up to fourfold. The six fits take 24 to 52 exchanges. Such a pass costs more, which was not timed.

@@ -27,6 +27,9 @@ DRAWS_PER_ENTRY = (1 / 32, 2)
 """The least and the most."""
 MANY_DRAWS_PER_ENTRY = 0.2
 """Beyond this the zeros matter enough for shorter steps, and for taking the nonzeros out of their sample."""
+MOST_REDRAWS = 4.0
+"""Nearly sure ones attract most draws, and leave few for the absent cells. Momentum would keep their noise
+going for hundreds of passes, so fine steps draw up to so many times as often."""
 LEAST_SLICE_STEP = 0.4
 PRIOR = 0.01
 """The weight, against the sample, of the slope that a component would have alone. It decides where no drawn
@@ -79,6 +82,8 @@ class MultiplicativeSteps(Steps):
             self.momentum = Steps.momentum  # Its sampled rise is too noisy for more.
         self._slope_at_zero = loss.near_zero.coefficient if loss.near_zero else 0.0
         self._draws_per_entry = 0.5 if self._discounted else self.draws_per_entry
+        self._absent_share = 1.0
+        """Of the latest draws, where those at nonzeros are dropped."""
         self._mean_rises: list[Array | None] = [None] * (len(block.sizes) - 1)
 
     def begin(self, others: Sequence[Array]) -> None:
@@ -94,7 +99,9 @@ class MultiplicativeSteps(Steps):
         self._absent_only = self._many_draws and self._loss.binary
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        self._weigh(chunk, rows)
+        self._weigh(
+            chunk, rows, 1 / max(self._absent_share**2, 1 / MOST_REDRAWS) if step <= self.fine_step else 1
+        )
         fall = chunk.nonzeros.sum_into_slices(self._fall_weights, self.others)
         rise = self._drawn.sum_into_slices(self._rise_weights, self.others)
         product = np.prod(self._sums, axis=0)
@@ -193,15 +200,16 @@ class MultiplicativeSteps(Steps):
         m = cells.predict(rows, self.others)
         return np.asarray(np.maximum(m, LEAST_MODEL, out=m))
 
-    def _weigh(self, chunk: Chunk, rows: Array) -> None:
+    def _weigh(self, chunk: Chunk, rows: Array, redraws: float = 1.0) -> None:
         """Works out the fall at the chunk's nonzeros, and the rise at cells that stand for all of its own."""
         self._weighed_rows = rows
         m = self._model(chunk.nonzeros, rows)
         self._fall_weights = np.minimum(self._loss.fall(self._thinned(chunk.x), m), 1e28)
-        self._drawn, self._stands_for = self._all_cells(chunk, rows, self._draws_per_entry)
+        self._drawn, self._stands_for = self._all_cells(chunk, rows, redraws * self._draws_per_entry)
         if self._absent_only:
             self._fall_weights *= self._loss.rise(m)
             drop_nonzeros(self._drawn, self._stands_for, chunk.nonzeros)
+            self._absent_share = (1 + int(np.count_nonzero(self._stands_for))) / (1 + len(self._stands_for))
         slopes = self._loss.rise(m if self.dense else self._model(self._drawn, rows))
         self._rise_weights = self._thinned(self._stands_for) * slopes
         if self._discounted and len(slopes):
