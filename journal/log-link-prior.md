@@ -67,4 +67,4 @@ So the gain is where only one round is made. With 100,000 labels in a second mod
 ## The first version
 
 It waited for the fit behind `predictive_fit`, which on that week takes about a minute on two nodes, so the job showed as stalled and had nothing saved.
-In a job of one rank, only the final version now waits over 5 s for it. A job of several ranks can still stall so.
+Now only a rank's final version waits over 5 s for it.

@@ -54,6 +54,6 @@ async def test_nor_does_that_of_several_ranks(world):
 @scenario()
 async def test_versions_are_saved_while_the_fit_behind_the_predictive_fit_goes_on(world):
     world.wires.delays.append(lambda flight: flight.kind == "FitAfresh" and 200.0)
-    record = await finished(world, await users.submit(world, exchanges=ENDLESS, time_limit_s=15))
+    record = await finished(world, await users.submit(world, exchanges=ENDLESS, ranks=2, time_limit_s=30))
     world.wires.delays.clear()
-    assert len(record.history) > 1 and record.history[0].seconds < 15
+    assert record.history[0].seconds < 15

@@ -27,13 +27,13 @@ from elastic_cp.protocol.train import messages as m
 GRACE_S = 3.0
 """How long a version waits for a fit afresh once the time limit has passed."""
 PATIENCE_S = 5.0
-"""How long one that is not final waits for it, unless ranks may be compared by it."""
+"""How long one that is not final waits for it."""
 
 
 async def terms(view: View, layout: Layout, step: int, sums: Array, is_final: bool) -> list[HeldOut]:
     """For the version of a pinned step, whose factors have these column sums. Empty if time ran out."""
     if held_out.is_fitted_afresh(layout.problem):
-        if not is_final and len(view.writer.record.ranks) == 1:
+        if not is_final:
             return await first(fit_afresh(view, layout), asyncio.sleep(PATIENCE_S, list[HeldOut]()))
         return await first(fit_afresh(view, layout), given_up(view)) or await _without_a_figure(view)
     return await _of_own_rows(view, layout, step, sums, is_quick=False)

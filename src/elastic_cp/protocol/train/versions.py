@@ -137,10 +137,7 @@ class Versions:
             if pin.verdict in FINAL_STATES:
                 if pin.doubt:
                     await self._note(pin.doubt)
-                score = await rank_scores.held_out_score(
-                    self._view, self._layout, pin.step, manifest.score.loss
-                )
-                return await self._end(replace(manifest, held_out_score=score), pin.verdict)
+                return await self._end(manifest, pin.verdict)
             await self._commit(manifest)
             if self._pin is pin:
                 self._gap_s = _gap_s(now() - self._pinned_at - self._idle_s, SHORTEST_GAP_S)
@@ -187,6 +184,9 @@ class Versions:
         if layout.problem.sampling == "model":
             score = layout.baseline.possible(score)
         predicted = await predicting.concluded(view, layout, pin.step, sums, score.loss, validated)
+        held_out_score = None
+        if pin.verdict in FINAL_STATES:
+            held_out_score = await rank_scores.held_out_score(view, layout, pin.step, score.loss)
         ends_the_job = pin.verdict in FINAL_STATES and len(view.writer.record.ranks) == 1
         if not ends_the_job and placement.copy_count(view.members) > SAVED_AT_COPIES:
             await self._await_third_copies(path)
@@ -205,6 +205,7 @@ class Versions:
             objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
             predictive_fit=predicted.value,
             predictive_interval=predicted.interval,
+            held_out_score=held_out_score,
             least_predictive_fit=predicted.least,
             rough_predictive_fit=predicted.rough,
             undone_exchanges=latest.undone_exchanges if latest else 0.0,
@@ -270,6 +271,8 @@ class Versions:
             repeats=best.version,
             undone_exchanges=manifest.exchanges - best.exchanges + best.undone_exchanges,
         )
+        if best.predictive_fit is None and best.rough_predictive_fit is None:  # It did not wait for one.
+            again = replace(again, rough_predictive_fit=manifest.merit)
         if self._earned:
             return await self._commit(again, state)
         if best is not record.latest:
