@@ -57,3 +57,6 @@ By a model that did not write the change.
 - The deleted tests of the guessing were not compared one by one with `tests/listing/`.
 
 That reader found [a part fitted in silence](bugs/another-name-for-a-local-folder-fitted-one-part.md) and [a marker that was ignored](bugs/only-a-folders-first-marker-counted.md).
+
+The story `a_machine_that_keeps_crashing_is_not_offered_the_lease` had stalled its job by [a bug](bugs/a-machine-that-was-set-aside-withheld-its-input.md), and now does so by a lost mount.
+A third model read that change: the job is stalled as long, on the same machine, and the assertion is the same.

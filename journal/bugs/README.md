@@ -54,6 +54,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A forked child that exited deleted its parent's only copy of a fit, or hung](a-forked-child-deleted-its-parents-fit.md) | clients-5 |
 | [A frozen data disk silenced its node](a-frozen-disk-silenced-its-node.md) | storage-12 |
 | [A full disk kept a new machine from starting, and a local cluster from deleting](a-full-disk-kept-machines-and-local-clusters-from-starting.md) |  |
+| [A new share that hung was called empty](a-hanging-share-was-called-empty.md) |  |
 | [`safe to stop` counted a ledger host whose etcd did not run](a-hung-member-counted-for-safe-to-stop.md) |  |
 | [A read that hung below a relay was waited for twice](a-hung-read-was-waited-for-twice.md) |  |
 | [A job failed as bad input while the machines that mount its folder were down](a-job-failed-while-its-folders-machines-were-down.md) |  |
@@ -74,6 +75,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A lost greeting hid which machine was cut off](a-lost-greeting-hid-a-cut.md) |  |
 | [A machine that was started on another cluster's data directory joined this one](a-machine-joined-on-another-clusters-directory.md) |  |
 | [The files of a machine that has never joined are left out](a-machine-that-never-joined-is-not-waited-for.md) |  |
+| [A machine that was set aside withheld its input](a-machine-that-was-set-aside-withheld-its-input.md) |  |
 | [Nothing showed a ledger member that was out while the others served](a-member-that-was-out-went-unreported.md) |  |
 | [A job stayed stalled for 40 s after a hung listing was mended](a-mended-listing-was-noticed-late.md) |  |
 | [A night's last rows hid a missing day, and a baseline could be of another value](a-missing-day-behind-a-night.md) |  |
@@ -121,6 +123,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [One wrong bit in one member's database gave wrong answers, and then split the ledger](a-wrong-bit-in-one-database-split-the-ledger.md) |  |
 | [Clients and nodes logged "Fatal error on SSL protocol"](abandoned-ledger-connections-logged-fatal-errors.md) |  |
 | [After `forget` all nodes were `up` while files lacked their copies, and going by that lost a finished job](all-were-up-after-forget-while-copies-were-wanting.md) |  |
+| [An earlier copy of the data passed for the recorded disk](an-earlier-copy-passed-for-the-recorded-disk.md) |  |
 | [An etcd that confirms a write before it is on disk was accepted](an-early-etcd-confirmed-writes-too-soon.md) |  |
 | [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
 | [A dead disk or an unreadable folder listed as "no files"](an-error-of-the-disk-listed-as-no-files.md) | storage-1, restore-5, input-16 |

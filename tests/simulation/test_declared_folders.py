@@ -71,6 +71,18 @@ async def test_a_share_that_no_machine_has_ever_shown_is_refused_as_having_no_fi
     await finished(world, await users.submit(world))
 
 
+@scenario()
+async def test_a_new_share_that_hangs_wherever_it_is_mounted_is_waited_for(world):
+    bare, *others = sorted({place.machine for place in world.places})
+    world.unmounted.append(bare)
+    mend = world.mounts.hang(others)
+    job = await users.submit(world)
+    await stalled(world, job, "may hold input files")
+    mend()
+    await finished(world, job)
+    world.unmounted.clear()
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_a_machine_that_is_set_aside_for_restarts_reads_its_own_files_and_gets_no_work(seed):
     async def restarts(world):

@@ -171,9 +171,9 @@ class Verdict:
             is_seen = False
             self.advice.append(advice.unstamped(path, share.having))
         is_new = not (share.id or share.sharers or had_input) and bool(share.empty)
-        if is_new and (
-            any(each.is_mounted for each in shown.values()) or self._unmatched >= _patterns(shown)
-        ):
+        is_hidden = any(each.trouble and each.trouble.is_fault for each in self._answers.values())
+        is_nowhere = self._unmatched >= _patterns(shown) and not is_hidden
+        if is_new and (is_nowhere or any(each.is_mounted for each in shown.values())):
             return  # It is rightly empty, or else the patterns are refused for having no files.
         if not is_seen:
             self.unseen[path] = replace(share.told, stamp=folder_stamps.Stamp(share.id))
