@@ -34,3 +34,15 @@ Each was tried again in its earlier form. Those on `predictive_fit`, `stability`
 | The fastest group's pace is "taken to go on falling" | Not changed. It belongs with [the audit of small groups](bugs/small-groups-fail-the-audit.md). |
 | Elastic averaging is largely absent by default | **Not mended, and not tried.** Only counts can be merged block by block; the other losses' steps are right only all together. It costs time and no answer, and the manual says so. |
 | One node at a fifth of the speed makes a job 3.1 times as long | **Not mended, and not tried.** That node loads and refits its own block, so a cure has to move blocks by speed. It costs time and no answer. |
+
+## With the hubs, the prior and the scores of ranks
+
+A model that wrote none of [those](hubs.md) [three](log-link-prior.md) [changes](choosing-the-rank.md) read the tests that they replaced.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_extreme_weights.py` | Two expected failures pass. One runs 6 seeds, not 23, for time. | The grid's is stricter. The search's still has seed 7, which fails at 6a687fa; all 23 passed once. |
+| `test_general_fits.py` | At rank 256 a log link needs a fit of 0.5, not 0.8. The gauge is compared less the prior's cost. | The first is weaker, as the prior is meant to stop memorising. The second is as strict. |
+| `test_figure.py` | Two expected failures on recorded numbers went. | They were about a rule that small tables no longer use, and `test_ranking.py` fits such tables. |
+| `test_stability.py`, `test_open_optima.py`, `test_huber_sizes.py`, and the interval in `test_figure.py` | Five expected failures became tests of a stated limit. | **None of the five was fixed.** The manual now states each. |
+| `checkers/records.py` | P4 goes by the scores where every rank has one. | It follows the new rule, from the simulator's own numbers. |
