@@ -40,12 +40,38 @@ From week 3, which nothing was tuned on. A pattern is set apart if the error is 
 and 2.6, 2.9 and 4.5 s against 2.8, 3.1 and 4.6 s for 15 million. That is 1 to 9% of the whole fit.
 
 **Limits.** With 12,000 stations the sample is thin: a new fare of old riders was counted in their old patterns. The misses above are counted as growth of the earlier patterns. Among real trips a thin pattern mends too little of an ordinary period's misfit.
-A part of a merged component that grows alone can be taken for a new pattern. In a large tensor, one near the threshold may be admitted by only some searchers, and is then set apart in part.
+In a large tensor, one near the threshold may be admitted by only some searchers, and is then set apart in part.
 
 ## A second reading
 
 By a model that did not write the change. The grid test of tests/cli/test_changes.py had been given other data, **which weakened it**. On the old data, where half of a merged component doubles, 560 of 17,055 taps go to a new pattern and `after` is 4.8% low, on both grids and three seeds.
 Over six draws the worst component was 4.9 to 10.3% off the count without free components. Lowering `ALIKE` from 0.8 as far as 0.4 changed none of the six.
-A kind that doubles has the same taps as a new pattern of the same cards, which is to be set apart, so we left the rule. The old data are back: the old assertion as an expected failure, and a test that the grids agree.
+A kind that doubles has the same taps as a new pattern of the same cards, which is to be set apart, so we left the rule, until the next section. The old data are back, with the old assertion and a test that the grids agree.
 
 With 12,000 stations, 150,000 cards and four nodes, four planted patterns of 210,000 taps gave `unexplained` of 205,502 to 215,563, and moved no component by over 1.4%. An unchanged week gave 0.
+
+## A part that grows alone
+
+The free component above was not the kind that had doubled. It was a sharp piece of it, about five stations at three hours, where the earlier patterns had twice its counts.
+Likeness is symmetric, so a piece that lies inside a pattern is unlike it: 0.28 to 0.63. We measured four ways to tell such pieces, on 80 draws in which kinds change by 0.3 to 5 times.
+24 of them had a false pattern. The planted patterns were those of the bike trips from week 0, and 48 broad ones among generated riders; the table has the first free component of each that was found.
+
+| Measure | False patterns | Planted ones |
+|---|---|---|
+| Likeness after 24 more steps of EM, which we guessed would pass 0.8 | 0.55 to 0.75 | Up to 0.62 |
+| Its rate over the earlier patterns' in its own cells | 0.39 to 1.43 | From 0.73 |
+| Its gain in nats for each of its own counts | 0.49 to 1.11 | From 0.73 |
+| Its gain for each count that the earlier patterns have in its cells, which is about their product | 0.14 to 1.03 | From 0.89, and all but one from 1.16 |
+
+The last must now reach one nat. A component that fails is dropped after the search, so that it hides no true pattern, and its counts go back to the earlier ones. That costs two more evaluations of the loss for each, and none where nothing was found.
+Each is judged alone: by what leaving it out loses, two halves of one true pattern stood in for each other and both failed.
+We did not try asking whether the final fit absorbs it, since a fit of the same rank has to absorb true new patterns too.
+
+| On other draws, and the periods from week 3 | Before | After |
+|---|---|---|
+| A false pattern where kinds only grow or shrink | 48 of 160 | 1, where a kind triples and two stations merge |
+| Planted at night or at noon, set apart | 58 of 60 | 58 |
+| Planted in the morning peak with new cards | 12 of 15 | 12 |
+| The same with old cards | 8 of 15 | 6 |
+
+The last row is the price: more trips of the same cards at busy stations and hours are much like a part that grows. With a true pattern beside the doubled kind, every component was within 0.3% in ten draws.

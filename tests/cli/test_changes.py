@@ -65,12 +65,17 @@ def test_grids_agree_on_a_merged_component_and_lose_no_tap(half_doubled):
     assert first == pytest.approx(second, rel=0.005) and sum(first) == pytest.approx(len(taps))
 
 
-@pytest.mark.xfail(
-    strict=True, reason="some of the growth of a part of a component is taken for a new pattern"
-)
 def test_all_growth_of_a_part_of_a_component_is_counted_in_it(earlier, half_doubled):
     taps, (summary, _) = half_doubled
     assert [each.after for each in summary.changes] == pytest.approx(counted(earlier, taps), rel=0.005)
+
+
+def test_a_new_pattern_is_set_apart_beside_a_part_that_grew(earlier, half_doubled, cluster):
+    taps, _ = half_doubled
+    new = taps.sample(1500, random_state=0).assign(station=20, hour=1)
+    summary = fit(pd.concat([taps, new]), warm_start=earlier, cluster=cluster).summary
+    assert [each.after for each in summary.changes] == pytest.approx(counted(earlier, taps), rel=0.01)
+    assert summary.unexplained == pytest.approx(len(new), rel=0.05)
 
 
 def test_weights_that_were_not_counts_give_no_changes(cluster):

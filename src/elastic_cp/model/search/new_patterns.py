@@ -5,7 +5,7 @@ A free component always finds something, so it is admitted only on these terms:
   noise, a closure and a wet day are no patterns.
 - The counts that it leaves follow the earlier patterns more closely than before. A Poisson fit matches each
   label's count in each component, so taking away what the earlier period had too can only spoil that match.
-- It is unlike every earlier pattern.
+- It is unlike every earlier pattern, and no mere part of one: it stands out from them where it lies.
 
 New riders who follow the margins stand out at no label, and gain too little for that. So the margins are
 tried as one more fixed pattern, which has no parameters to pay for.
@@ -37,6 +37,8 @@ MOST_RISE = 1.25
 """Of a label against the median one. What it has beyond that is left to a new pattern."""
 ALIKE = 0.8
 """Bhattacharyya's coefficient. From here on a free component is an earlier one that has changed."""
+LEAST_PROMINENCE = 1.0
+"""Nats for each count of the earlier patterns in its cells. With less, a part of them has grown."""
 PRIOR = 0.5
 """Jeffreys', in mean values: a label that a pattern had no count at is not impossible in it."""
 LEAST_MENDED, LEAST_NATS = 0.33, 25.0
@@ -83,7 +85,7 @@ def with_new_patterns(
         if best is None or without.loss(found) - beside.loss(best) <= NATS * best.parameters:
             break
         found, without = best, beside
-    more = list(map(_columns, found.new)) if found.new[0].size else beside.thin_pattern(found)
+    more = without.prominent_patterns(found) if found.new[0].size else beside.thin_pattern(found)
     return more and [np.column_stack(pair) for pair in zip(fixed, more, strict=True)]
 
 
@@ -149,6 +151,11 @@ class _Divider:
         in_some = [(_gap(old, usual).clip(0) ** 2).sum(axis=1) for old, usual in pairs]
         return self._fitted(start, in_all) or self._fitted(start, in_some)
 
+    def prominent_patterns(self, found: _Division) -> list[Array] | None:
+        """Without the parts of earlier patterns that have grown alone, whose counts go back to those."""
+        kept = [n for n in range(found.new[0].shape[1]) if self._prominence(found, n) >= LEAST_PROMINENCE]
+        return [_columns(counts[:, kept]) for counts in found.new] if kept else None
+
     def thin_pattern(self, start: _Division) -> list[Array] | None:
         """The earlier margins. Today's would explain any wet day."""
         step = self.divided(start.levels, [own @ self._shares[:, None] for own in self._fixed])
@@ -171,6 +178,19 @@ class _Divider:
             if (waited := waited + 1) == PATIENCE:
                 break
         return best if best and best.is_large and most > 0 else None
+
+    def _prominence(self, found: _Division, number: int) -> float:
+        """What a free component gains alone, for each count that the earlier patterns have in its cells."""
+        shares = [_columns(counts[:, number]) for counts in found.new]
+        covered = [own @ _columns(old) / (own @ own) for own, old in zip(shares, found.old, strict=True)]
+        beneath = float(found.old[0].sum(axis=0) @ np.prod(covered, axis=0))
+
+        def loss_beside(column: int) -> float:
+            """A repeated column adds nothing, and fills the kernel's rank."""
+            columns = [*range(len(self._shares)), *[column] * found.new[0].shape[1]]
+            return self.loss(found._replace(rows=[each.take(columns, axis=1) for each in found.rows]))
+
+        return (loss_beside(0) - loss_beside(len(self._shares) + number)) / (beneath + _TINY)
 
     def _gaps(self, division: _Division) -> list[Array]:
         parts = zip(division.old, self._fixed, division.levels, strict=True)
