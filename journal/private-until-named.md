@@ -67,3 +67,7 @@ Is there a rule without patterns for analyst-3 and analyst-19? We found none tha
 | Hide a mode that has a label with one count | Hides the stations in 44 of those 52 weeks |
 
 **Log links.** Three staff with 900 night taps at a depot, beside 400 cards, got a component under `poisson` and `gaussian`, which `strip` left out. Under `poisson-log` and `bernoulli-logit`, in fits of 8 s, it left none out, and the depot's row remained.
+
+Under these losses components multiply, so no one of them is the staff's. At rank 5, three staff had 61% and 60% of two components under `poisson-log`. Under `bernoulli-logit` they had 42% of one, which passed as 16 equal cards, and whose largest station was the depot.
+A lower threshold would mend nothing, since the components that are left mean something else without the others. So `strip` now refuses such a result if it has riders, until `--all-components`.
+`--public card --omit-mode card` would have needed no new option, but the copy records that name, and its warm starts would show the cards.

@@ -217,7 +217,7 @@ def test_missing_days_are_named_where_their_rows_are_far_from_zero(cluster, tmp_
     options = {"modes": ["card", "station", "hour"], "shape": [0, 0, 168], "loss": loss, "time_limit": 3}
     result = fit(rows, 2, cluster=cluster, **options)
     assert "nothing on Friday, Saturday, Sunday." in text_of(result)
-    assert result.strip(tmp_path / "stripped", omit=["hour"]).summary.unused_labels == {}
+    assert result.strip(tmp_path / "stripped", omit=["hour"], all_components=True).summary.unused_labels == {}
 
 
 @pytest.mark.parametrize("mode", ["month", "month:date"])

@@ -80,6 +80,18 @@ def test_a_component_of_a_handful_of_riders_is_left_out(tmp_path, how):
     assert stripped.strip(tmp_path / "again").summary == summary
 
 
+@pytest.mark.parametrize("loss", ["poisson-log", "bernoulli-logit"])
+def test_components_that_multiply_are_refused_until_all_are_asked_for(tmp_path, loss):
+    result = with_staff(tmp_path, people="uid", loss="gaussian", loss_name=loss)
+    with pytest.raises(InputError, match=r"labels of uid .* --all-components"):
+        result.strip(tmp_path / "stripped")
+    assert list(tmp_path.iterdir()) == [result.path]
+    stripped = result.strip(tmp_path / "stripped", all_components=True)
+    assert (stripped.exported_modes, stripped.summary.public) == (("station",), [])
+    assert stripped.factor("station") == result.factor("station")
+    assert result.strip(tmp_path / "of-nobody", public="uid").rank == 3
+
+
 def test_a_mode_that_is_named_has_no_riders(tmp_path):
     result = with_staff(tmp_path, people="origin")
     assert result.strip(tmp_path / "stripped", public="origin", omit="origin").rank == 3

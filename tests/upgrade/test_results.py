@@ -21,6 +21,7 @@ with elastic_cp.Cluster.up("cluster", 2) as cluster:
         cluster.job(cold.summary.job).export("shared", omit=["card"])
         for loss in ("gaussian", "negative-binomial"):
             elastic_cp.fit("week-0", 3, loss, loss=loss, time_limit=2, grid=(2, 2, 1, 1), **options)
+        elastic_cp.fit("week-0", 2, "poisson-log", loss="poisson-log", time_limit=1, **options)
     finally:
         cluster.down()
 
@@ -97,6 +98,14 @@ def test_a_stored_result_is_shared_as_before_once_its_modes_are_named(stored, tm
     assert elastic_cp.Result(tmp_path / "stripped").summary.omitted_modes == ["fare"]
     run("report", stored / "poisson", "--public", "card", "--out", tmp_path / "page.html")
     assert "C000001" in (tmp_path / "page.html").read_text()
+
+
+def test_a_stored_result_under_a_log_link_is_shared_once_all_components_are_asked_for(stored, tmp_path):
+    words = ("strip", stored / "poisson-log", "--out", tmp_path / "stripped")
+    run(*words, status=2)
+    run(*words, "--all-components")
+    stripped = elastic_cp.Result(tmp_path / "stripped")
+    assert (stripped.rank, stripped.summary.omitted_modes) == (2, ["card"])
 
 
 FILLED_IN = (("members", None), ("heavy", None), ("member_share", None))

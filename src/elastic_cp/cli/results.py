@@ -125,12 +125,17 @@ def strip(
     omit_mode: Annotated[
         list[str] | None, Option(metavar="MODE", help="Leave this mode out too. Repeatable.")
     ] = None,
+    all_components: Annotated[
+        bool, Option("--all-components", help="Keep even those that a handful of riders make.")
+    ] = False,
     overwrite: p.Overwrite = False,
 ) -> None:
     """Copy a result without its private modes' labels and rows, so that it can be shared."""
     result, named, omit = elastic_cp.Result(result_dir), _names(public), omit_mode or ()
     hidden = result.hidden_modes(named)  # Before the copy may take the result's place.
-    stripped = result.strip(out, public=named, omit=omit, overwrite=overwrite).summary
+    stripped = result.strip(
+        out, public=named, omit=omit, all_components=all_components, overwrite=overwrite
+    ).summary
     _say_hidden(hidden, result.exported_modes, omit)
     if stripped.omitted_components:
         names = ", ".join(f"c{number}" for number in stripped.omitted_components)

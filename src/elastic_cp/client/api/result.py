@@ -83,10 +83,17 @@ class Result(ResultFolder):
         return Path(target)
 
     def strip(
-        self, out: Location, *, public: Sequence[str] = (), omit: Sequence[str] = (), overwrite: bool = False
+        self,
+        out: Location,
+        *,
+        public: Sequence[str] = (),
+        omit: Sequence[str] = (),
+        all_components: bool = False,
+        overwrite: bool = False,
     ) -> "Result":
         """Copies the result without private modes, those in `omit`, and components of a few riders."""
-        return just_written(out, stripping.strip(self._with_public(public), out, several(omit), overwrite))
+        named = self._with_public(public)
+        return just_written(out, stripping.strip(named, out, several(omit), all_components, overwrite))
 
     def _with_public(self, *given: Sequence[str]) -> Self:
         """As if its job had named these modes too."""

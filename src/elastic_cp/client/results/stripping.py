@@ -13,19 +13,22 @@ from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.modes import is_of_dates
-from elastic_cp.client.results.people import handfuls
+from elastic_cp.client.results.people import handfuls, maybe_people
 from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError
+from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.factor_files import LABEL
 
 
-def strip(result: ResultFolder, out: str | os.PathLike[str], omit: list[str], overwrite: bool) -> Summary:
+def strip(
+    result: ResultFolder, out: str | os.PathLike[str], omit: list[str], all_components: bool, overwrite: bool
+) -> Summary:
     """Only what is known to be harmless is copied: not a report, which may show any mode."""
-    summary, few = _shared(result, hidden_modes(result, omit))
+    summary, few = _shared(result, hidden_modes(result, omit), all_components)
     columns = [name for number, name in enumerate(result.components) if number not in few]
     origin, kept = result.summary.warm_start, summary.warm_start
     has_lost_origin, has_lost_dates = origin and not kept, origin and kept and origin.dates != kept.dates
@@ -42,7 +45,9 @@ def strip(result: ResultFolder, out: str | os.PathLike[str], omit: list[str], ov
         return Summary.read(staging / "result")
 
 
-def _shared(result: ResultFolder, hidden: Collection[str]) -> tuple[Summary, Collection[int]]:
+def _shared(
+    result: ResultFolder, hidden: Collection[str], all_components: bool
+) -> tuple[Summary, Collection[int]]:
     """The copy's summary, and the components that it lacks."""
     if len(hidden) == len(result.modes):
         raise InputError(
@@ -51,6 +56,9 @@ def _shared(result: ResultFolder, hidden: Collection[str]) -> tuple[Summary, Col
         )
     spread = {mode: found for mode in result.modes if (found := spread_of(result, mode))}
     summary = replace(result.summary, spread=spread).without(hidden)
+    if all_components:
+        return summary, ()
+    _check_components_add(result)
     few, origin = handfuls(result, spread, summary.weights), summary.warm_start
     if len(few) == result.rank:
         modes = list(dict.fromkeys(few.values()))
@@ -62,6 +70,16 @@ def _shared(result: ResultFolder, hidden: Collection[str]) -> tuple[Summary, Col
         # The earlier factors would show a handful's pattern, and without it they give wrong sums.
         summary = summary.without_origin()
     return summary.without_components(few), few
+
+
+def _check_components_add(result: ResultFolder) -> None:
+    """Under a log link they multiply: a handful's pattern can lie in all, and none can be left out."""
+    if loss_named(loss := result.summary.loss_name).log_link and (people := maybe_people(result)):
+        raise InputError(
+            f"the components of {result.location} multiply, since its loss is {loss}, so a pattern that a "
+            f"handful of the labels of {', '.join(people)} make cannot be left out; share a fit with "
+            f"another --loss, or say --all-components to copy any such pattern too"
+        )
 
 
 def _copy(original: Path, copy: Path, components: list[str] | None) -> None:
