@@ -69,3 +69,5 @@ A model that did not write the change read the replaced tests:
 - `test_backups.py`: weaker, as the script is, by the last limit above. It cannot be mended without the script knowing where the records are.
 - `test_ledger_disks.py`, `test_ledger_seats.py`: removing the records only stages the cases, and no assertion changed. `_until_serving` is the part that the test was about.
 - `test_resuming.py`, `upgrade/test_resumed_ledgers.py`: only the staging changed.
+- The copy of the cases' `history_check.py` only adds `disk.json` to the files that may stay in a data directory. A third model read it; no check is weaker.
+- `test_disk_ids.py` also bears its own staged crash in `release`, which now writes. A third model read it; seeds and assertions are the same.
