@@ -119,3 +119,5 @@ Longer sendings take the same as before: 2.23 s against 2.27 s, and 3.80 s again
   | BBR, 200 ms | 0.45 | 0.42 | | |
 
   A floor of 256 KiB mends that. But at 25 Mbit/s with a queue of 1 s, it raises an urgent call's median from 0.13 to 0.68 s. The right floor follows the link's speed, which a node does not know.
+- A queue of 5 ms can still cause a false stall. One later run under BBR had one of 2 s, after two connections were reset by their servers, and ended in one epoch.
+  A server does not replace a lost padding, as a caller does. With that changed, two runs had no stall but one still had a reset, and a real fault's message also named a healthy node. It was not kept.
