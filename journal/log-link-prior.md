@@ -68,3 +68,16 @@ So the gain is where only one round is made. With 100,000 labels in a second mod
 
 It waited for the fit behind `predictive_fit`, which on that week takes about a minute on two nodes, so the job showed as stalled and had nothing saved.
 Now only a rank's final version waits over 5 s for it.
+
+## A second reading of the replaced tests
+
+By a model that did not write them.
+
+| Tests | Verdict |
+|---|---|
+| `test_extreme_weights` | Stricter on the split grid. It has 6 seeds for 23. |
+| Three taps | It must now predict too, but has a search and 800 exchanges for 60. |
+| `test_figure` | The interval's test uses made-up normal errors, so it checks the arithmetic, and not the coverage on real fits. |
+| `test_stability`, `test_open_optima`, the lone slice under `huber` | Sound tests of weaker, stated limits. The behaviour that they expected to fail is not mended. |
+| `test_general_fits` | Both changes follow from the prior. |
+| The simulator's P4 | It follows the new rule, and is as strict. |

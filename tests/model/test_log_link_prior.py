@@ -64,6 +64,19 @@ def test_it_does_not_memorise_with_more_parameters_than_nonzeros(loss):
     assert_rests_and_predicts(fitted(FEW, (1, 1, 1), rank=12, loss=loss), FEW)
 
 
+def test_a_hub_does_not_make_it_flatten_the_other_stations():
+    random = np.random.default_rng(0)
+    means = 1500 * full([random.dirichlet([0.3] * size, 3).T for size in (100, 40, 12)])
+    means[:, 0] = 300
+    data = random.poisson(means).astype(float)
+    tensor, settings = partitioned(data, (1, 1, 1)), {"rank": 5, "loss": "poisson-log"}
+    held, bare = (
+        Job(tensor, Settings(**settings, ridge=ridge), entry_s=1e-5, searchers=1).run(60).fit()
+        for ridge in (0, 1e-30)
+    )
+    assert held > 0.95 * bare > 0.3
+
+
 def test_unlike_blocks_stay_where_one_block_rests():
     whole = fitted(FEW, (1, 1, 1), rank=5, loss="poisson-log")
     earlier = [rows / np.linalg.norm(rows, axis=0) for rows in whole.factors()]
@@ -79,3 +92,11 @@ def test_tied_converges_where_blocks_share_sparse_slices(monkeypatch):
         fitted(drawn, (1, 2, 1), rank=3, loss="poisson-log", method=m) for m in ("tied", "elastic")
     )
     assert tied.verdict is Verdict.CONVERGED and tied.fit() > 0.98 * usual.fit()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tolerance is a part of a gain of nothing")
+def test_rank_1_comes_to_rest_on_sparse_noise(monkeypatch):
+    monkeypatch.setattr(gauging, "LEAST_LOG_DRAWS", 1 << 15)
+    data = np.random.default_rng(0).poisson(0.02, (200, 50, 24)).astype(float)
+    job = Job(partitioned(data, (1, 1, 1)), Settings(rank=1, loss="poisson-log"), entry_s=1e-5, searchers=0)
+    assert job.run(200).verdict is Verdict.CONVERGED

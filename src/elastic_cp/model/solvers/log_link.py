@@ -87,7 +87,8 @@ class LogLinkSteps(NewtonSteps):
         modes = sorted(range(len(margins)), key=lambda mode: mode != block.slice_mode)
         self._tensor_slices = max(1, block.sizes[block.slice_mode] * problem.blocks)
         self._chances = [row_chances(margins[mode]).astype(np.float32) for mode in modes[1:]]
-        self._prior = Prior(problem, [margins[mode] for mode in modes[1:]])
+        least_value = float(block.values.min()) if len(block.values) else 1.0
+        self._prior = Prior(problem, [margins[mode] for mode in modes[1:]], least_value)
         self._whole_slice = EveryCell(other_sizes(block)).cells(1) if self.listed else None
         self._mean_value = problem.totals.total / problem.totals.nnz / loss.unit
         self.mean_cells = [

@@ -21,6 +21,8 @@ COUNTS_PER_PARAMETER = 0.2
 """The prior holds the model as firmly as so many counts would."""
 SHARP = 3.5
 """The variance at which it holds a slice half as firmly. So sharp patterns cost little."""
+MOST_EVENTS = 2.0
+"""A count is the mean nonzero, up to so many of the least. Or a hub would flatten the other labels."""
 LEAST_MARGIN = 0.01
 """Of the mean one, so that each has a logarithm."""
 
@@ -28,10 +30,10 @@ LEAST_MARGIN = 0.01
 class Prior:
     """One block's term, in the steps' unit. Of a shared slice, it takes its own cells' variance."""
 
-    def __init__(self, problem: Problem, margins: Sequence[Array]) -> None:
+    def __init__(self, problem: Problem, margins: Sequence[Array], least_value: float = 1.0) -> None:
         """`margins` are those of the block's rows, in the modes other than the slice mode."""
         shape, totals, settings = problem.shape, problem.totals, problem.settings
-        count = totals.absolute / totals.nnz
+        count = min(totals.absolute / totals.nnz, MOST_EVENTS * max(least_value, 1.0))
         if math.prod(shape) <= LISTED_CELLS_PER_ENTRY * totals.nnz:
             count = min(count, 1.0)  # A sparse tensor's nonzero is about one event, whatever its unit.
         parameters = min(settings.rank * sum(shape), math.prod(shape)) / shape[problem.slice_mode]
