@@ -67,6 +67,7 @@ At first that held for all imprecise steps, raised or not. An independent review
 At 200 `δ` both kinds of zeros reached 0.0108. So it takes exact zeros and a slow fall together, at over five times the time, and only a small tensor has that choice. It was not built.
 Such a rest now ends as `stopped`, with advice, where most cells are absent, the thresholds began 256 times higher, and under half is explained. That also stops fits which happen to be right, as the one at 200 `δ` may be.
 The test is `test_a_rest_on_scattered_counts_far_above_the_threshold_is_not_called_converged`.
+Independent testing (model-run) found that the advice was only an event, which `fit` never showed. It is now printed as a note, as is the one on giant labels (`test_fit_says_why_its_rest_is_not_called_converged`).
 
 A lone slice of outliers still takes one to three of four components, as at b34adea. That is no fault of the steps: the loss is lower there (a fit of 0.49, against 0.29 for the planted model), so keeping the patterns would mean ending 40% short on purpose. It needs another loss, such as one that bounds a slice's term. It is a stated limit, and `test_a_lone_slice_of_outliers_takes_components_only_because_the_loss_is_lower_there` checks its cause.
 

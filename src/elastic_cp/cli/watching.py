@@ -121,6 +121,9 @@ def announce(summary: "Summary", folder: str, as_json: bool) -> None:
         if len(summary.ranks) > 1:
             _show_ranks(summary)
         answer(f"time: {phases}")
+        doubts = [event.text for event in summary.events if "so the fit may rest" in event.text]
+        if doubts and not summary.converged:
+            answer(f"note: {doubts[-1]}")
         if summary.copies_on_one_host:
             answer("note: both saved copies were on one host")
         answer(f"result: {folder}")
