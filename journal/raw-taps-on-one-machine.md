@@ -19,8 +19,8 @@ The machine kept getting faster, and the old commit always ran first, which favo
 | The tidy full tensor, to `6a687fa` | 0.79, 0.82 | 0.7 | Missed |
 | Loading a raw week, to DuckDB | 0.78, 0.75 | 0.33 | Missed |
 | Loading csv.gz, to DuckDB | 0.27, 0.25 | 0.5 | Met |
-| 30 million nonzeros on 8 cores, to `6a687fa` | 0.73, 1.03 | 1 | Two pairs cannot tell |
-| 3 million nonzeros on 8 cores, to `6a687fa` | 0.83, 1.06 | 1 | Two pairs cannot tell |
+| 30 million nonzeros on 8 cores, to `6a687fa` | 0.73, 1.03 | 1 | Met in [ten more pairs](#the-small-tensors-again) |
+| 3 million nonzeros on 8 cores, to `6a687fa` | 0.83, 1.06 | 1 | Met in [ten more pairs](#the-small-tensors-again) |
 
 - Nearly all of the gain is in the shuffle, which includes reading: 92 s became 35 in the second pair, or 370 ns of a core for each row. The rest of that fit takes 28 s, so the target of 41 s would leave the shuffle 14.
 - The shuffle gets through 1.0 to 1.2 GB of Parquet a second on all three large inputs in that pair. That disk's own rate was not measured, so it may be part of the limit.
@@ -75,3 +75,14 @@ Both commits found the same number of nonzeros. The taps have no repeats or corr
 |---|---|---|
 | week | 9.50, 9.37 | 55.8, 55.2 |
 | gzip | 19.36, 19.79 | 14.6, 14.6 |
+
+## The small tensors again
+
+Two pairs could not tell, so another VM of that kind ran ten, with `04a539a`. The medians' ratios are 0.94 and 0.96, well within the ranges. All totals were exact, and the fits of a pair agreed to 0.1%.
+
+| Case | Commit | Seconds of seeds 1 to 10 |
+|---|---|---|
+| 3m | `6a687fa` | 2.46, 1.96, 1.96, 2.43, 2.41, 1.82, 2.24, 2.68, 2.40, 1.98 |
+| 3m | `04a539a` | 2.12, 1.89, 2.17, 1.99, 2.17, 2.48, 2.22, 2.44, 2.70, 2.04 |
+| 30m | `6a687fa` | 3.80, 2.84, 3.40, 3.67, 2.74, 3.22, 3.48, 3.42, 3.70, 3.86 |
+| 30m | `04a539a` | 3.42, 2.83, 3.61, 2.74, 3.32, 3.16, 3.33, 3.13, 3.54, 3.79 |
