@@ -8,7 +8,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
+| [Hubs in two modes still hide patterns](hubs-in-two-modes.md) |  |
 | [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
 
 ## Limits, which the manual states
@@ -55,6 +57,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A frozen data disk silenced its node](a-frozen-disk-silenced-its-node.md) | storage-12 |
 | [A full disk kept a new machine from starting, and a local cluster from deleting](a-full-disk-kept-machines-and-local-clusters-from-starting.md) |  |
 | [A new share that hung was called empty](a-hanging-share-was-called-empty.md) |  |
+| [A hub made the log links' prior flatten the other stations](a-hub-strengthened-the-prior.md) |  |
 | [`safe to stop` counted a ledger host whose etcd did not run](a-hung-member-counted-for-safe-to-stop.md) |  |
 | [A read that hung below a relay was waited for twice](a-hung-read-was-waited-for-twice.md) |  |
 | [A job failed as bad input while the machines that mount its folder were down](a-job-failed-while-its-folders-machines-were-down.md) |  |
