@@ -85,3 +85,12 @@ None of this is built. The first column is the seam that exists.
 | `needs.block_memory` | Not refitted. It gives 3.8 GB for a measured 3.1 on the raw input above, and 2.1 for 1.9 on the tidy one. | It knows nothing of lanes or keys, and is saved by its generous figure for reading. |
 
 At 17 taps a card a week, a tile for each day would spend over 3 bytes a row on its dictionary, by calculation. So a stored tile should span a week.
+
+## Checked from outside
+
+An outside check of the promises ran five machines with etcd at `851b440`, and judged only what clients saw. Its inputs have no key. It was changed only to allow `disk.json` in a data directory.
+
+| Faults | Hit running jobs | Jobs | Exports recomputed | Rules broken |
+|---|---|---|---|---|
+| Of every kind, for 480 s | 25 of 27 | 119 | 286 | None |
+| Aimed at loading, for 360 s | 70 of 71 | 88 | 214 | None |
