@@ -11,19 +11,9 @@ from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import (
-    Folder,
-    Inputs,
-    JobRecord,
-    Layout,
-    Manifest,
-    Norms,
-    Roster,
-    Source,
-    Spec,
-    Stored,
-)
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout, Manifest, Norms, Roster, Source, Spec
 from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.epochs.allocation import block_count
 from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.needs import Memory

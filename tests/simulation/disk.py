@@ -112,11 +112,11 @@ class Disk:
         self._later(put)
         await done
 
-    async def read(self, name):
+    async def read(self, name, offset=0, size=-1):
         file = await self._run(lambda: self._platter.files.get(name), share=0.1)
         if file and file.unreadable:
             raise _error(errno.EIO)
-        return file and file.content()
+        return file and file.content()[offset : None if size < 0 else offset + size]
 
     async def list(self, folder):
         return await self._run(lambda: self._platter.names_in(folder), share=0.02)

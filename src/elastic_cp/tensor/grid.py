@@ -16,7 +16,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.problem import Settings
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labels import Labels, ranges_of
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.survey import ModeSurvey, Survey, estimate_sizes, heaviest_shares
 
@@ -46,10 +46,17 @@ class Grid(msgspec.Struct, frozen=True):
     """For a partition by ranges: in each mode, the least label of every part but the first."""
     threads: int = 1
     """How many nodes' cores work on each block."""
+    in_hash_order: bool = False
+    """Whether the slice mode's parts are equal ranges of its labels' hashes, as a dataset's files are."""
 
     @property
     def blocks(self) -> int:
         return math.prod(self.counts)
+
+    @property
+    def hash_ranges(self) -> int:
+        """Into how many ranges the blocks cut the hashes of the slice mode."""
+        return self.counts[self.slice_mode] if self.in_hash_order else 1
 
     def parts(self, mode: int, labels: Labels) -> Array:
         """The part of the mode that each label lies in (uint32)."""
@@ -64,6 +71,8 @@ class Grid(msgspec.Struct, frozen=True):
         return parts
 
     def parts_by_hash(self, mode: int, hashes: Array) -> Array:
+        if self.in_hash_order and mode == self.slice_mode:
+            return ranges_of(hashes, self.counts[mode])
         parts = np.empty(len(hashes), np.uint32)
         call("labels_parts_by_hash", hashes, len(hashes), mode, self.counts[mode], parts)
         return parts

@@ -177,6 +177,12 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         return codes, firsts[: distinct[0]]
 
 
+def ranges_of(hashes: Array, count: int) -> Array:
+    """In which of so many equal ranges each hash lies, by its upper 32 bits (uint32)."""
+    call("labels_ranges_of", hashes, len(hashes), count, ranges := np.empty(len(hashes), np.uint32))
+    return ranges
+
+
 def used_codes(codes: Array, count: int) -> Array:
     """For each number below `count`, whether it is among the codes, which have 32 bits."""
     call("columns_mark_codes", codes, len(codes), used := np.zeros(count, np.bool_), count)

@@ -70,6 +70,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Dates that rightly have no rows."""
     leave_out: tuple[tuple[str, str], ...] = ()
     """Modes, each with the labels whose rows are left out, as `left_out.packed` gives them."""
+    keeps_times: bool = False
+    """A column of timestamps is read as times, and not as labels, although no part of it is asked for."""
     reader_edition: int = 1
     """A job or a result is always read again by the rules that it was made under. Those without this field
     are of edition 1, and CHANGELOG.md lists what later editions read differently."""

@@ -93,9 +93,14 @@ class FolderDisk:
     async def write(self, name: str, data: bytes | memoryview) -> None:
         await self._off_loop(self._write, self._locate(name), data)
 
-    async def read(self, name: str) -> bytes | None:
+    async def read(self, name: str, offset: int = 0, size: int = -1) -> bytes | None:
+        def read(path: Path) -> bytes:
+            with open(path, "rb") as file:
+                file.seek(offset)
+                return file.read(size)
+
         try:
-            return await self._off_loop(self._locate(name).read_bytes)
+            return await self._off_loop(read, self._locate(name))
         except (FileNotFoundError, NotADirectoryError):
             return None
 

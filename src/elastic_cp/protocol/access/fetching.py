@@ -15,7 +15,8 @@ from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import Folder, JobRecord
+from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory

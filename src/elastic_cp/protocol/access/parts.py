@@ -10,7 +10,8 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.rendering import Column, Render
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
-from elastic_cp.protocol.core.records import Folder, Layout, Norms
+from elastic_cp.protocol.core.records import Layout, Norms
+from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory

@@ -11,8 +11,9 @@ from elastic_cp.errors import ElasticError, Stalled
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Network, Refused, Unreachable
-from elastic_cp.protocol.core.records import Folder, Stored, Upload, WarmStart
+from elastic_cp.protocol.core.records import Upload, WarmStart
 from elastic_cp.protocol.core.registry import OnStall
+from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import Scope, first, now
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.jobs.messages import NodeStatus

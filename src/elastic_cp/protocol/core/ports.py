@@ -104,7 +104,8 @@ class Disk(Protocol):
     async def write(self, name: str, data: bytes | memoryview) -> None:
         """On return the file is whole and durable. After a crash it is whole or absent."""
 
-    async def read(self, name: str) -> bytes | None: ...
+    async def read(self, name: str, offset: int = 0, size: int = -1) -> bytes | None:
+        """As many of these bytes as the file has, by default all. None if there is no such file."""
 
     async def list(self, folder: str) -> list[str]:
         """The sorted names directly in a folder ("" is the top). Empty if there is no such folder."""

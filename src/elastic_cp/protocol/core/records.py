@@ -10,7 +10,9 @@ from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Problem, Settings
 from elastic_cp.model.search.continuing import Earlier
 from elastic_cp.model.search.tournament import Standings
+from elastic_cp.protocol.core.datasets import Change, Changed, Pin, TileFile, VersionRead
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.tensor.calendar import Rescaling, Time, weekday_bounds
 from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.needs import Memory
@@ -25,32 +27,6 @@ RENEW_HOLD_S = 60.0
 KEPT_VERSIONS = 2
 """The latest, beside the best. A job that has succeeded keeps only each rank's last."""
 LONGEST_HISTORY = 2000
-
-
-class Stored(msgspec.Struct, frozen=True, array_like=True):
-    """A file that never changes, and the ids of the nodes known to have made it durable."""
-
-    checksum: int
-    size: int
-    holders: tuple[str, ...]
-
-
-UNSAVED = Stored(0, 0, ())
-"""Stands for a file that its folder does not have yet."""
-
-
-class Folder(msgspec.Struct, frozen=True):
-    """Files that are kept or deleted together. File i is `<path>/<i>` on its holders' disks."""
-
-    path: str
-    files: tuple[Stored, ...]
-
-    def name(self, index: int) -> str:
-        return f"{self.path}/{index}"
-
-    def saved(self) -> dict[str, Stored]:
-        """By name."""
-        return {self.name(index): file for index, file in enumerate(self.files) if file != UNSAVED}
 
 
 class Upload(msgspec.Struct, frozen=True):
@@ -89,6 +65,8 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True):
     """A mode whose rows are all that is fitted. The others stay as the warm start has them."""
     earlier: Earlier | None = None
     """Where a Poisson result starts a Poisson fit."""
+    change: Change | None = None
+    """Such a job fits nothing. Its inputs, if it has any, are added to the dataset."""
     name: str | None = None
     submitter: str | None = None
     """As the client says, for display alone."""
@@ -103,6 +81,8 @@ class Source(msgspec.Struct, frozen=True):
     machines: dict[str, int] | None = None
     """The machines that have it, with its modification time on each. None: all see the same file."""
     upload: Upload | None = None
+    tiles: TileFile | None = None
+    """If it is a file of a dataset."""
 
     @property
     def name(self) -> str:
@@ -121,6 +101,7 @@ class Inputs(msgspec.Struct, frozen=True):
     schema: Schema
     seen_on: tuple[str, ...] = ()
     """What "all" were, for files that are recorded as being on all. Later machines may lack them."""
+    dataset: VersionRead | None = None
 
     def by_holders(self) -> dict[frozenset[str], list[str]]:
         """The paths that lay on machines, by the machines that are known to have had them."""
@@ -170,6 +151,7 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """Whether it has said that it is loaded, or is on one host: it depends on no one machine of several."""
     memory: tuple[Memory, ...] = ()
     """What each block needs. Empty in a record from before that was kept."""
+    dataset: VersionRead | None = None
 
     def rescaling(self, earlier: Earlier | None) -> Rescaling | None:
         """None unless both periods have whole days, in other numbers, and a mode tells their weekdays."""
@@ -327,6 +309,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     uploading: bool = False
     uploads: tuple[Upload, ...] = ()
     warm_start: WarmStart | None = None
+    pin: Pin | None = None
+    """If its input is a dataset."""
+    changed: Changed | None = None
+    """What it did to a dataset."""
     run: int = 0
     """Restarts by the user. Each lists the inputs anew."""
     rereads: int = 0

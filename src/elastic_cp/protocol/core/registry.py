@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.core import bounds
+from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import FolderRecord
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, Roster
@@ -26,6 +27,7 @@ from elastic_cp.protocol.core.tasks import every, first, now
 from elastic_cp.tensor.source import Schema
 
 T = TypeVar("T")
+RecordT = TypeVar("RecordT", JobRecord, DatasetRecord)
 Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
 """Gives lines on why the ledger is unavailable."""
 OnStall: TypeAlias = Callable[[str], None]
@@ -68,7 +70,19 @@ def _record_or_complaint(entry: Entry) -> JobRecord | str:
         return str(error)
 
 
-def follows(record: JobRecord, known: JobRecord) -> bool:
+def _applied_once(change: Callable[[RecordT], RecordT]) -> Callable[[RecordT], RecordT]:
+    token = secrets.token_hex(6)
+
+    def once(record: RecordT) -> RecordT:
+        if token in record.writes or (changed := change(record)) is record:
+            return record
+        writes = (*record.writes[-REMEMBERED_WRITES + 1 :], token)
+        return replace(changed, serial=record.serial + 1, writes=writes)
+
+    return once
+
+
+def follows(record: RecordT, known: RecordT) -> bool:
     """Whether it is the known one, or comes from it, as far as its tokens reach back."""
     back = record.serial - known.serial
     return back >= 0 and (
@@ -162,20 +176,14 @@ class Registry:
 
     async def update_job(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
         """Applies `change` to the current record exactly once. If it raises, nothing is written."""
-        token = secrets.token_hex(6)
+        once = _applied_once(change)
 
-        def once(record: JobRecord | None) -> JobRecord:
+        def if_found(record: JobRecord | None) -> JobRecord:
             if record is None:
                 raise InputError(f"there is no job {job}")
-            if token in record.writes:
-                return record
-            changed = change(record)
-            if changed is record:
-                return record
-            writes = (*record.writes[-REMEMBERED_WRITES + 1 :], token)
-            return replace(changed, serial=record.serial + 1, writes=writes)
+            return once(record)
 
-        return await self._swap(f"jobs/{job}", JobRecord, once)
+        return await self._swap(f"jobs/{job}", JobRecord, if_found)
 
     async def inputs(self, record: JobRecord) -> Inputs | None:
         return await self._read(f"inputs/{record.id}/{record.run}", Inputs)
@@ -194,6 +202,21 @@ class Registry:
             await self._swap(
                 f"inputs/{record.id}/{run}", Inputs, lambda found: found if found == erased else erased
             )
+
+    async def dataset(self, name: str) -> DatasetRecord | None:
+        """Also one that has been deleted, or whose first add has not ended."""
+        return await self._read(f"datasets/{name}", DatasetRecord)
+
+    async def datasets(self) -> list[DatasetRecord]:
+        entries = await self._retry(lambda: self._ledger.scan("datasets/"))
+        return [decode(entries[key], DatasetRecord) for key in sorted(entries)]
+
+    async def update_dataset(
+        self, name: str, change: Callable[[DatasetRecord], DatasetRecord]
+    ) -> DatasetRecord:
+        """As `update_job`. A name that was never used has a record without a version."""
+        once, unused = _applied_once(change), DatasetRecord.unused(name)
+        return await self._swap(f"datasets/{name}", DatasetRecord, lambda found: once(found or unused))
 
     async def migrate(self) -> None:
         """For each new leader. Rewrites the jobs of earlier releases, whose clients are then refused."""

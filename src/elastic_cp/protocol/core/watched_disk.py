@@ -34,8 +34,8 @@ class WatchedDisk:
             raise
         self._failed_at = -math.inf
 
-    async def read(self, name: str) -> bytes | None:
-        return await self._watch(lambda: self._disk.read(name))
+    async def read(self, name: str, offset: int = 0, size: int = -1) -> bytes | None:
+        return await self._watch(lambda: self._disk.read(name, offset, size))
 
     async def list(self, folder: str) -> list[str]:
         return await self._watch(lambda: self._disk.list(folder))

@@ -12,7 +12,7 @@ from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Epoch, Host, Threads
-from elastic_cp.protocol.core.records import Stored
+from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import Scope
 from elastic_cp.protocol.epochs.messages import AsOf, Open
 from elastic_cp.protocol.storage.store import Store

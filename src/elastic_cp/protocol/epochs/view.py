@@ -18,9 +18,10 @@ from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request, Unreachable
-from elastic_cp.protocol.core.records import Event, Folder, JobRecord, Phase, Spec, State, Stored
+from elastic_cp.protocol.core.records import Event, JobRecord, Phase, Spec, State
 from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.registry import Registry, follows
+from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.core.zones import Topology

@@ -11,7 +11,8 @@ from collections import Counter
 from elastic_cp.protocol.core.forwarding import Downward
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import JobRecord, Stored
+from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import Scope, every, first
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs.view import Cluster

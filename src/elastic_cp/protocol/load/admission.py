@@ -8,7 +8,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core.records import Folder
+from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.tensor.dictionary import Dictionary

@@ -12,7 +12,8 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
-from elastic_cp.protocol.core.records import UNSAVED, Folder, JobRecord, Layout, Stored
+from elastic_cp.protocol.core.records import JobRecord, Layout
+from elastic_cp.protocol.core.stored import UNSAVED, Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, every, first
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, by_node, some
 from elastic_cp.protocol.listing.inputs import fixed_inputs

@@ -5,7 +5,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Block
-from elastic_cp.protocol.core.records import Stored
+from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.tensor.blocks.squeezing import expand_block, squeeze_block

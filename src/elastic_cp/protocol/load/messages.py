@@ -10,7 +10,8 @@ from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Epoch, Request
-from elastic_cp.protocol.core.records import Source, Stored
+from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.blocks.opening import Tally
 from elastic_cp.tensor.dictionary import Dictionary, Offer

@@ -12,7 +12,8 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Host, Refused
-from elastic_cp.protocol.core.records import Source, Stored
+from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.listing import messages as m
 from elastic_cp.protocol.listing.manifests import CheckClaims

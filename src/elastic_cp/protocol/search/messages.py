@@ -8,7 +8,7 @@ from elastic_cp.model.search.continuing import Counted, Earlier
 from elastic_cp.model.search.samples import Cut, Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.ports import Epoch, Request
-from elastic_cp.protocol.core.records import Stored
+from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.calendar import Rescaling
 from elastic_cp.tensor.source import Schema

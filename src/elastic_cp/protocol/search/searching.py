@@ -20,7 +20,8 @@ from elastic_cp.model.search.tournament import Standings, Trial, Winner
 from elastic_cp.model.training.budget import share_after_search
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import Folder, Found, JobRecord, Layout
+from elastic_cp.protocol.core.records import Found, JobRecord, Layout
+from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import abandon, both, every, now
 from elastic_cp.protocol.epochs.time_shares import left_but_for_s
 from elastic_cp.protocol.epochs.view import View

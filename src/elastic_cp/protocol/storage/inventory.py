@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
-from elastic_cp.protocol.core.records import Folder, JobRecord, Stored
+from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.storage.messages import Copy, ListFolders, Located

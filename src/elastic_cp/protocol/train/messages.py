@@ -12,7 +12,7 @@ from elastic_cp.model.prediction.held_out import HoldingOut
 from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Epoch, Request
-from elastic_cp.protocol.core.records import Stored
+from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.grid import Sharding
 from elastic_cp.tensor.source import Schema

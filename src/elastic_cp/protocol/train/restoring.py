@@ -1,7 +1,8 @@
 """Begins an epoch: every block on a node, and every shard as of the latest saved version or a newer step."""
 
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import Folder, Layout
+from elastic_cp.protocol.core.records import Layout
+from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.epochs.view import Stall, View, by_node, some
 from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train import messages as m

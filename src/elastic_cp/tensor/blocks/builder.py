@@ -1,7 +1,7 @@
 """Builds one block from the chunks that it is sent: they wait in lanes, become tiles, and are opened."""
 
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 import msgspec
 import numpy as np
@@ -66,10 +66,22 @@ class BlockBuilder:
             if self._superseded is None:
                 self._seal()
                 opener = KeyOpener(self._form)
-                for tiles in self._buckets():
+                for _, tiles in self._buckets():
                     opener.open(tiles)
                 self._superseded = opener.finish()
             return self._superseded
+
+    def take_tiles(self) -> tuple[Callable[[int], Labels], Iterator[tuple[int, list[Tile]]]]:
+        """In place of `sort`, for rows to store: a field's labels by code, and the buckets that have rows."""
+        with self._lock:
+            self._seal()
+            return self._lanes.labels, self._buckets()
+
+    def adopt(self, opened: Opened) -> None:
+        """In place of `add` and `sort`, for a block that was opened from a dataset's tiles."""
+        with self._lock:
+            self._seal()
+            self._opened = opened
 
     def offers(self, sharding: Sharding) -> dict[int, Offer]:
         """For each of the block's shards. Works again with another sharding, also after `finish`."""
@@ -119,7 +131,7 @@ class BlockBuilder:
         if self._opened is None:
             self._seal()
             opener = BlockOpener(self._form, self._lanes.labels, self._lanes.rows, self._binary)
-            for tiles in self._buckets():
+            for _, tiles in self._buckets():
                 opener.open(tiles)
             self._opened = opener.finish()
         return self._opened
@@ -129,12 +141,12 @@ class BlockBuilder:
             raise RuntimeError("the block could not be sorted")
         self._is_sealed = True
 
-    def _buckets(self) -> Iterator[list[Tile]]:
+    def _buckets(self) -> Iterator[tuple[int, list[Tile]]]:
         """Each bucket's tiles, which are let go as the block grows."""
         for bucket, tiles in enumerate(self._tiles):
             tiles += filter(None, [self._lanes.tile(bucket)])
             if tiles:
-                yield tiles
+                yield bucket, tiles
             tiles.clear()
         self._lanes.close()
 

@@ -14,7 +14,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.hours import in_quarters
-from elastic_cp.tensor.labels import Labels, recoded, row_hashes
+from elastic_cp.tensor.labels import Labels, ranges_of, recoded, row_hashes
 from elastic_cp.tensor.scatter.ids import integer_ids, text_ids
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.scatter.row_format import Field, RowFormat, Settling
@@ -115,7 +115,9 @@ def _grouped(rows: _Rows, form: RowFormat) -> Groups:
             blocks = grid.parts_by_hash(grid.slice_mode, hashes)
         else:
             blocks = grid.parts(grid.slice_mode, texts)[slice(None) if ids is None else ids]
-        buckets = hashes.view(np.uint16)[3::4] >> (16 - form.bucket_bits) if form.bucket_bits else 0
+        buckets = ranges_of(hashes, grid.hash_ranges << form.bucket_bits)
+        if grid.in_hash_order:
+            buckets &= (1 << form.bucket_bits) - 1
         head = [Column(buckets), *fields]
     if isinstance(by_others, np.ndarray):
         blocks = blocks * math.prod(grid.counts[grid.slice_mode + 1 :]) + by_others[: len(lengths)]

@@ -66,6 +66,8 @@ class RowFormat(msgspec.Struct, frozen=True, eq=False, dict=True):
     """Of the whole input, roughly."""
     vocabularies: dict[int, Labels] = {}
     """By mode: labels that every node has been told, which therefore travel as numbers."""
+    is_stored: bool = False
+    """Whether the rows go into a dataset, which keeps their times to the second."""
 
     @staticmethod
     def for_rows(schema: Schema, grid: Grid, pieces: int, rows: int) -> "RowFormat":
@@ -120,7 +122,8 @@ class RowFormat(msgspec.Struct, frozen=True, eq=False, dict=True):
                 fields.append(Field("label", Coding.TEXTS if mode.kind == "text" else Coding.INTEGERS, at))
             elif mode.time_part and self._first_of_its_column(mode) == at:
                 fields.append(Field("quarter", Coding.INTEGERS, at))
-                fields += [Field("second", mode=at)] * (self.settling == Settling.COUNT_EQUALS)
+                if self.is_stored or self.settling == Settling.COUNT_EQUALS:
+                    fields.append(Field("second", mode=at))
         fields += [Field("key")] * len(self.key_columns("integer"))
         fields += [Field("key", coding) for coding in _ID if self.key_columns("text")]
         return tuple(fields)

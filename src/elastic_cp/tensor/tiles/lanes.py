@@ -56,7 +56,7 @@ class Lanes:
         codings = np.array([field.coding for field in fields], np.int64)
         pointers = [form.vocabulary(field).pointer() for field in fields]
         vocabularies = (ctypes.c_void_p * len(fields))(*pointers)
-        details = form.vocabulary_hash, form.bucket_bits, int(form.has_text_ids)
+        details = form.vocabulary_hash, form.bucket_bits, form.grid.hash_ranges, int(form.has_text_ids)
         call("lanes_open", ctypes.byref(self._native), len(fields), codings, vocabularies, *details)
 
     def add(self, chunks: Sequence[Chunk]) -> None:

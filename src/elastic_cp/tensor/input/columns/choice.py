@@ -161,6 +161,8 @@ def _mode(
     seems_dates = is_untyped and not evidence.has_clock and holds_dates(cells)
     if whole_days := seems_dates or (part is None and pa.types.is_date(cells.type)):
         part = "date"
+    if options.keeps_times and (evidence.has_clock or holds_timestamps(cells)):
+        part, whole_days = "date", False
     if part is None:
         mode = _label_mode(table, name, own, table.ranges().get(own), cells, options)
     else:

@@ -54,6 +54,9 @@ INLINE uint64_t hash_integer(uint64_t x) {
     return x ^ (x >> 31);
 }
 
+/* In which of `count` equal ranges a hash lies. */
+INLINE uint32_t hash_range(uint64_t hash, uint32_t count) { return (hash >> 32) * count >> 32; }
+
 /* A cheap hash for tables in memory. */
 INLINE uint64_t fold(uint64_t x) {
     unsigned __int128 product = (unsigned __int128)x * 0x9e3779b97f4a7c15;

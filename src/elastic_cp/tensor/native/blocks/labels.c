@@ -55,6 +55,12 @@ Status labels_encode(const Labels *labels, uint32_t *codes, int64_t *firsts, int
     return status;
 }
 
+VECTORISED Status labels_ranges_of(const uint64_t *hashes, int64_t count, int64_t range_count,
+                                   uint32_t *restrict ranges) {
+    for (int64_t i = 0; i < count; i++) ranges[i] = hash_range(hashes[i], range_count);
+    return OK;
+}
+
 /* Hashes again, so that a label's part is independent of its shard, its row, and its part in other modes. */
 VECTORISED Status labels_parts_by_hash(const uint64_t *hashes, int64_t count, int64_t mode, int64_t part_count,
                                        uint32_t *restrict parts) {

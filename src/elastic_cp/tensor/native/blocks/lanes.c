@@ -43,11 +43,11 @@ static Status learn(Coder *coder, const Labels *vocabulary) {
 
 /* `vocabularies` has one for each field of TEXTS. The caller closes the lanes also if this fails. */
 Status lanes_open(Lanes **opened, int64_t fields, const int64_t *codings, const Labels *const *vocabularies,
-                  uint64_t vocabulary, int64_t bucket_bits, int64_t has_text_ids) {
+                  uint64_t vocabulary, int64_t bucket_bits, int64_t hash_ranges, int64_t has_text_ids) {
     if (fields > HEAD_FIELDS + MAX_FIELDS) return MALFORMED;
     Lanes *lanes = *opened = calloc(1, sizeof(Lanes));
     if (!lanes) return NO_MEMORY;
-    *lanes = (Lanes){fields, bucket_bits, has_text_ids, vocabulary};
+    *lanes = (Lanes){fields, bucket_bits, hash_ranges, has_text_ids, vocabulary};
     for (int f = 0; f < fields; f++) {
         Coder *coder = &lanes->coders[f];
         if ((coder->coding = codings[f]) != PLAIN) TRY(table_open(&coder->table, codings[f] == TEXTS));
@@ -202,7 +202,7 @@ INLINE Status read_heads(const Lanes *lanes, SegmentHeader header, const Packing
                          uint32_t *restrict lengths, uint32_t *restrict buckets) {
     Place length = packing->places[LENGTH], bucket = packing->places[BUCKET];
     Place integer = packing->places[ID + FIRST_WORD];
-    uint64_t rows = 0, empty = 0, bits = lanes->bucket_bits;
+    uint64_t rows = 0, empty = 0, bits = lanes->bucket_bits, ranges = lanes->hash_ranges << bits;
     Words words;
     for (int64_t start = 0; start < header.groups; start += STRIP, lengths += STRIP, buckets += STRIP) {
         int count = smaller(STRIP, header.groups - start);
@@ -214,7 +214,8 @@ INLINE Status read_heads(const Lanes *lanes, SegmentHeader header, const Packing
         if (lanes->has_text_ids)
             for (int i = 0; i < count; i++) buckets[i] = get_field(bucket, words, i) & ((1u << bits) - 1);
         else
-            for (int i = 0; i < count; i++) buckets[i] = hash_integer(get_field(integer, words, i)) >> 32 >> (32 - bits);
+            for (int i = 0; i < count; i++)
+                buckets[i] = hash_range(hash_integer(get_field(integer, words, i)), ranges) & ((1u << bits) - 1);
     }
     return rows == header.rows && !empty ? OK : MALFORMED;
 }

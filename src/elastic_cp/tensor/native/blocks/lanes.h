@@ -36,7 +36,7 @@ enum { SEGMENTS, CODES, EXPANDED, PENDING_HEADS, PENDING_BODIES, LENGTHS, BUCKET
 enum { SLOTS = ADDING_BUFFERS, IDS, LABELS, NEXT, PLACES, PLACED, OUT_VALUES, OUT_TEXT, OUT_LENGTHS, BUFFERS };
 
 typedef struct {
-    int fields, bucket_bits;
+    int fields, bucket_bits, hash_ranges /* as in grid.py */;
     bool has_text_ids;
     uint64_t vocabulary;
     Coder coders[HEAD_FIELDS + MAX_FIELDS];

@@ -1,0 +1,170 @@
+"""What the ledger holds of a dataset, and of the jobs that read or change one.
+
+Rules:
+- Every change is a job. Each of its epochs first takes the next claim, and saves files only in that claim's
+  folder. One swap then makes them the next version, if the claim still stands. So a file that the record
+  does not name may be deleted as soon as its claim has ended.
+- A job that reads writes its pin first, and only then reads the version that it uses. A file that a change
+  replaces is retired, and stays in the record until no unfinished job has pinned a version that has it.
+- Versions and claims never go back, even when a name is deleted and used again.
+"""
+
+import re
+import secrets
+from datetime import date
+
+import msgspec
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.core.ports import Epoch
+from elastic_cp.protocol.core.stored import Named
+from elastic_cp.tensor.source import InputOptions, Schema
+
+PREFIX = "dataset:"
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+
+
+def checked_name(name: str) -> str:
+    if not _NAME.fullmatch(name):
+        raise InputError(f"{name!r} cannot name a dataset: use up to 64 letters, digits, '.', '_' and '-'")
+    return name
+
+
+def named_by(inputs: tuple[str, ...]) -> str | None:
+    """The dataset that a job's inputs stand for, if they do."""
+    if not any(each.startswith(PREFIX) for each in inputs):
+        return None
+    if len(inputs) > 1:
+        raise InputError("a dataset must be the only input; add the others to it first")
+    return checked_name(inputs[0].removeprefix(PREFIX))
+
+
+class TileFile(msgspec.Struct, frozen=True, array_like=True):
+    """The tiles of one range of the long column's hashes, with some of one week's rows."""
+
+    file: Named
+    index_bytes: int
+    index_checksum: int
+    """The index is the file's end."""
+    low: int
+    high: int
+    """The range of the hashes' upper 32 bits, with `high` excluded."""
+    first_day: int
+    last_day: int
+    """Counted from 1970. 0 in a dataset without dates."""
+    rows: int
+    cancelled: Named | None = None
+    """The list of its rows that later adds have superseded."""
+
+    def named(self) -> list[Named]:
+        return [self.file, *filter(None, [self.cancelled])]
+
+
+class Retired(msgspec.Struct, frozen=True, array_like=True):
+    file: Named
+    since: int
+    """The first version without it."""
+
+
+class Change(msgspec.Struct, frozen=True, kw_only=True):
+    dataset: str
+    before: date | None = None
+    """Drops the earlier days."""
+    erases: tuple[tuple[str, bytes], ...] = ()
+    """Columns, each with `erasures.digests` of labels."""
+    salt: bytes = b""
+    """The dataset's, with which those were made."""
+
+
+class Changed(msgspec.Struct, frozen=True, kw_only=True):
+    job: str
+    version: int
+    """The one that it made, or that it found if there was nothing to do."""
+    files_added: int = 0
+    files_passed_over: int = 0
+    rows_read: int = 0
+    superseded: int = 0
+    """New rows and stored ones."""
+    dropped: int = 0
+    """By their date, or left out by the dataset's options."""
+    erased: int = 0
+    rows: int = 0
+    """Of that version."""
+
+
+class Pin(msgspec.Struct, frozen=True):
+    dataset: str
+    version: int
+    """The job reads this one or a later one."""
+
+
+class VersionRead(msgspec.Struct, frozen=True, kw_only=True):
+    """The version of a dataset that a job reads."""
+
+    name: str
+    version: int
+    schema: Schema
+    long_mode: int
+    options: InputOptions
+
+
+class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    id: str
+    """Its folder on the nodes' disks, beside those of the jobs."""
+    version: int = 0
+    schema: Schema | None = None
+    """Its columns, as modes. A column of times has the part `date`. None while there is no such dataset."""
+    long_mode: int = 0
+    options: InputOptions = InputOptions()
+    """With which its files are read."""
+    tile_files: tuple[TileFile, ...] = ()
+    notes: Named | None = None
+    """Every input file that was ever added, and the digests of the erased labels."""
+    salt: bytes = b""
+    rows_by_day: dict[int, int] = {}
+    before: date | None = None
+    """Earlier days are dropped."""
+    erased_in: int = 0
+    """The version that the latest erasure made."""
+    retired: tuple[Retired, ...] = ()
+    claim: int = 0
+    claimed_by: Epoch | None = None
+    """None once the claim has ended."""
+    changes: tuple[Changed, ...] = ()
+    """The latest, by which a job learns that an earlier epoch's commit has landed."""
+    serial: int = 0
+    writes: tuple[str, ...] = ()
+    """These two as in a job's record."""
+
+    @staticmethod
+    def unused(name: str) -> "DatasetRecord":
+        return DatasetRecord(name=name, id=f"dataset-{secrets.token_hex(6)}")
+
+    @property
+    def exists(self) -> bool:
+        return self.schema is not None
+
+    @property
+    def rows(self) -> int:
+        return sum(self.rows_by_day.values())
+
+    @property
+    def claim_folder(self) -> str:
+        return f"{self.id}/{self.claim:010d}"
+
+    def current_files(self) -> list[Named]:
+        return [*filter(None, [self.notes]), *(named for each in self.tile_files for named in each.named())]
+
+    def followed_by(self, new: "DatasetRecord") -> "DatasetRecord":
+        """`new` as the next version. That ends the claim, and retires the files which it lacks."""
+        version, kept = self.version + 1, {each.name for each in new.current_files()}
+        gone = (Retired(each, version) for each in self.current_files() if each.name not in kept)
+        return replace(new, version=version, retired=(*self.retired, *gone), claimed_by=None)
+
+    def emptied(self) -> "DatasetRecord":
+        """What is left of a deleted dataset."""
+        return self.followed_by(
+            DatasetRecord(name=self.name, id=self.id, claim=self.claim, changes=self.changes)
+        )
