@@ -224,6 +224,7 @@ class View:
         self.epoch = Epoch(writer.record.id, writer.record.epoch)
         self.generation = cluster.members.generation
         self.usable = cluster.members.usable()
+        self.live_machines = {node.machine for node in cluster.members.alive()}
         self.share, self.members, self.workers = share, share.members, share.workers
         self.down = Downward(cluster.forwarder, tree.grow(cluster.members.known(), self.members))
         self.mesh = arrange(cluster.members.known(), self.workers)
