@@ -142,6 +142,14 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         codes, firsts = self._number()
         return self.take(firsts), codes
 
+    def in_hash_order(self) -> tuple["Labels", Array]:
+        """The distinct labels in the order of a layer's rows, and each label's row (uint32)."""
+        distinct, codes = self.encode()
+        order = distinct.hash_order()
+        rows = np.empty(len(order), np.uint32)
+        rows[order] = np.arange(len(order), dtype=np.uint32)
+        return distinct.take(order), rows.take(codes)
+
     def positions_in(self, other: "Labels") -> Array:
         """Where each label first is in `other` (int64), or -1. An integer matches its plain decimal text."""
         if (self.text is None) != (other.text is None):

@@ -158,7 +158,7 @@ class Shuffler:
             was_complete = draft.receipts.are_complete()
             draft.accept(parcel.stretches, parcel.chunk)
             # It need not wait for the other blocks. A failure is raised again when the block is used.
-            if draft.receipts.are_complete() and not was_complete:
+            if draft.receipts.are_complete() and not was_complete and not self.plan.form.is_stored:
                 self._session.scope.spawn(self._settle(draft) if self.plan.of_keys else self._sort(draft))
             elif draft.waiting_bytes >= MOST_WAITING_ABSORBS * ABSORB_BYTES:
                 await self._absorb(draft)
