@@ -27,6 +27,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     pull: float | None = None
     ridge: float = 0.0
     seed: int = 0
+    fix: tuple[str, ...] | None = None
+    """The modes that keep the warm start's rows."""
 
     @property
     def is_poisson(self) -> bool:
@@ -58,6 +60,8 @@ class Problem(msgspec.Struct, frozen=True, kw_only=True):
     sampling: Sampling = "margins"
     assigning: bool = False
     """Whether only the slice mode is fitted, and the earlier rows stay as they are."""
+    fixed: tuple[int, ...] = ()
+    """The modes of `settings.fix`. Every block has them whole, and the slice mode is not among them."""
     threads: int = 1
     """For each block, and for each searcher."""
 

@@ -104,6 +104,8 @@ class PoissonReplica:
         batches = min(max(1, entries // (BATCH_ENTRIES_PER_ROW * self._shared_rows + 1)), MOST_BATCHES)
         if self._problem.threads > 1:
             batches = 1  # Such a block has few nonzeros a row, and no other blocks to save exchanges with.
+        if self._problem.fixed:
+            batches = 1  # The kernel moves every shared mode between mini-batches.
         budget = Budget(self._settings, plan, entries, math.ceil(entries / batches), stopped)
         center, self._tolerance = self._start(factors), plan.tolerance
         # Private rows are refitted in place, and those that a period does not reach stay as they were.
