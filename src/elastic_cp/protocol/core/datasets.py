@@ -6,7 +6,8 @@ Rules:
   does not name may be deleted as soon as its claim has ended.
 - A job that reads writes its pin first, and only then reads the version that it uses. A file that a change
   replaces is retired, and stays in the record until no unfinished job has pinned a version that has it.
-- Versions and claims never go back, even when a name is deleted and used again.
+- Versions and claims never go back, even when a name is deleted and used again. The ledger itself can, so
+  a claim's folder also has a random part, and no two files ever have one name.
 """
 
 import re
@@ -18,10 +19,11 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Epoch
-from elastic_cp.protocol.core.stored import Named
+from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.tensor.source import InputOptions, Schema
 
 PREFIX = "dataset:"
+ID_PREFIX = "dataset-"
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
 
@@ -128,19 +130,30 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Earlier days are dropped."""
     erased_in: int = 0
     """The version that the latest erasure made."""
+    deleted_in: int = 0
+    purged_in: int = 0
+    unpurged: tuple[str, ...] = ()
+    """The latest erasure or deletion whose files the record has let go, and the nodes that may have some."""
+    restored_in: int = 0
+    """The version that a backup last brought back."""
+    keeps_files: bool = False
+    """Nothing leaves a disk, since a backup is being taken."""
     retired: tuple[Retired, ...] = ()
     claim: int = 0
+    claim_token: str = ""
     claimed_by: Epoch | None = None
     """None once the claim has ended."""
     changes: tuple[Changed, ...] = ()
     """The latest, by which a job learns that an earlier epoch's commit has landed."""
+    scrubbed_at: float | None = None
+    unscrubbed: tuple[str, ...] = ()
     serial: int = 0
     writes: tuple[str, ...] = ()
-    """These two as in a job's record."""
+    """These four as in a job's record."""
 
     @staticmethod
     def unused(name: str) -> "DatasetRecord":
-        return DatasetRecord(name=name, id=f"dataset-{secrets.token_hex(6)}")
+        return DatasetRecord(name=name, id=ID_PREFIX + secrets.token_hex(6))
 
     @property
     def exists(self) -> bool:
@@ -152,10 +165,23 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def claim_folder(self) -> str:
-        return f"{self.id}/{self.claim:010d}"
+        return f"{self.id}/{self.claim:010d}{self.claim_token}"
+
+    @property
+    def is_purging(self) -> bool:
+        """Whether a disk may still have what was erased or deleted."""
+        return self.purged_in < max(self.erased_in, self.deleted_in) or bool(self.unpurged)
+
+    def claimed(self, epoch: Epoch) -> "DatasetRecord":
+        return replace(self, claim=self.claim + 1, claim_token=f"-{secrets.token_hex(4)}", claimed_by=epoch)
 
     def current_files(self) -> list[Named]:
         return [*filter(None, [self.notes]), *(named for each in self.tile_files for named in each.named())]
+
+    def files(self) -> dict[str, Stored]:
+        """Every file that the record keeps, by name."""
+        kept = (*self.current_files(), *(each.file for each in self.retired))
+        return {each.name: each.stored for each in kept}
 
     def followed_by(self, new: "DatasetRecord") -> "DatasetRecord":
         """`new` as the next version. That ends the claim, and retires the files which it lacks."""
@@ -165,6 +191,5 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def emptied(self) -> "DatasetRecord":
         """What is left of a deleted dataset."""
-        return self.followed_by(
-            DatasetRecord(name=self.name, id=self.id, claim=self.claim, changes=self.changes)
-        )
+        kept = {name: getattr(self, name) for name in ("name", "id", "claim", "changes", "keeps_files")}
+        return self.followed_by(DatasetRecord(deleted_in=self.version + 1, **kept))

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.ports import Member, Request
 
 
@@ -40,6 +41,7 @@ class Overview(msgspec.Struct, frozen=True):
     """Jobs whose files nodes hold, and which the ledger does not know since it went back."""
     troubles: tuple[str, ...]
     """The leader's duties that fail."""
+    datasets: tuple[DatasetState, ...] = ()
 
 
 class GetOverview(Request[Overview], frozen=True):

@@ -1,0 +1,56 @@
+"""What a client asks about datasets, and does to them without a job."""
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core.dataset_states import Copies, DatasetState, state_of
+from elastic_cp.protocol.core.datasets import DatasetRecord, checked_name
+from elastic_cp.protocol.jobs.messages import GetOverview
+
+
+async def dataset_record(control: Control, name: str) -> DatasetRecord:
+    return _existing(name, await control.registry.dataset(checked_name(name)))
+
+
+async def dataset_state(control: Control, name: str) -> tuple[DatasetRecord, DatasetState]:
+    """Both are of one version."""
+    record, overview = await dataset_record(control, name), await control.ask_leader(GetOverview())
+    for state in overview.datasets if overview else ():
+        if (state.name, state.version) == (name, record.version):
+            return record, state
+    return record, (await _from_the_ledger(control, [record]))[0]
+
+
+async def dataset_states(control: Control) -> list[DatasetState]:
+    """In the order of their names. Without a leader, every record is read."""
+    if overview := await control.ask_leader(GetOverview()):
+        return list(overview.datasets)
+    records = [record for record in await control.registry.datasets() if record.exists]
+    return await _from_the_ledger(control, records) if records else []
+
+
+async def delete_dataset(control: Control, name: str) -> None:
+    """Jobs that read it go on. Its files then leave every disk, however late a machine returns."""
+    await dataset_record(control, name)
+    await control.registry.update_dataset(name, lambda record: _existing(name, record).emptied())
+
+
+async def keep_files(control: Control, *, undo: bool = False) -> None:
+    """Until it is undone, no dataset's file leaves a disk, so machines can be backed up one after another."""
+    for record in await control.registry.datasets():
+        await control.registry.update_dataset(
+            record.name, lambda old: replace(old, keeps_files=not undo) if old.keeps_files == undo else old
+        )
+
+
+async def _from_the_ledger(control: Control, records: list[DatasetRecord]) -> list[DatasetState]:
+    (jobs, _), nodes = await control.registry.readable_jobs(), await control.nodes()
+    known, alive = [node.member for node in nodes], [node.member for node in nodes if node.alive]
+    return [state_of(each, jobs.values(), known, alive, Copies.recorded(each, alive)) for each in records]
+
+
+def _existing(name: str, record: DatasetRecord | None) -> DatasetRecord:
+    if record is None or not record.exists:
+        raise InputError(f"there is no dataset {name}")
+    return record

@@ -1,0 +1,107 @@
+"""What users are told of a dataset's files."""
+
+from collections.abc import Collection, Iterable
+
+import msgspec
+
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.records import JobRecord
+
+
+class Copies(msgspec.Struct, frozen=True):
+    """Of the current version."""
+
+    files: int
+    bytes: int
+    """Of one copy."""
+    fewest: int
+    """Every file is on this many running nodes."""
+    out_of_reach: int
+    """Files that no running node has."""
+
+    @staticmethod
+    def of(files: Iterable[tuple[int, int]]) -> "Copies":
+        """From each file's size and number of copies."""
+        size, counts = 0, []
+        for each, count in files:
+            size += each
+            counts.append(count)
+        return Copies(len(counts), size, min(counts, default=0), counts.count(0))
+
+    @staticmethod
+    def recorded(record: DatasetRecord, alive: Iterable[Member]) -> "Copies":
+        """By the holders in the ledger, for when the nodes have not been asked."""
+        ids, files = {node.id for node in alive}, (each.stored for each in record.current_files())
+        return Copies.of((file.size, len(ids.intersection(file.holders))) for file in files)
+
+
+class Pending(msgspec.Struct, frozen=True):
+    """What an erasure waits for. With neither, it ends within seconds, unless files are kept for a backup."""
+
+    jobs: tuple[str, ...]
+    """Unfinished ones that may read an earlier version."""
+    machines: tuple[str, ...]
+    """Those that are away, or have yet to remove their files."""
+
+
+class DatasetState(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    version: int
+    rows: int
+    copies: Copies
+    moving: int = 0
+    """Files that have yet to reach the machines where they belong, or to leave others."""
+    erasure: Pending | None = None
+    """None once no disk has a file of the dataset with an erased label."""
+    jobs_before_erasure: tuple[str, ...] = ()
+    """They have read an earlier version, so their labels and their exported results may have one."""
+    restored_in: int | None = None
+    """The version that a backup brought back, undoing any later erasure. None after the next erasure."""
+    keeps_files: bool = False
+
+
+def pinning(name: str, version: int, jobs: Iterable[JobRecord]) -> list[JobRecord]:
+    """The jobs that may have read an earlier version than this."""
+    return [job for job in jobs if job.pin and job.pin.dataset == name and job.pin.version < version]
+
+
+def pending(
+    record: DatasetRecord, jobs: Iterable[JobRecord], known: Iterable[Member], alive: Iterable[Member]
+) -> Pending | None:
+    """Of the latest erasure or deletion."""
+    if not record.is_purging:
+        return None
+    version, running = max(record.erased_in, record.deleted_in), {node.id for node in alive}
+    if record.purged_in < version:
+        machines = {node.machine for node in known if node.id not in running}
+    else:
+        machines = {node.machine for node in known if node.id in record.unpurged}
+    readers = (job.id for job in pinning(record.name, version, jobs) if not job.ended)
+    return Pending(tuple(readers), tuple(sorted(machines)))
+
+
+def state_of(
+    record: DatasetRecord,
+    jobs: Collection[JobRecord],
+    known: Iterable[Member],
+    alive: Iterable[Member],
+    copies: Copies,
+    moving: int = 0,
+) -> DatasetState:
+    def has_read_earlier(job: JobRecord) -> bool:
+        return bool(job.layout and job.layout.dataset and job.layout.dataset.version < record.erased_in)
+
+    earlier = filter(has_read_earlier, pinning(record.name, record.erased_in, jobs))
+    is_restored = record.restored_in >= max(1, record.erased_in)
+    return DatasetState(
+        name=record.name,
+        version=record.version,
+        rows=record.rows,
+        copies=copies,
+        moving=moving,
+        erasure=pending(record, jobs, known, alive) if record.erased_in else None,
+        jobs_before_erasure=tuple(job.id for job in earlier),
+        restored_in=record.restored_in if is_restored else None,
+        keeps_files=record.keeps_files,
+    )
