@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.stored import Named, Stored
-from elastic_cp.tensor.source import InputOptions, Schema
+from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Schema, Seen
 
 PREFIX = "dataset:"
 ID_PREFIX = "dataset-"
@@ -56,6 +56,7 @@ class TileFile(msgspec.Struct, frozen=True, array_like=True):
     last_day: int
     """Counted from 1970. 0 in a dataset without dates."""
     rows: int
+    """With those that are cancelled."""
     cancelled: Named | None = None
     """The list of its rows that later adds have superseded."""
 
@@ -109,6 +110,7 @@ class VersionRead(msgspec.Struct, frozen=True, kw_only=True):
     schema: Schema
     long_mode: int
     options: InputOptions
+    seen: Seen = NOTHING_SEEN
 
 
 class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -121,6 +123,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     long_mode: int = 0
     options: InputOptions = InputOptions()
     """With which its files are read."""
+    seen: Seen = NOTHING_SEEN
+    """What the readers of all its files saw."""
     tile_files: tuple[TileFile, ...] = ()
     notes: Named | None = None
     """Every input file that was ever added, and the digests of the erased labels."""

@@ -12,9 +12,9 @@ from collections.abc import Awaitable, Callable
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core.peers import GreetUrgently, Peers
-from elastic_cp.protocol.core.ports import Refused, Unreachable
+from elastic_cp.protocol.core.ports import Refused, Request, Unreachable
 from elastic_cp.protocol.core.tasks import first, first_found
-from elastic_cp.protocol.storage.messages import Get, Located
+from elastic_cp.protocol.storage.messages import Located
 
 GREET_EVERY_S = 1.0
 """While a holder's answer is awaited. One that takes as long again over a greeting counts as silent."""
@@ -24,9 +24,15 @@ SLOW_S = 120.0
 
 class Fetch:
     def __init__(
-        self, peers: Peers, me: str, file: Located, checksum: Callable[[Array], Awaitable[int]]
+        self,
+        peers: Peers,
+        me: str,
+        file: Located,
+        request: Request[Array],
+        is_sound: Callable[[Array], Awaitable[bool]],
     ) -> None:
-        self._peers, self._me, self._file, self._checksum = peers, me, file, checksum
+        self._peers, self._me, self._file = peers, me, file
+        self._request, self._is_sound = request, is_sound
         self._failures: dict[str, str] = {}
         self._cut_off: list[str] = []
 
@@ -57,12 +63,11 @@ class Fetch:
         return await first_found([self._ask(addresses[0], self._peers.call, doubted), others()])
 
     async def _ask(
-        self, address: str, call: Callable[[str, Get], Awaitable[Array]], doubted: asyncio.Event
+        self, address: str, call: Callable[[str, Request[Array]], Awaitable[Array]], doubted: asyncio.Event
     ) -> Array | None:
-        request = Get(self._file.name, self._file.checksum)
         try:
-            data = await first(call(address, request), self._fail_at_silence(address, doubted))
-            if await self._checksum(data) == self._file.checksum:
+            data = await first(call(address, self._request), self._fail_at_silence(address, doubted))
+            if address == self._me or await self._is_sound(data):  # A holder checks what it reads.
                 return data
             self._failures[address] = f"the copy from {address} was damaged on its way"
         except (Refused, Unreachable, TimeoutError) as error:
