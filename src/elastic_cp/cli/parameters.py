@@ -51,8 +51,9 @@ class InputFlags:
         str | None,
         _input(
             metavar="A,B,C",
-            help="The columns that are modes. COLUMN:hour-of-week (or hour, weekday, date) makes one from "
-            "timestamps, and DATE+TIME:hour-of-week from two columns. Default: all but the value.",
+            help="The columns that are modes. COLUMN:hour-of-week (or 15min, hour, weekday, date, week, "
+            "month) makes one from timestamps, and DATE+TIME:hour-of-week from two columns. "
+            "Default: all but the value.",
         ),
     ] = None
     value: Annotated[
@@ -103,6 +104,9 @@ class InputFlags:
         bool, _input("--allow-overlap", help="Add up rows even if they repeat in every column.")
     ] = False
     multiline: Annotated[bool, _input("--multiline", help="Quoted CSV cells may hold line breaks.")] = False
+    trust_quotes: Annotated[
+        bool, _input("--trust-quotes", help="As --multiline, even where a cell's lines are as wide as rows.")
+    ] = False
     value_is: Annotated[
         Literal["count", "amount"] | None, _input(help="Whether the value counts events, or measures them.")
     ] = None
@@ -124,6 +128,16 @@ class InputFlags:
     leave_out: Annotated[
         list[str] | None,
         _input(metavar="MODE=FILE", help="Leave out the rows of the labels in this file, one a line."),
+    ] = None
+    where: Annotated[
+        list[str] | None,
+        _input(
+            metavar="COLUMN=A,B",
+            help="Keep only these rows. Also COLUMN!=A, COLUMN=@FILE and time:weekday=mon..fri. Repeatable.",
+        ),
+    ] = None
+    day_starts: Annotated[
+        str | None, _input(metavar="HH:MM", help="Earlier times of day count for the date before.")
     ] = None
     public: Annotated[
         str | None, Option(metavar="MODES", help="Further modes whose labels may be shown to others.")

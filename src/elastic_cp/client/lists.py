@@ -1,4 +1,4 @@
-"""The labels that a user asks to leave out, from a file or from memory, as text. Imports nothing heavy."""
+"""The labels that a user lists, from a file or from memory, as text. Imports nothing heavy."""
 
 import os
 import re
@@ -9,13 +9,13 @@ from typing import Any
 
 from elastic_cp.errors import InputError
 
-MOST_LEFT_OUT = 20_000
+MOST_LISTED = 20_000
 """Their hashes are part of the job's record in the ledger."""
 _QUOTED = re.compile(r'"((?:[^"]|"")*)"')
 _WITH_A_REMARK = re.compile(r'\t|[,;]([^\s\d]|$)|^\S*[\d"][,;] *[^\d ]|\s#\s*[^\d\s]|^\d+\s+#')
 
 
-def read_lists(given: Any) -> dict[str, list[str]]:
+def read_lists(given: Any, option: str = "--leave-out", most: int = MOST_LISTED) -> dict[str, list[str]]:
     """A path stands for a text file with a label on each line."""
     lists = {}
     for mode, labels in given.items():
@@ -23,24 +23,26 @@ def read_lists(given: Any) -> dict[str, list[str]]:
             try:
                 lines = Path(labels).read_text("utf-8-sig").splitlines()
             except (OSError, UnicodeError) as error:
-                raise InputError(f"--leave-out {mode}: cannot read {labels}: {error}") from None
-            labels = [_label_on(line, mode, is_first=not number) for number, line in enumerate(lines)]
+                raise InputError(f"{option} {mode}: cannot read {labels}: {error}") from None
+            labels = [
+                _label_on(line, f"{option} {mode}", is_first=not number) for number, line in enumerate(lines)
+            ]
         is_table, labels = len(getattr(labels, "shape", ())) > 1, list(labels)
         if is_table or any(isinstance(label, list | tuple) for label in labels):
-            raise InputError(f"--leave-out {mode}: give one column of labels, such as table[{mode!r}]")
+            raise InputError(f"{option} {mode}: give one column of labels, such as table[{mode!r}]")
         lists[mode] = sorted({spelling for label in labels for spelling in _spellings(label)} - {""})
-    if sum(map(len, lists.values())) > MOST_LEFT_OUT:
-        raise InputError(f"--leave-out takes up to {MOST_LEFT_OUT:,} labels; filter the input instead")
+    if sum(map(len, lists.values())) > most:
+        raise InputError(f"{option} takes up to {most:,} labels; filter the input instead")
     return lists
 
 
-def _label_on(line: str, mode: str, *, is_first: bool) -> str:
+def _label_on(line: str, option: str, *, is_first: bool) -> str:
     """A later line may be a name like `King St, North`. In the first, any comma may be a header's."""
     if quoted := _QUOTED.fullmatch(label := line.strip()):
         return quoted[1].replace('""', '"')
     if not label.startswith("#") and (_WITH_A_REMARK.search(label) or (is_first and set(line) & set(",;\t"))):
         raise InputError(
-            f"--leave-out {mode}: the file needs one label a line, and has {line!r}; "
+            f"{option}: the file needs one label a line, and has {line!r}; "
             "remove the rest, or put a label like that in double quotes"
         )
     return label.strip('"') if label.startswith('"') else label

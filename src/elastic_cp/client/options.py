@@ -5,12 +5,13 @@ import os
 import re
 import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
-from datetime import date
+from datetime import date, time
 from typing import Any, Literal, TypeAlias, TypedDict, TypeVar, cast
 
 import msgspec
 
 from elastic_cp import objects
+from elastic_cp.client.filters import Condition, conditions, time_of_day
 from elastic_cp.client.lists import read_lists
 from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.model.problem import Method
@@ -41,6 +42,7 @@ class Options(TypedDict, total=False):
     key: Sequence[str] | None
     allow_overlap: bool
     multiline: bool
+    trust_quotes: bool
     value_is: Literal["count", "amount"] | None
     thousands: Literal[",", ".", " ", "'"] | None
     columns: Sequence[str] | None
@@ -50,6 +52,8 @@ class Options(TypedDict, total=False):
     until: date | str | None
     closed: Sequence[date | str] | None
     leave_out: Mapping[str, Location | Iterable[object]] | None
+    where: str | Sequence[str] | Mapping[str, object] | None
+    day_starts: time | str | None
     public: Sequence[str] | None
     method: Method
     grid: Sequence[int] | None
@@ -68,6 +72,8 @@ _CHECKED_AS: dict[str, Any] = {
     **Options.__annotations__,
     **{"since": date | None, "until": date | None, "leave_out": dict[str, list[str]] | None},
     "closed": list[date] | None,
+    "where": list[Condition] | None,
+    "day_starts": str | None,
 }
 _RANGES = {
     "rank": (1, MAX_RANK),
@@ -102,6 +108,8 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
         try:
             plain = read_lists(value) if name == "leave_out" and value else value
             plain = _day(flag, value) if name in ("since", "until") else plain
+            if value is not None and name in ("where", "day_starts"):
+                plain = conditions(value) if name == "where" else time_of_day(value)
             if value is not None and name == "closed":
                 from elastic_cp.tensor.closed_dates import spelled_out  # It imports NumPy.
 
@@ -110,7 +118,7 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
             plain = _listed(value) if value is not None and name in ("key", "public") else plain
             plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())
             values[name] = msgspec.convert(plain, _CHECKED_AS.get(name, int))
-        except (msgspec.ValidationError, AttributeError) as error:
+        except (msgspec.ValidationError, AttributeError, TypeError, KeyError) as error:
             raise InputError(f"{flag} cannot be {value!r}: {error}") from None
         if name in _RANGES and value is not None:
             least, most = _RANGES[name]

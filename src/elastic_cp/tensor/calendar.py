@@ -10,7 +10,7 @@ import contextlib
 import re
 from collections.abc import Iterable
 from datetime import date, timedelta
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, get_args
 
 import numpy as np
 import pyarrow as pa
@@ -31,8 +31,15 @@ MOST_DATES = 100_000
 _DATE = re.compile(r"(\d{4}-\d\d-\d\d|(19|20)\d{6})([ T]00:00:00(\.0+)?)?")
 WEEKDAYS = {name[:end].lower(): number for number, name in enumerate(DAY_NAMES) for end in (3, None)}
 
-Time = Literal["hour-of-week", "hour", "weekday", "date"]
-TIMES: tuple[Time, ...] = ("hour-of-week", "hour", "weekday", "date")
+Time = Literal["hour-of-week", "hour", "weekday", "date", "15min", "week", "month"]
+TIMES: tuple[Time, ...] = get_args(Time)
+_SIZES = {"hour-of-week": HOURS_A_WEEK, "hour": HOURS_A_DAY, "weekday": DAYS_A_WEEK, "15min": 4 * HOURS_A_DAY}
+TIME_PARTS: dict[str, int | None] = {time: _SIZES.get(time) for time in TIMES}
+"""Each with its number of labels. The others' labels are dates: a week's Monday, and a month's first."""
+CLOCK_PARTS = ("hour-of-week", "hour", "15min")
+"""Those that need a time of day."""
+PARTS_OF_A_DAY = ("hour", "15min")
+"""Those that need no date."""
 UNREAD_DATES = "date"
 """A mode of this name has dates even if they cannot be read."""
 
@@ -135,6 +142,8 @@ def rescaled(rows: Array, hours: Array, ratios: Array) -> Array:
 
 def hours_of(labels: pa.Array, time: Time) -> Array | None:
     """The hour at which each label begins, counted from a Monday's midnight. None if one is no such time."""
+    if time in ("15min", "week", "month"):
+        return None
     if time == "date":
         days = days_of(labels)
         return None if days is None else (days + EPOCH.weekday()) * HOURS_A_DAY

@@ -27,11 +27,11 @@ _UUID_FORMS = (r"\1\2\3\4\5", r"\1-\2-\3-\4-\5")
 _UUID_DIGITS = 32
 
 
-def refuse_rounded(mode: str, labels: Sequence[str]) -> None:
+def refuse_rounded(option: str, labels: Sequence[str]) -> None:
     """Such an id matches no row, so the rows that were meant would be fitted."""
     spelled = as_read(text_array(labels))
     for label in spelled.filter(pc.match_substring_regex(spelled, SPOILT)).to_pylist():
-        raise InputError(f"--leave-out {mode}: {label!r} {ROUNDED}")
+        raise InputError(f"{option}: {label!r} {ROUNDED}")
 
 
 def packed(labels: Sequence[str]) -> str:

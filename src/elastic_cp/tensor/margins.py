@@ -1,6 +1,8 @@
 """The input's values summed over all but a few modes, such as the taps of each station in each hour."""
 
+import functools
 import math
+import operator
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -21,7 +23,7 @@ from elastic_cp.tensor.calendar import (
 from elastic_cp.tensor.hours import hours_of_batch
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.repeats import verdict
-from elastic_cp.tensor.source import Batch, InputOptions, Schema
+from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputOptions, Schema, Seen
 from elastic_cp.tensor.survey import encode_column
 
 MOST_CELLS = 1 << 24
@@ -75,6 +77,7 @@ class Margin(msgspec.Struct, eq=False):
     squares: "Margin | None" = None
     """Where the values are amounts: the sums of their squares, in the same cells."""
     days: DayHours = ()
+    seen: Seen = NOTHING_SEEN
 
     @classmethod
     def empty(cls, modes: int, clock: Clock | None = None, options: InputOptions | None = None) -> "Margin":
@@ -85,7 +88,10 @@ class Margin(msgspec.Struct, eq=False):
 
     def add_batches(self, batches: Iterable[Batch]) -> None:
         """The batches' first modes are the margin's."""
-        for batch in filter(lambda batch: len(batch.values), batches):
+        for batch in batches:
+            self.seen |= Seen(matched=batch.seen.matched, days=batch.seen.days)
+            if not len(batch.values):
+                continue
             self.days = joined_hours(self.days + hours_of_batch(batch))
             columns = list(map(encode_column, batch.labels[: len(self.labels) - bool(self.clock)]))
             values = batch.values.astype(np.float64)
@@ -116,6 +122,7 @@ class Margin(msgspec.Struct, eq=False):
         if squares := [part.squares for part in parts if part.squares]:
             whole.squares = cls.total(squares)
         whole.days = joined_hours(day for part in parts for day in part.days)
+        whole.seen = functools.reduce(operator.or_, (part.seen for part in parts))
         return whole
 
     def _places(self, distinct: Sequence[Labels]) -> list[Array]:

@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor import left_out
+from elastic_cp.tensor.calendar import TIME_PARTS, date_of
 from elastic_cp.tensor.input.columns import listed_dates
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 
@@ -23,6 +24,9 @@ MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "nul
 """What R, spreadsheets, pandas and databases write for a missing cell."""
 FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
 
+_MOST_SHOWN = 24
+_DATED = " between --since and --until"
+
 INSTANT = "instant"
 """The `time_part` of a key's column of timestamps, which count in full."""
 
@@ -32,6 +36,34 @@ VALUE_KEY = b"elastic_cp.value"
 """Parquet schema metadata that names the column which was a pandas Series."""
 PART_KEY = b"elastic_cp.part"
 """Parquet schema metadata that numbers the files into which one table in memory was cut."""
+
+
+class Filter(msgspec.Struct, frozen=True, kw_only=True):
+    """One `--where`."""
+
+    name: str
+    """A column or a part of a time, as `--modes` would name it."""
+    keeps: bool
+    """Whether the rows with these labels are kept, or all others."""
+    listed: str | None
+    """As `left_out.packed` gives the labels. None once they are stripped from a result."""
+    labels: tuple[str, ...] = ()
+    """Unless they were a list, which is not recorded."""
+    is_inherited: bool = False
+
+    @property
+    def time_part(self) -> str | None:
+        column, _, part = self.name.rpartition(":")
+        return part if column and part in TIME_PARTS else None
+
+    @property
+    def due(self) -> tuple[str, ...]:
+        """The labels that must occur, lest they be misspelled. An empty one stands for any of a list's."""
+        return () if self.is_inherited or self.time_part or not self.listed else self.labels or ("",)
+
+    def __str__(self) -> str:
+        shown = [*self.labels[:_MOST_SHOWN], *["..."] * (not 0 < len(self.labels) <= _MOST_SHOWN)]
+        return f"{self.name}{'=' if self.keeps else '!='}{','.join(shown)}"
 
 
 class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -58,6 +90,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     allow_overlap: bool = False
     multiline: bool = True
     """Quoted cells may hold line breaks. The default is for what earlier releases stored."""
+    trust_quotes: bool = True
+    """Such a cell is one even if each of its lines is as wide as a row. The default is for the same."""
     value_is: Literal["count", "amount"] | None = None
     thousands: str | None = None
     columns: tuple[str, ...] | None = None
@@ -70,6 +104,9 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Dates that rightly have no rows."""
     leave_out: tuple[tuple[str, str], ...] = ()
     """Modes, each with the labels whose rows are left out, as `left_out.packed` gives them."""
+    where: tuple[Filter, ...] = ()
+    day_starts: str | None = None
+    """Like `04:00`. An earlier time of day counts for the date before."""
     keeps_times: bool = False
     """A column of timestamps is read as times, and not as labels, although no part of it is asked for."""
     reader_edition: int = 1
@@ -78,16 +115,25 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
 
     @staticmethod
     def for_new_job(values: Mapping[str, Any]) -> "InputOptions":
-        """`leave_out` maps modes to the labels themselves."""
+        """`leave_out` maps modes to the labels themselves, and `where` has `client.filters.Condition`s."""
         for mode, labels in () if values.get("exact_labels") else (values.get("leave_out") or {}).items():
-            left_out.refuse_rounded(mode, labels)
+            left_out.refuse_rounded(f"--leave-out {mode}", labels)
+        for each in () if values.get("exact_labels") else values.get("where") or ():
+            left_out.refuse_rounded(f"--where {each['name']}", each["labels"])
         lists = [
-            (mode, left_out.packed([*labels, *set(listed_dates.meanings(labels))]))
+            (mode, listed_dates.packed(labels))
             for mode, labels in (values.get("leave_out") or {}).items()
             if labels
         ]
+        where = [
+            {**each, "listed": listed_dates.packed(each["labels"])}
+            | ({"labels": ()} if each["is_list"] else {})
+            for each in values.get("where") or ()
+        ]
         own = {
-            "multiline": bool(values.get("multiline")),
+            "where": where,
+            "multiline": bool(values.get("multiline") or values.get("trust_quotes")),
+            "trust_quotes": bool(values.get("trust_quotes")),
             "leave_out": lists,
             "reader_edition": READER_EDITION,
         }
@@ -108,7 +154,38 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def may_drop_rows(self) -> bool:
-        return bool(self.drop_incomplete or self.leave_out or self.since or self.until)
+        return bool(self.drop_incomplete or self.leave_out or self.where or self.since or self.until)
+
+    @property
+    def day_starts_s(self) -> int:
+        hours, minutes = map(int, (self.day_starts or "0:0").split(":"))
+        return 60 * (60 * hours + minutes)
+
+    def unmatched(self, seen: "Seen") -> list[tuple[Filter, str]]:
+        due = ((number, own, label) for number, own in enumerate(self.where) for label in own.due)
+        return [(own, label) for number, own, label in due if (number, label) not in seen.matched]
+
+    def require_matches(self, seen: "Seen", *, has_entries: bool) -> None:
+        """`seen` is of the whole input."""
+        dated = _DATED if self.since or self.until else ""
+        for own, label in self.unmatched(seen):
+            raise InputError(
+                f"--where {own}: no row{dated} has the {own.name} {label!r}; check its spelling, or omit it"
+                if label
+                else f"--where {own.name}: no row{dated} has any of the listed labels; check their spelling"
+            )
+        if self.where and not has_entries:
+            raise self.nothing_passes()
+
+    def nothing_passes(self) -> InputError:
+        dated = _DATED if self.since or self.until else ""
+        words = " ".join(f"--where {own}" for own in self.where)
+        return InputError(f"no entry{dated} passes {words}; check the labels and their spelling")
+
+    def closed_by_filters(self, seen: "Seen") -> "InputOptions":
+        """A date whose rows `--where` has all left out is not missing."""
+        closed = {*(self.closed or ()), *map(date_of, seen.days)}
+        return msgspec.structs.replace(self, closed=tuple(sorted(closed))) if seen.days else self
 
     def unused_lists(self, seen: "Seen") -> list[str]:
         return [name for name, _ in self.leave_out if name not in seen.lists]
@@ -200,6 +277,8 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     """The column of times of day, where `column` has only the dates."""
     undated: bool = False
     """The column has only times of day."""
+    has_service_days: bool = False
+    """`--day-starts` is given, and the column has both dates and times of day."""
     by_minute: bool = False
     """Some file's times have no seconds, so rows are equal if they are of the same minute."""
     whole_days: bool = False
@@ -226,6 +305,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The column of values. Without one, each row counts 1."""
     key: tuple[Mode, ...] = ()
     """The columns of `--key`, each described as if it were a mode."""
+    filters: tuple[Mode, ...] = ()
+    """Likewise what each `--where` is of, in their order."""
     doubt: str | None = None
     """Why one file's defaults are probably not what the user means. `merge_schemas` refuses with it."""
     flaw: str | None = None
@@ -278,9 +359,13 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     lists: frozenset[str] = frozenset()
     """Those of `leave_out` that have a row's label."""
     numerals: frozenset[Numerals] = frozenset()
+    matched: frozenset[tuple[int, str]] = frozenset()
+    """The number of a `--where`, with each of its `due` labels that some row has."""
+    days: frozenset[int] = frozenset()
+    """Within a named period: days that had rows before `--where` chose among them."""
 
     def __or__(self, other: "Seen") -> "Seen":
-        return Seen(self.lists | other.lists, self.numerals | other.numerals)
+        return Seen(*(getattr(self, name) | getattr(other, name) for name in self.__struct_fields__))
 
 
 NOTHING_SEEN = Seen()

@@ -82,7 +82,8 @@ def anomalies(
             margin = _sum_here(files, options, result.modes, asked)
         else:
             margin = cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
-        require_dates(margin.days, own)
+        options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
+        require_dates(margin.days, own.closed_by_filters(margin.seen))
         places = [paths] if earlier is None else [stack.enter_context(as_paths(earlier))]
         if earlier is not None and not _own_files(result, places[0]):
             raise InputError(f"--earlier is not the very input that {result.location} was fitted to")

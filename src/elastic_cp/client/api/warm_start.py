@@ -29,7 +29,8 @@ from elastic_cp.tensor.source import InputOptions
 
 _SPELLING = (
     *("timezone", "date_order", "time_format", "thousands", "missing", "drop_incomplete"),
-    *("exact_labels", "strip_zeros", "allow_overlap", "key", "multiline"),
+    *("exact_labels", "strip_zeros", "allow_overlap", "key", "multiline", "trust_quotes"),
+    *("where", "day_starts"),
 )
 _COLUMNS = ("modes", "columns", "first_index", "shape")
 _NOTE, _RELISTED = "warm_start", "relisted"
@@ -67,6 +68,11 @@ def require_lists(result: ResultFolder, options: InputOptions) -> None:
         raise InputError(
             f"{result.location} was fitted with --leave-out {mode}, and that list was stripped from it; "
             "use the whole result, or give a warm start that whole list again"
+        )
+    for name in (own.name for own in options.where if own.listed is None):
+        raise InputError(
+            f"{result.location} was fitted with --where {name}, and its labels were stripped from it; "
+            "use the whole result, or give --where again"
         )
 
 

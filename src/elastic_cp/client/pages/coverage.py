@@ -11,7 +11,19 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import DAYS, has_the_dates, mode_of_days, time_of
 from elastic_cp.client.results.summary import stand_for_months
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, EPOCH, HOURS_A_DAY, days_of, hours_of
+from elastic_cp.tensor.calendar import (
+    CLOCK_PARTS,
+    DAY_NAMES,
+    DAYS_A_WEEK,
+    EPOCH,
+    HOURS_A_DAY,
+    date_of,
+    day_of,
+    days_of,
+    hours_of,
+)
+from elastic_cp.tensor.input.columns.timestamps import DAY_S, time_labels
+from elastic_cp.tensor.left_out import among
 
 MOST_NAMES = 14
 NEGLIGIBLE = 1e-6
@@ -32,6 +44,7 @@ def coverage(result: ResultFolder, shown: list[str], all_dates: list[datetime.da
     is_own = days is not None and has_the_dates(result, days)
     known = dates or sorted(all_dates * is_own or _labelled_dates(result, days))
     closed = msgspec.convert(summary.options.get("closed") or (), set[datetime.date])
+    closed |= _filtered_out(result, known)
     gaps = [] if stand_for_months(known) else [date for date in _gaps(known) if date not in closed]
     empty = _empty_weekdays(result, mode, dates) - {date.weekday() for date in _near(closed, known)}
     if dates:
@@ -42,6 +55,21 @@ def coverage(result: ResultFolder, shown: list[str], all_dates: list[datetime.da
     missing = [*named, *(DAY_NAMES[day] for day in sorted(empty))]
     more_missing = max(0, len(missing) - MOST_NAMES)
     return Coverage(period(dates), missing[:MOST_NAMES], more_missing)
+
+
+def _filtered_out(result: ResultFolder, dates: list[datetime.date]) -> set[datetime.date]:
+    """Within a week of `dates`: those that a `--where` on the calendar leaves out."""
+    summary = result.summary
+    if not (dates and summary.dated_by):
+        return set()
+    days = np.arange(day_of(dates[0]) - DAYS_A_WEEK, day_of(dates[-1]) + DAYS_A_WEEK)
+    is_out, column = np.zeros(len(days), np.bool_), summary.made_from(summary.dated_by)[0].lower()
+    for own in summary.reading().where:
+        part = own.time_part or "date"
+        if own.name.lower() in (column, f"{column}:{part}") and part not in CLOCK_PARTS:
+            # Once its labels are stripped, any date may have been left out.
+            is_out |= own.listed is None or among(time_labels(days * DAY_S, part), own.listed) != own.keeps
+    return set(map(date_of, days[is_out].tolist()))
 
 
 def _near(closed: set[datetime.date], dates: list[datetime.date]) -> list[datetime.date]:

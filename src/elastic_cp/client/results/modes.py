@@ -75,7 +75,7 @@ def has_the_dates(result: ResultFolder, mode: str) -> bool:
 
 def is_of_dates(result: ResultFolder, mode: str) -> bool:
     """Its labels are all new in another period."""
-    return mode == calendar.UNREAD_DATES or _certain_time(result, mode) == "date"
+    return mode == calendar.UNREAD_DATES or _certain_time(result, mode) in ("date", "week", "month")
 
 
 def is_of_months(result: ResultFolder, mode: str) -> bool:
@@ -131,7 +131,9 @@ def kind_of(result: ResultFolder, mode: str) -> Kind:
 
 def label_text(label: Any, time: Time | None) -> str:
     if not isinstance(label, int):
-        return str(label)
+        return str(label).removesuffix("-01") if time == "month" else str(label)
+    if time == "15min":
+        return f"{label // 4:02d}:{label % 4 * 15:02d}"
     if time == "hour-of-week" and 0 <= label < HOURS_A_WEEK:
         day, hour = divmod(label, HOURS_A_DAY)
         return f"{DAYS[day]} {hour:02d}:00"

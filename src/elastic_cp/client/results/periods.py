@@ -74,8 +74,8 @@ def periods(result: ResultFolder, shown: Summary) -> Periods:
 def dates_tell_length(result: ResultFolder) -> bool:
     """Where no mode of days has the result's dates: whether they are still its period's, and not births."""
     summary = result.summary
-    is_of_hours = summary.dated_by is not None and summary.made_from(summary.dated_by)[1] == "hour"
-    return is_of_hours or stand_for_months(summary.dates)
+    part = summary.made_from(summary.dated_by)[1] if summary.dated_by else None
+    return part in (*calendar.PARTS_OF_A_DAY, "week", "month") or stand_for_months(summary.dates)
 
 
 def extremes(result: ResultFolder, shown: Summary) -> tuple[Periods | None, Periods | None]:

@@ -32,7 +32,7 @@ def is_public(
     mode: str, part: str | None, size: int, labels: Callable[[], pa.Array], named: Collection[str]
 ) -> bool:
     """`part` is that of a time which the mode was made from. `named` are the modes that `--public` names."""
-    if is_public_by_name(mode, named) or part in _TIMES:
+    if is_always_public(mode, part, named):
         return True
     if size <= DAYS_A_WEEK and named_weekdays(labels()) is not None:
         return True
@@ -44,6 +44,11 @@ def is_public(
 
 def is_public_by_name(mode: str, named: Collection[str]) -> bool:
     return mode in named or mode.lower() in PUBLIC
+
+
+def is_always_public(column: str, part: str | None, named: Collection[str]) -> bool:
+    """Whatever the labels are. Only then may those of a `--where` be shown."""
+    return is_public_by_name(column, named) or part in _TIMES
 
 
 def shows_dates(

@@ -11,14 +11,14 @@ from msgspec.structs import replace
 
 from elastic_cp.client.results.layout import SUMMARY
 from elastic_cp.client.results.names import ModeNames
-from elastic_cp.client.results.privacy import shows_dates
+from elastic_cp.client.results.privacy import is_always_public, shows_dates
 from elastic_cp.client.results.synced import write_synced
 from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
 from elastic_cp.tensor.calendar import EPOCH, Time, WeekdayBounds, WeekdayHours, are_months
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.source import Filter, InputOptions
 
 T = TypeVar("T")
 
@@ -229,11 +229,23 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         """How another week's input is read: as this one's was, but for its dates."""
         options = msgspec.convert(self.options, InputOptions)
         options = replace(options, value=self.value, since=None, until=None, closed=None)
-        options = replace(options, multiline=bool(self.options.get("multiline")))
+        said = {name: bool(self.options.get(name)) for name in ("multiline", "trust_quotes")}
+        options = replace(options, **said)
+        options = replace(options, where=tuple(replace(own, is_inherited=True) for own in options.where))
         orders = set(self.date_orders.values())
         if len(orders) != 1:
             return options
         return replace(options, date_order=orders.pop(), found_date_order=not options.date_order_is_stated)
+
+    def filters_without(self, hidden: Collection[str]) -> list[Filter]:
+        """Those of `--where`, with only the labels that may be shown."""
+
+        def shown(own: Filter) -> Filter:
+            mode = self.names.called(own.name) or own.name
+            is_shown = mode not in hidden and is_always_public(mode, own.time_part, self.public)
+            return own if is_shown else replace(own, listed=None, labels=())
+
+        return list(map(shown, msgspec.convert(self.options.get("where", ()), list[Filter])))
 
     def events_without_paths(self) -> list[Event]:
         return [replace(event, text=without_paths(event.text)) for event in self.events]
@@ -285,10 +297,10 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         """For a result that is to be shared, and lacks these modes."""
         # A list of cards that were left out can be guessed from its hashes.
         withheld = [(mode, "") for mode, _ in self.options.get("leave_out", ())]
-        summary = self.without_dates_of(omit)
+        summary, filters = self.without_dates_of(omit), msgspec.to_builtins(self.filters_without(omit))
         return replace(
             summary,
-            options=summary.options | {"leave_out": withheld},
+            options=summary.options | {"leave_out": withheld, "where": filters},
             omitted_modes=[mode for mode in self.modes if mode in omit],
             events=self.events_without_paths(),
             inputs=[],

@@ -1,6 +1,7 @@
 """What a fit would see in the input, found on this machine before anyone waits for it."""
 
 import math
+import sys
 import threading
 from collections import Counter
 from collections.abc import Sequence
@@ -112,6 +113,8 @@ def inspect(
     """
     first_bad = loss_named(loss).first_bad
     files = input_files.local_files(patterns)
+    if options.where:
+        rows_read = sys.maxsize  # A sample cannot tell how many rows of the other pieces are kept.
     manifests.check_here(patterns, files, options)
     with resources.thread_pool(min(resources.cores(), _MOST_THREADS)) as pool:
         schema = read_schemas(files, options, pool)
@@ -126,7 +129,8 @@ def inspect(
         census.refuse_two_spellings()
         source.refuse_repeats()
     options.require_lists_used(census.seen)
-    require_dates(census.hours, options)
+    options.require_matches(census.seen, has_entries=census.has_rows)
+    require_dates(census.hours, options.closed_by_filters(census.seen))
     return census.report(files, Settings(rank=rank, loss=loss), nodes)
 
 
@@ -234,6 +238,10 @@ class _Census:
 
     def refuse_two_spellings(self) -> None:
         refuse_pairs(self._schema.modes, (counts.labels for counts in self._counts), self.seen)
+
+    @property
+    def has_rows(self) -> bool:
+        return bool(self._surveys)
 
     def complete(self, files: list[InputFile]) -> bool:
         return all(map(self._was_read, files))

@@ -76,8 +76,23 @@ def merge_schemas(
     others = set.intersection(*(set(own.others) for _, own in found))
     if len(found) > 1:
         others -= set.intersection(*(set(own.numbering) for _, own in found))
+    filters = [
+        _merge_key([(file, own.filters[at]) for file, own in found], options)
+        for at in range(len(first.filters))
+    ]
+    moved = {mode.sources for mode in (*modes, *filters) if mode.has_service_days}
+    if options.day_starts_s and not moved and not is_refit:
+        raise InputError("--day-starts needs a mode or a --where that is a part of a timestamp")
+
+    def on_one_calendar(own: list[Mode]) -> tuple[Mode, ...]:
+        return tuple(
+            replace(mode, has_service_days=True) if mode.time_part and mode.sources in moved else mode
+            for mode in own
+        )
+
     return Schema(
-        modes=tuple(modes),
+        modes=on_one_calendar(modes),
+        filters=on_one_calendar(filters),
         value=first.value,
         key=tuple(key),
         others=tuple(sorted(others)),
@@ -256,6 +271,7 @@ def _merge_mode(views: _Views, options: InputOptions) -> Mode:
         declared=declared,
         time_part=modes[0].time_part if all(mode.time_part for mode in modes) else None,
         date_order=next((mode.date_order for mode in modes if mode.date_order), None),
+        has_service_days=any(mode.has_service_days for mode in modes),
         by_minute=any(mode.by_minute for mode in modes),
         as_hex=any(mode.as_hex for mode in modes),
         keeps_zeros_apart=any(_evidence(mode).keeps_zeros_apart for mode in modes),

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from itertools import chain
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -10,13 +11,14 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_bytes, is_text
+from elastic_cp.tensor.calendar import CLOCK_PARTS, TIME_PARTS
 from elastic_cp.tensor.input.columns import counts, doubts, samples
 from elastic_cp.tensor.input.columns.cells import unusable
 from elastic_cp.tensor.input.columns.meanings import meanings_of
 from elastic_cp.tensor.input.columns.timestamps import (
-    TIME_PARTS,
     check_time_options,
     has_clock,
+    has_times_of_day,
     holds_dates,
     holds_timestamps,
     lacks_dates,
@@ -93,6 +95,7 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
             raise InputError(doubt) from None
         raise
     schema = replace(schema, key=tuple(_key_mode(table, name, sample, options) for name in options.key or ()))
+    schema = replace(schema, filters=tuple(_filter_mode(table, own.name, options) for own in options.where))
     schema = replace(schema, flaw=table.stored.lake() or _utc_clock(table.stored, [*named, *key], options))
     if (options.since or options.until) and not schema.dated_mode:
         raise InputError(
@@ -169,6 +172,10 @@ def _mode(
         mode = replace(_time_mode(table, name, own, part, cells, options), clock_column=clock)
         times = samples.filled(sample[table.find(clock)], options) if clock else cells
         mode = replace(mode, by_minute=lacks_seconds(samples.thinned(times), mode.date_order, options))
+        if options.day_starts_s and not (whole_days or mode.undated):
+            spread = (samples.filled(each, options) for each in samples.spread_rows(table, own))
+            is_timed = (has_times_of_day(each, mode.date_order, options) for each in chain([cells], spread))
+            mode = replace(mode, has_service_days=bool(clock) or part in CLOCK_PARTS or any(is_timed))
     mode = _with_size(
         table, replace(mode, first_index=table.first_index, whole_days=wary and whole_days), size
     )
@@ -199,6 +206,24 @@ def _key_mode(table: Table, name: str, sample: dict[str, pa.Array], options: Inp
     return replace(_mode(table, _Asked(name), name, sample, options, 0), declared=None)
 
 
+def _filter_mode(table: Table, name: str, options: InputOptions) -> Mode:
+    """The column is read as it would be as a mode, but its numbers may have fractions."""
+    asked = _split_mode(table, name, "--where")
+    try:
+        columns = [table.find(each) for each in (asked.column, asked.clock_column) if each]
+    except InputError as error:
+        raise InputError(f"--where: {error}") from None
+    sample = samples.first_rows(table, columns) or {}
+    mode = _mode(table, asked, name, sample, replace(options, keeps_times=False), 0)
+    if mode.time_part:
+        return mode
+    if holds_timestamps(sample[columns[0]]):
+        raise InputError(f"--where {name}: that column has timestamps, so name a part, as in {name}:date")
+    if pa.types.is_floating(table.types[columns[0]]):
+        mode = replace(mode, kind="text", label_type="auto")
+    return replace(mode, declared=None)
+
+
 def _with_constancy(table: Table, mode: Mode, sample: dict[str, pa.Array]) -> Mode:
     own = table.find(mode.source)
     is_constant = samples.is_constant(table, own, sample[own])
@@ -214,13 +239,13 @@ def _with_spellings(evidence: Evidence, cells: pa.Array, options: InputOptions, 
     return replace(evidence, digits=digits, fractions=tuple(fractions))
 
 
-def _split_mode(table: Table, text: str) -> _Asked:
+def _split_mode(table: Table, text: str, option: str = "--modes") -> _Asked:
     text = text if text in table.types else text.strip()
     column, colon, part = text.rpartition(":")
     if text in table.types or not colon:
         return _Asked(text)
     if part not in TIME_PARTS:
-        raise InputError(f"--modes {text}: after the colon comes one of {', '.join(TIME_PARTS)}")
+        raise InputError(f"{option} {text}: after the colon comes one of {', '.join(TIME_PARTS)}")
     if "+" not in column or column.lower() in map(str.lower, table.types):
         return _Asked(column, part)
     dates, _, clock = column.partition("+")

@@ -11,8 +11,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import is_text, text_array
+from elastic_cp.tensor.calendar import TIME_PARTS
 from elastic_cp.tensor.input.columns import samples
-from elastic_cp.tensor.input.columns.timestamps import TIME_PARTS, holds_dates, holds_timestamps
+from elastic_cp.tensor.input.columns.timestamps import holds_dates, holds_timestamps
 from elastic_cp.tensor.input.formats.delimited import NAME_THE_COLUMNS, is_unnamed
 from elastic_cp.tensor.input.formats.table import Table
 from elastic_cp.tensor.source import MOST_MODES, InputOptions

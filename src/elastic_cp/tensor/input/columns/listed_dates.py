@@ -1,11 +1,11 @@
-"""Dates in a list to leave out, which may be spelled as input may spell them.
+"""Dates in a list of labels, which may be spelled as input may spell them.
 
 Only hashes of a list are kept, and the order of day and month is known only once the input is. So a date that
 needs an order is listed once for each, under a tag.
 """
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import timedelta
 from itertools import product
 
@@ -24,6 +24,11 @@ _LONGEST_DAY = len("Wednesday, 10 September 2025")
 _NO_DATE = "\0no date"
 
 
+def packed(labels: Sequence[str]) -> str:
+    """The hashes of a list, with those of the dates that it may mean."""
+    return left_out.packed([*labels, *set(meanings(labels))])
+
+
 def meanings(labels: Iterable[str]) -> Iterator[str]:
     """What to list beside the labels."""
     lines = (each.strip() for each in labels if re.search("[0-9]", each))
@@ -39,11 +44,11 @@ def meanings(labels: Iterable[str]) -> Iterator[str]:
             yield f"{tag}{EPOCH_DAY + timedelta(possible[0] if day is None else day)}"
 
 
-def require_dates(mode: str, listed: str) -> None:
+def require_dates(option: str, listed: str) -> None:
     """Comments, and words without a digit such as a heading, are passed over."""
     if left_out.among(text_array([_NO_DATE]), listed)[0]:
         raise InputError(
-            f"--leave-out {mode}: not every line is read as a date; write them like 2024-01-31, "
+            f"{option}: not every line is read as a date; write them like 2024-01-31, "
             "and begin other lines with #"
         )
 

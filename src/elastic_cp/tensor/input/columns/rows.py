@@ -1,24 +1,30 @@
 """One batch's rows on their way from a chunk, and the way back to their places in the file."""
 
+import copy
 import dataclasses
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
-from datetime import date
-from functools import partial
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor import left_out
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
-from elastic_cp.tensor.input.columns import cells, listed_dates, samples
-from elastic_cp.tensor.input.columns.timestamps import DAY_S, instants, local_seconds, time_labels, with_clock
+from elastic_cp.tensor.arrays import as_arrow, is_bytes, is_text
+from elastic_cp.tensor.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
+from elastic_cp.tensor.input.columns import cells, samples, selection
+from elastic_cp.tensor.input.columns.timestamps import (
+    DAY_S,
+    instants,
+    local_seconds,
+    on_service_days,
+    time_labels,
+    with_clock,
+)
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.numerals import signs_in
 from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Schema, Seen
-from elastic_cp.tensor.spellings import TWO_SPELLINGS, tidied, without_idle_zeros, words_of
+from elastic_cp.tensor.spellings import tidied, without_idle_zeros, words_of
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
 """A loss's data check: the position of the first value that it does not allow, and why."""
@@ -33,7 +39,7 @@ def batches(
     also: Sequence[str] = (),
 ) -> Iterator[Batch]:
     """`also` names the columns for `Batch.others`."""
-    names = [name for mode in (*schema.modes, *schema.key) for name in mode.sources]
+    names = [name for mode in (*schema.modes, *schema.key, *schema.filters) for name in mode.sources]
     names += [schema.value] if schema.value else []
     own = {name: table.find(name) for name in names}
     # A row of another day may correct one of these.
@@ -56,12 +62,6 @@ def _no_labels(modes: Sequence[Mode]) -> list[pa.Array]:
     return [pa.nulls(0, pa.int64() if mode.kind == "integer" else pa.string()) for mode in modes]
 
 
-def _outside(days: pa.Array, options: InputOptions) -> np.ndarray:
-    first, last = str(options.since or date.min), str(options.until or date.max)
-    outside = np.array([not first <= day <= last for day in days.dictionary.to_pylist()])
-    return outside.take(as_numpy(days.indices))
-
-
 class _Rows:
     def __init__(self, table: Table, chunk: Chunk, start: int, options: InputOptions) -> None:
         self._table, self._chunk, self._start, self._options = table, chunk, start, options
@@ -71,15 +71,10 @@ class _Rows:
         self._wary = options.reader_edition >= 5
         self._seconds: dict[str, np.ndarray] = {}
         self._known_labels: dict[Mode, pa.Array] = {}
+        self._known_times: dict[object, np.ndarray] = {}
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
-        for name in {
-            mode.source for mode in (*schema.modes, *schema.key) if not (mode.time_part or mode.as_hex)
-        }:
-            if is_text(words_of(self._columns[name]).type) and not self._options.labels_as_written:
-                self._columns[name] = tidied(
-                    self._columns[name], padded=name not in self._table.stored.untyped
-                )
+        self._tidy([*schema.modes, *schema.key])
         options, rows_read = self._options, self._count
         self._drop_incomplete([mode.source for mode in schema.key], None)
         keys, keyed_at = (
@@ -89,19 +84,19 @@ class _Rows:
         if (options.since or options.until) and (dated := schema.dated_mode):
             # First, so that flaws in the rows of other days stop nobody.
             self._drop_incomplete(dated.sources, None)
-            self._leave_out(replace(dated, time_part="date"), lambda days: _outside(days, options))
+            if self._count:
+                self._keep(selection.within_period(self._times(replace(dated, time_part="date")), options))
+        seen = self._filter(schema) if schema.filters and self._count else Seen()
         self._drop_incomplete(self._columns, schema.value)
-        lists = frozenset(
+        lists = (
             name
             for name, listed in options.leave_out
-            if (mode := schema.mode_called(name))
-            and self._leave_out(mode, partial(self._listed, mode, listed))
+            if (mode := schema.mode_called(name)) and self._leave_out(mode, listed)
         )
+        seen |= Seen(lists=frozenset(lists))
         dropped = rows_read - self._count, self._kept
         if not self._count:
-            return Batch(
-                _no_labels(schema.modes), np.empty(0), *dropped, Seen(lists=lists), {}, keys, keyed_at
-            )
+            return Batch(_no_labels(schema.modes), np.empty(0), *dropped, seen, {}, keys, keyed_at)
         labels = list(map(self._labels, schema.modes))
         values = self._values(schema.value, first_bad)
         signs = (
@@ -111,7 +106,7 @@ class _Rows:
             and mode.kind == "text"
             and not (mode.time_part or mode.as_hex or options.exact_labels)
         )
-        seen = Seen(lists, frozenset(filter(None, signs)))
+        seen |= Seen(numerals=frozenset(filter(None, signs)))
         dated_by = schema.dated_mode.name if schema.dated_mode else None
         return Batch(labels, values, *dropped, seen, self._seconds, keys, keyed_at, dated_by)
 
@@ -119,6 +114,49 @@ class _Rows:
         """Of a column of the chunk."""
         own = column[self._start : self._start + BATCH_ROWS]
         return own if self._kept is None else own.take(as_arrow(self._kept))
+
+    def _tidy(self, modes: Sequence[Mode]) -> None:
+        for name in {mode.source for mode in modes if not (mode.time_part or mode.as_hex)}:
+            if is_text(words_of(self._columns[name]).type) and not self._options.labels_as_written:
+                self._columns[name] = tidied(
+                    self._columns[name], padded=name not in self._table.stored.untyped
+                )
+
+    def _filter(self, schema: Schema) -> Seen:
+        """Every `--where` sees the same rows, so that one cannot hide another's labels."""
+        options, dated = self._options, schema.dated_mode
+        timed = (mode for mode, own in zip(schema.filters, options.where, strict=True) if own.time_part)
+        self._drop_incomplete([name for mode in timed for name in mode.sources], None)
+        is_named = options.since and options.until and self._count
+        times = self._times(replace(dated, time_part="date")) if dated and is_named else np.empty(0, np.int64)
+        seen, is_kept = Seen(days=selection.served_days(times)), np.ones(self._count, np.bool_)
+        for number, mode in enumerate(schema.filters):
+            own = self._passing(number, mode)
+            seen, is_kept = seen | own.seen, is_kept & own.is_kept
+        used = {schema.value, *(name for mode in (*schema.modes, *schema.key) for name in mode.sources)}
+        self._columns = {name: column for name, column in self._columns.items() if name in used}
+        self._keep(is_kept)
+        return seen
+
+    def _passing(self, number: int, mode: Mode) -> selection.Selected:
+        """An empty cell has none of the labels. The column is read apart, since it may be the value too."""
+        apart = copy.copy(self)
+        apart._columns = {name: self._columns[name] for name in mode.sources}
+        apart._known_labels, apart._seconds = {}, {}
+        apart._tidy([mode])
+        column = apart._columns[mode.source]
+        empty = cells.missing_cells(column, self._options, nan_is_empty=True)
+        if pa.types.is_floating(column.type) and not mode.time_part:
+            apart._columns[mode.source] = column.cast(pa.string())
+        if empty is not None:
+            apart._keep(~empty)
+        is_kept, seen = np.full(self._count, not self._options.where[number].keeps), Seen()
+        if apart._count:
+            labels = apart._labels(mode)
+            with apart._column(mode.source):
+                own, seen = selection.passing(number, mode, labels, self._options)
+            is_kept[slice(None) if empty is None else ~empty] = own
+        return selection.Selected(is_kept, seen)
 
     def _drop_incomplete(self, names: Collection[str], value: str | None) -> None:
         gaps = {
@@ -153,40 +191,40 @@ class _Rows:
             advice = f"say --missing '' to keep it as a label, or --missing {marker} to drop its rows"
             raise self._error(row, name, f"{marker!r} may be a real label or a missing one; {advice}")
 
-    def _listed(self, mode: Mode, listed: str, labels: pa.Array) -> np.ndarray:
-        """As between two files, `007` and `7` are one id or two only once the user has said which."""
-        options = self._options
-        found = left_out.among(labels, listed, but_for_zeros=options.strip_zeros)
-        if self._wary and mode.time_part == "date":
-            listed_dates.require_dates(mode.name, listed)
-            ways = listed_dates.among(labels, listed, mode.date_order, is_stated=options.date_order_is_stated)
-            found |= np.all(ways, axis=0)
-            cause = "may be a date of --leave-out; write those like 2024-01-31, or say --date-order"
-            with self._column(mode.source):
-                cells.refuse(labels, np.any(ways, axis=0) & ~found, cause)
-        if options.reader_edition >= 3 and not (options.strip_zeros or options.exact_labels):
-            cause = f"and one in the list of --leave-out {TWO_SPELLINGS}. --strip-zeros joins them"
-            with self._column(mode.source):
-                cells.refuse(labels, left_out.among(labels, listed, but_for_zeros=True) & ~found, cause)
-        if options.reader_edition >= 5 and not options.exact_labels:
-            found |= left_out.among_as_uuids(labels, listed)
-            cause = f"and one in the list of --leave-out differ only in case, and {TWO_SPELLINGS}"
-            with self._column(mode.source):
-                cells.refuse(labels, left_out.among_but_for_case(labels, listed) & ~found, cause)
-        return found
-
-    def _leave_out(self, mode: Mode, unwanted: Callable[[pa.Array], np.ndarray]) -> bool:
-        if not (self._count and (rows := unwanted(self._labels(mode))).any()):
+    def _leave_out(self, mode: Mode, listed: str) -> bool:
+        if not self._count:
             return False
+        labels = self._labels(mode)
+        with self._column(mode.source):
+            rows = selection.listed("--leave-out", mode, listed, labels, self._options)
         self._keep(~rows)
-        return True
+        return bool(rows.any())
 
     def _keep(self, wanted: np.ndarray) -> None:
+        if wanted.all():
+            return
         rows = np.flatnonzero(wanted)
         self._columns = {name: column.take(as_arrow(rows)) for name, column in self._columns.items()}
         self._kept, self._count = rows if self._kept is None else self._kept[rows], len(rows)
         self._known_labels.clear()
         self._seconds.clear()
+        self._known_times = {how: seconds[rows] for how, seconds in self._known_times.items()}
+
+    def _times(self, mode: Mode) -> np.ndarray:
+        """Local seconds. A column is parsed once for all the parts that demand the same of it."""
+        assert mode.time_part
+        part, options = mode.time_part, self._options
+        how = mode.sources, mode.date_order, mode.whole_days, part in CLOCK_PARTS, part in PARTS_OF_A_DAY
+        if how not in self._known_times:
+            with self._column(mode.source) as column:
+                if mode.clock_column:
+                    column = with_clock(column, self._columns[mode.clock_column])
+                seconds = local_seconds(column, part, mode.date_order, options)
+                if mode.whole_days and (timed := seconds % DAY_S != 0).any():
+                    advice = f"say {mode.source}:date in --modes to fit days, or write every cell with a time"
+                    raise cells.BadCell(int(timed.argmax()), f"a time of day among dates; {advice}")
+            self._known_times[how] = on_service_days(seconds, options) if mode.has_service_days else seconds
+        return self._known_times[how]
 
     def _labels(self, mode: Mode) -> pa.Array:
         if mode not in self._known_labels:
@@ -198,12 +236,7 @@ class _Rows:
             if mode.time_part == INSTANT:
                 return as_arrow(instants(column, mode.date_order, self._options))
             if mode.time_part is not None:
-                if mode.clock_column:
-                    column = with_clock(column, self._columns[mode.clock_column])
-                seconds = local_seconds(column, mode.time_part, mode.date_order, self._options)
-                if mode.whole_days and (timed := seconds % DAY_S != 0).any():
-                    advice = f"say {mode.source}:date in --modes to fit days, or write every cell with a time"
-                    raise cells.BadCell(int(timed.argmax()), f"a time of day among dates; {advice}")
+                seconds = self._times(mode)
                 self._seconds[mode.name] = seconds // 60 * 60 if mode.by_minute else seconds
                 return time_labels(seconds, mode.time_part)
             if self._wary and mode.as_hex and not is_bytes(self._table.types[self._table.find(mode.source)]):

@@ -14,6 +14,7 @@ import pyarrow.compute as pc
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
 from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS, weekdays_of
 from elastic_cp.tensor.input.columns import time_spellings as spellings
 from elastic_cp.tensor.input.columns.cells import BadCell, bad_cell, refuse, values
 from elastic_cp.tensor.input.columns.time_spellings import (
@@ -26,10 +27,7 @@ from elastic_cp.tensor.input.columns.time_spellings import (
 )
 from elastic_cp.tensor.source import InputOptions
 
-TIME_PARTS = {"hour-of-week": 168, "hour": 24, "weekday": 7, "date": None}
-"""Each with its number of labels, where that is fixed."""
-
-_HOUR_S, DAY_S = 3600, 86400
+HOUR_S, DAY_S = 3600, 86400
 _TICKS_A_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _DAYS_ALLOWED = range((date(2, 1, 1) - _EPOCH.date()).days, (date(9999, 1, 1) - _EPOCH.date()).days)
@@ -68,7 +66,7 @@ def _clock_text(clock: pa.Array) -> pa.Array:
         return clock.cast(pa.string())
     seconds = as_numpy(clock.view(pa.int64())) // _TICKS_A_SECOND[clock.type.unit]
     distinct, codes = np.unique(seconds, return_inverse=True)
-    texts = [f"{each // _HOUR_S:02}:{each // 60 % 60:02}:{each % 60:02}" for each in distinct.tolist()]
+    texts = [f"{each // HOUR_S:02}:{each // 60 % 60:02}:{each % 60:02}" for each in distinct.tolist()]
     return text_array(texts).take(as_arrow(codes))
 
 
@@ -105,18 +103,45 @@ def _checked_seconds(column: pa.Array, part: str, order: DateOrder | None, optio
     return seconds, zoned
 
 
+def on_service_days(seconds: np.ndarray, options: InputOptions) -> np.ndarray:
+    """A time before `--day-starts` goes back a whole day, so it changes its date and keeps its hour."""
+    if not (start_s := options.day_starts_s):
+        return seconds
+    return np.asarray(seconds + ((seconds - start_s) // DAY_S - seconds // DAY_S) * DAY_S)
+
+
 def time_labels(seconds: np.ndarray, part: str) -> pa.Array:
-    """Integers, from Monday 00:00 as 0; or for `date`, a dictionary of ISO dates."""
-    if part == "date":
-        coded = as_arrow((seconds // DAY_S).astype(np.int32)).dictionary_encode()
-        return pa.DictionaryArray.from_arrays(
-            coded.indices, coded.dictionary.view(pa.date32()).cast(pa.string())
-        )
+    """Integers, from midnight or Monday as 0; or for a date, a week or a month, a dictionary of ISO dates."""
+    if TIME_PARTS[part] is None:
+        return _dates(seconds // DAY_S, part)
+    if part == "15min":
+        return as_arrow((seconds - seconds // DAY_S * DAY_S).astype(np.int32) // (HOUR_S // 4))
     hours = np.empty(len(seconds), np.int32)
     call("columns_hours_of_week", seconds.astype(np.int64, copy=False), len(seconds), hours)
     if part == "hour":
         hours -= hours // 24 * 24  # NumPy's % is several times slower than its //.
     return as_arrow(hours // 24 if part == "weekday" else hours)
+
+
+def _dates(days: np.ndarray, part: str) -> pa.Array:
+    coded = as_arrow(days.astype(np.int32)).dictionary_encode()
+    codes, firsts = coded.indices, as_numpy(coded.dictionary)
+    if part != "date":
+        months = firsts.astype("datetime64[D]").astype("datetime64[M]").astype("datetime64[D]")
+        firsts = firsts - weekdays_of(firsts) if part == "week" else months
+        firsts, folded = np.unique(firsts.astype(np.int32), return_inverse=True)
+        codes = as_arrow(folded.astype(np.int32)).take(codes)
+    return pa.DictionaryArray.from_arrays(codes, as_arrow(firsts).view(pa.date32()).cast(pa.string()))
+
+
+def has_times_of_day(cells: pa.Array, order: DateOrder | None, options: InputOptions) -> bool:
+    """Dates are often stored as midnights, of UTC or of the local clock."""
+    if not len(cells):
+        return False
+    with suppress(BadCell, pa.ArrowInvalid, pa.ArrowNotImplementedError):
+        both = _seconds(cells, "date", order, options)[0], local_seconds(cells, "date", order, options)
+        return all((seconds % DAY_S).any() for seconds in both)
+    return is_text(cells.type) and has_clock(cells)  # Only other files may show the order of day and month.
 
 
 def holds_timestamps(column: pa.Array) -> bool:
@@ -187,7 +212,7 @@ def _orders(options: InputOptions) -> list[DateOrder]:
 
 
 def _seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> _Seconds:
-    kind, needs_time = column.type, part in ("hour", "hour-of-week")
+    kind, needs_time = column.type, part in CLOCK_PARTS
     numeric = pa.types.is_integer(kind) or pa.types.is_floating(kind) or pa.types.is_decimal(kind)
     if options.time_format in spellings.NUMBER_FORMATS and (numeric or _matches(column, r"^[0-9.,e+]+$")):
         return _counted_seconds(column, options.time_format)
@@ -196,7 +221,7 @@ def _seconds(column: pa.Array, part: str, order: DateOrder | None, options: Inpu
     if pa.types.is_date(kind) and not needs_time:
         column = column.cast(pa.timestamp("s"))
     clock = pa.types.is_time(kind) or pa.types.is_duration(kind)
-    if not pa.types.is_timestamp(column.type) and not (clock and part == "hour"):
+    if not pa.types.is_timestamp(column.type) and not (clock and part in PARTS_OF_A_DAY):
         raise BadCell(0, f"the column holds {kind}, not dates with times of day; {_join(part)}")
     ticks = as_numpy(column.view(pa.int64() if column.type.bit_width == 64 else pa.int32()))
     seconds = ticks.astype(np.int64, copy=False) // _TICKS_A_SECOND[column.type.unit]
@@ -231,14 +256,14 @@ def _text_seconds(texts: pa.Array, part: str, order: DateOrder | None, options: 
         if _matches(texts, TIME_OF_DAY.pattern):
             spelling = TIME_OF_DAY
         elif (stamps := _iso(texts)) is not None:
-            if part in ("hour", "hour-of-week"):
+            if part in CLOCK_PARTS:
                 dates = as_numpy(pc.binary_length(texts)) <= len("2024-01-31")
                 refuse(texts, dates, f"is not a date and time; {_join(part)}")
             return _seconds(stamps, part, order, options)
-    if not spelling.day_groups and part != "hour":
+    if not spelling.day_groups and part not in PARTS_OF_A_DAY:
         raise bad_cell(texts, 0, f"has no date; {_join(part)}")
     orders = [order] if order else _orders(options)
-    needs_time = part in ("hour", "hour-of-week") and not spelling.whole_clock
+    needs_time = part in CLOCK_PARTS and not spelling.whole_clock
     is_stated = options.date_order_is_stated
     seconds, zoned = _spelled_seconds(texts, spelling, orders, needs_time, complaint, is_stated=is_stated)
     return (seconds - (_zone_seconds(spelling.zone) or 0), True) if spelling.zone else (seconds, zoned)
@@ -280,7 +305,7 @@ def _spelled_seconds(
     half = read("half", lambda half: ("", "AM", "PM").index(half.upper()))
     refuse(texts, (half > 0) & (hours > 12), complaint)
     hours = np.where(half > 0, hours % 12 + 12 * (half - 1), hours)
-    seconds = hours * _HOUR_S + read("minute", lambda minute: int(minute or 0)) * 60
+    seconds = hours * HOUR_S + read("minute", lambda minute: int(minute or 0)) * 60
     seconds += read("second", lambda second: min(int(second or 0), 59))  # A leap second stays in its minute.
     if spelling.whole_clock:
         fields["early"] = found.field("early").dictionary_encode()
@@ -323,7 +348,7 @@ def _zone_seconds(zone: str) -> int | None:
     if not zone.startswith(("+", "-")):
         return 0 if "/" not in zone or _zone(zone) else None
     digits = zone[1:].replace(":", "")
-    return int(zone[0] + "1") * (int(digits[:2]) * _HOUR_S + int(digits[2:] or 0) * 60)
+    return int(zone[0] + "1") * (int(digits[:2]) * HOUR_S + int(digits[2:] or 0) * 60)
 
 
 def _as_utc(local_seconds: np.ndarray, zone: ZoneInfo) -> np.ndarray:

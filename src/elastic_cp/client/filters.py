@@ -1,0 +1,111 @@
+"""`--where` and `--day-starts`, from the user's words to plain values. Imports nothing heavy."""
+
+import os
+import re
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from datetime import date, timedelta
+from pathlib import Path
+from typing import Any, TypedDict
+
+from elastic_cp.client.lists import MOST_LISTED, read_lists
+from elastic_cp.errors import InputError
+
+MOST_NAMED = 100
+"""More labels than these are a list, as those of a file are."""
+_FORMS = "COLUMN=A,B or COLUMN!=A,B or COLUMN=@FILE"
+_ITEM = re.compile(r'\s*"((?:[^"]|"")*)"\s*(?:,|$)|([^,]+)')
+_RANGE = ".."
+_EXAMPLES = {
+    "hour-of-week": "0 to 167",
+    "hour": "0 to 23",
+    "15min": "0 to 95, or times like 08:15",
+    "weekday": "0 to 6, or mon to sun",
+    "date": "dates like 2025-03-03",
+    "week": "Mondays like 2025-03-03",
+    "month": "months like 2025-03",
+}
+
+
+class Condition(TypedDict):
+    name: str
+    keeps: bool
+    labels: list[str]
+    is_list: bool
+    """A list may have labels that the input lacks, and only their hashes are recorded."""
+
+
+def conditions(given: Any) -> list[Condition]:
+    """Of one text, several, or a mapping from `COLUMN` or `COLUMN!=` to labels. An empty text is none."""
+    if isinstance(given, Mapping):
+        found = [
+            _condition(name.removesuffix("!="), not name.endswith("!="), own) for name, own in given.items()
+        ]
+    else:
+        texts = filter(None, [given] if isinstance(given, str) else given)
+        found = [_parsed(each) if isinstance(each, str) else each for each in texts]
+    if sum(len(each["labels"]) for each in found) > MOST_LISTED:
+        raise InputError(f"--where takes up to {MOST_LISTED:,} labels; filter the input instead")
+    return found
+
+
+def _parsed(text: str) -> Condition:
+    if not (found := re.fullmatch(r"(?s)(.+?)(!=|==?)(.+)", text.strip())):
+        raise InputError(f"--where takes {_FORMS}, not {text!r}")
+    name, sign, rest = (each.strip() for each in found.groups())
+    if name.endswith(("<", ">")):
+        raise InputError(f"--where takes {_FORMS}, and for a part of a time a range, as in time:hour=7..9")
+    items = [quoted.replace('""', '"') or plain.strip() for quoted, plain in _ITEM.findall(rest)]
+    return _condition(name, sign != "!=", Path(rest[1:]).expanduser() if rest.startswith("@") else items)
+
+
+def _condition(name: str, keeps: bool, given: Any) -> Condition:
+    is_file = isinstance(given, os.PathLike)
+    if not is_file and (isinstance(given, str | bytes) or not isinstance(given, Iterable)):
+        given = [given]
+    labels = read_lists({name: given}, "--where")[name]
+    column, _, part = name.rpartition(":")
+    if is_time := bool(column and part in _EXAMPLES):
+        texts = (text for text in labels if not text.startswith("#"))
+        labels = list(map(str, sorted({time for text in texts for time in _times(name, part, text)})))
+    if not labels and (keeps or not is_file):
+        raise InputError(f"--where {name} names no label")
+    is_list = not is_time and (is_file or len(labels) > MOST_NAMED)
+    return Condition(name=name, keeps=keeps, labels=labels, is_list=is_list)
+
+
+def _times(name: str, part: str, text: str) -> Iterator[Any]:
+    """The labels that one item stands for, which may be a range."""
+    first, _, last = text.partition(_RANGE)
+    start, stop = (_time(part, each.strip()) for each in (first, last if _RANGE in text else first))
+    if start is None or stop is None or start > stop:
+        raise InputError(f"--where {name} takes {_EXAMPLES[part]}, or a rising range A..B, not {text!r}")
+    if isinstance(start, int):
+        yield from range(start, stop + 1)
+        return
+    days = (start + timedelta(step) for step in range((stop - start).days + 1))
+    yield from (day for day in days if _time(part, str(day)))
+
+
+def _time(part: str, text: str) -> Any:
+    """A number or a date, or None if the part has no such label."""
+    from elastic_cp.tensor.calendar import TIME_PARTS, WEEKDAYS  # It imports NumPy.
+
+    if count := TIME_PARTS[part]:
+        if part == "15min" and (clock := re.fullmatch(r"([0-9]{1,2}):(00|15|30|45)", text)):
+            text = str(int(clock[1]) * 4 + int(clock[2]) // 15)
+        if re.fullmatch("[0-9]{1,3}", text):
+            return int(text) if int(text) < count else None
+        return WEEKDAYS.get(text.lower()) if part == "weekday" else None
+    text = re.sub(r"[ T]00:00[:.0]*$", "", text)
+    with suppress(ValueError):
+        day = date.fromisoformat(f"{text}-01" if part == "month" and len(text) == len("2025-03") else text)
+        return None if (part == "week" and day.weekday()) or (part == "month" and day.day > 1) else day
+    return None
+
+
+def time_of_day(given: object) -> str:
+    """For `--day-starts`."""
+    if not (found := re.fullmatch(r"([01]?[0-9]|2[0-3]):([0-5][0-9])(:00)?", str(given).strip())):
+        raise InputError(f"--day-starts takes a time of day such as 04:00, not {given!r}")
+    return f"{int(found[1]):02}:{found[2]}"

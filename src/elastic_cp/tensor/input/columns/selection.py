@@ -1,0 +1,124 @@
+"""Which labels and times `--where`, `--leave-out`, `--since` and `--until` keep, in files and in datasets."""
+
+from contextlib import suppress
+from datetime import date
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from elastic_cp.errors import InputError
+from elastic_cp.tensor import left_out
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
+from elastic_cp.tensor.calendar import MORNING, day_of
+from elastic_cp.tensor.input.columns import cells, listed_dates
+from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, time_labels
+from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema, Seen
+from elastic_cp.tensor.spellings import TWO_SPELLINGS
+
+
+class Selected(NamedTuple):
+    is_kept: np.ndarray
+    seen: Seen
+
+
+def kept(column: Mode, stored: pa.Array, schema: Schema, options: InputOptions) -> Selected:
+    """Of one of a dataset's columns: its labels, or as int64 its local seconds if it has a `time_part`.
+
+    `schema` is the fit's, whose `filters` say which column each `--where` is of. `--since` and `--until` are
+    of its dated mode's column, or without one of any that has dates.
+    """
+
+    def labels_of(mode: Mode | None) -> pa.Array | None:
+        if mode is None or _column_of(mode) != _column_of(column):
+            return None
+        return time_labels(as_numpy(stored), mode.time_part) if mode.time_part else stored
+
+    is_kept, seen = np.ones(len(stored), np.bool_), Seen()
+    if not len(stored):
+        return Selected(is_kept, seen)
+    is_dated = column.time_part and not column.undated
+    if is_dated and _column_of(schema.dated_mode or column) == _column_of(column):
+        is_kept &= within_period(as_numpy(stored), options)
+    try:
+        for number, own in enumerate(schema.filters):
+            if (labels := labels_of(own)) is not None:
+                found = passing(number, own, labels, options)
+                is_kept, seen = is_kept & found.is_kept, seen | found.seen
+        for name, hashes in options.leave_out:
+            if (mode := schema.mode_called(name)) and (labels := labels_of(mode)) is not None:
+                is_kept &= ~(is_listed := listed("--leave-out", mode, hashes, labels, options))
+                seen |= Seen(lists=frozenset([name] if is_listed.any() else []))
+    except cells.BadCell as bad:
+        raise InputError(f"column {column.source!r}: {bad}") from None
+    return Selected(is_kept, seen)
+
+
+def _column_of(mode: Mode) -> list[str]:
+    return [name.lower() for name in mode.sources]
+
+
+def within_period(seconds: np.ndarray, options: InputOptions) -> np.ndarray:
+    first, last = day_of(options.since or date.min), day_of(options.until or date.max)
+    return np.asarray((seconds >= first * DAY_S) & (seconds < (last + 1) * DAY_S))
+
+
+def served_days(seconds: np.ndarray) -> frozenset[int]:
+    """For `Seen.days`. A night alone does not count, since the file of the day before may have it."""
+    hours = as_numpy(pc.unique(as_arrow(seconds // HOUR_S)))
+    days, hours = np.divmod(hours, DAY_S // HOUR_S)
+    return frozenset(days[hours >= MORNING].tolist())
+
+
+def passing(number: int, mode: Mode, labels: pa.Array, options: InputOptions) -> Selected:
+    """Under the `--where` with that number. Each distinct label is looked up once."""
+    own = options.where[number]
+    coded = labels if pa.types.is_dictionary(labels.type) else labels.dictionary_encode()
+    codes = as_numpy(coded.indices)
+    try:
+        is_listed = listed("--where", mode, own.listed or "", coded.dictionary, options)
+    except cells.BadCell as bad:
+        raise cells.BadCell(int((codes == bad.row).argmax()), str(bad)) from None
+    found = coded.dictionary.filter(as_arrow(is_listed))
+    named = _named(own, mode, frozenset(found.to_pylist()), options) if own.due and own.labels else []
+    matched = frozenset((number, label) for label in ["", *named] if len(found))
+    return Selected((is_listed == own.keeps).take(codes), Seen(matched=matched))
+
+
+@lru_cache(maxsize=256)
+def _named(own: Filter, mode: Mode, found: frozenset[object], options: InputOptions) -> list[str]:
+    """Those of the filter's labels that stand for one of those `found`, in whatever spelling."""
+    texts = [str(label) for label in found]
+    asked = as_arrow(np.array(list(found), np.int64)) if mode.kind == "integer" else text_array(texts)
+
+    def is_respelled(label: str) -> bool:
+        with suppress(cells.BadCell):  # It only resembles one that another of the labels stands for.
+            return bool(listed("", mode, listed_dates.packed([label]), asked, options).any())
+        return False
+
+    return [label for label in own.labels if label in texts or (texts and is_respelled(label))]
+
+
+def listed(option: str, mode: Mode, hashes: str, labels: pa.Array, options: InputOptions) -> np.ndarray:
+    """As between two files, `007` and `7` are one id or two only once the user has said which."""
+    found = left_out.among(labels, hashes, but_for_zeros=options.strip_zeros)
+    if mode.label_type == "bool" and options.reader_edition >= 6:
+        truths = left_out.among_but_for_case(text_array(["false", "true"]), hashes)
+        found |= truths.take(as_numpy(labels.cast(pa.int64())))
+    if options.reader_edition >= 5 and mode.time_part == "date":
+        listed_dates.require_dates(f"{option} {mode.name}", hashes)
+        days = labels if pa.types.is_dictionary(labels.type) else labels.dictionary_encode()
+        ways = listed_dates.among(days, hashes, mode.date_order, is_stated=options.date_order_is_stated)
+        found |= np.all(ways, axis=0)
+        cause = f"may be a date of {option}; write those like 2024-01-31, or say --date-order"
+        cells.refuse(labels, np.any(ways, axis=0) & ~found, cause)
+    if options.reader_edition >= 3 and not (options.strip_zeros or options.exact_labels):
+        cause = f"and one in the list of {option} {TWO_SPELLINGS}. --strip-zeros joins them"
+        cells.refuse(labels, left_out.among(labels, hashes, but_for_zeros=True) & ~found, cause)
+    if options.reader_edition >= 5 and not options.exact_labels:
+        found |= left_out.among_as_uuids(labels, hashes)
+        cause = f"and one in the list of {option} differ only in case, and {TWO_SPELLINGS}"
+        cells.refuse(labels, left_out.among_but_for_case(labels, hashes) & ~found, cause)
+    return found
