@@ -85,12 +85,14 @@ async def load(view: View, inputs: Inputs) -> None:
         assigning=spec.assigns is not None,
         threads=grid.threads,
     )
+    spec.options.require_matches(built[0].unsent.seen, has_entries=problem.totals.nnz > 0)
     if problem.totals.nnz == 0:
         raise _no_entries(inputs)
     unsent, tallies = built[0].unsent, [block.tally for block in built]
     if not writer.record.warm_start:
         spec.options.require_lists_used(unsent.seen)
-    period = checked_period(joined_hours(day for tally in tallies for day in tally.hours), spec.options)
+    days = joined_hours(day for tally in tallies for day in tally.hours)
+    period = checked_period(days, spec.options.closed_by_filters(unsent.seen))
     equals = Equals.total([tally.equals for tally in tallies])
     await _refuse_repeats(view, inputs, equals)
     await refuse_two_spellings(view, inputs.schema, unsent.seen, dictionaries)
@@ -200,7 +202,7 @@ async def _survey(view: View, inputs: Inputs) -> Survey:
         pieces
     )
     if not surveys:
-        raise _no_entries(inputs)
+        raise spec.options.nothing_passes() if spec.options.where else _no_entries(inputs)
     return merge_surveys(surveys)
 
 
