@@ -7,6 +7,7 @@ from functools import partial
 from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.datasets import VersionRead
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs, Source
@@ -19,7 +20,7 @@ from elastic_cp.protocol.listing.readers import note_blind, readers
 from elastic_cp.protocol.listing.shares import list_in_shares
 from elastic_cp.protocol.listing.union import Found
 from elastic_cp.tensor.input import files, reading, search
-from elastic_cp.tensor.source import Schema
+from elastic_cp.tensor.source import InputFile, Schema
 
 OUTSIDER_TIMEOUT_S = 30.0
 
@@ -30,55 +31,68 @@ async def fixed_inputs(view: View) -> Inputs:
         if not inputs.sources:  # The job has been deleted.
             raise Superseded
         return inputs
+    sources, claimed = await listed(view)
+    found, start = await described(view, sources, claimed), record.warm_start
+    if not found:
+        raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
+    schema = reading.merge_schemas(
+        found, view.spec.options, start.modes if start and view.spec.assigns else None
+    )
+    return await fix(view, sources, schema)
+
+
+async def listed(view: View) -> tuple[list[Source], set[search.Manifest]]:
     hung_reads.note_reported(view)
-    machines = {node.machine for node in view.cluster.members.alive()}
-    if record.uploads:  # Their client has checked the manifests.
-        sources, claimed = [Source(each.file, upload=each) for each in record.uploads], set[search.Manifest]()
-    else:
-        listed, claimed = await _list(view)
-        sources = _as_submitted(view, listed)
+    if uploads := view.writer.record.uploads:  # Their client has checked the manifests.
+        return [Source(each.file, upload=each) for each in uploads], set()
+    sources, claimed = await _list(view)
+    return _as_submitted(view, sources), claimed
+
+
+async def described(
+    view: View, sources: list[Source], claimed: set[search.Manifest], passed_over: Sequence[Source] = ()
+) -> list[tuple[InputFile, Schema]]:
+    """What each file with rows says, in the order of the paths. `passed_over` are listed, but not read."""
     while True:  # Not a new listing, which would leave out a file that has just gone missing.
         try:
-            await manifests.check(
-                view.spec.inputs, sources, claimed, view.spec.options, partial(readers, view), view.call
-            )
-            if not view.spec.options.key:  # A key settles copies exactly.
+            options, able = view.spec.options, partial(readers, view)
+            await manifests.check(view.spec.inputs, sources, claimed, options, able, view.call, passed_over)
+            if not options.key:  # A key settles copies exactly.
                 await refuse_twins(sources, lambda s: view.call(readers(view, s)[0], m.HashInput(s)))
-            schema = await _describe(view, sources)
-            break
+            return await _describe(view, sources)
         except Refused as refusal:
             if refusal.code != "unseen":
                 raise
             await note_blind(view, sources, refusal)
-    names = tuple(mode.name for mode in schema.modes)
+
+
+async def fix(
+    view: View, sources: Sequence[Source], schema: Schema, dataset: VersionRead | None = None
+) -> Inputs:
+    record, names = view.writer.record, tuple(mode.name for mode in schema.modes)
     if record.warm_start and sorted(record.warm_start.modes) != sorted(names):
         raise InputError(
             f"the warm start has the modes {', '.join(record.warm_start.modes)}, "
             f"but the input has {', '.join(names)}"
         )
     without = {name for s in sources if not s.machines for name in view.blind.machines.get(s.name, ())}
-    return await registry.fix_inputs(
-        record, Inputs(tuple(sources), schema, tuple(sorted(machines - without)))
-    )
+    seen_on = tuple(sorted(view.live_machines - without))
+    return await view.cluster.registry.fix_inputs(record, Inputs(tuple(sources), schema, seen_on, dataset))
 
 
-async def _describe(view: View, sources: list[Source]) -> Schema:
+async def _describe(view: View, sources: list[Source]) -> list[tuple[InputFile, Schema]]:
     shares = defaultdict(list)
     for index, source in enumerate(sources):
         able = readers(view, source)
         shares[able[index % len(able)]].append(source)
-    described = await view.each(shares, lambda node: m.Describe(tuple(shares[node]), view.spec.options))
+    replies = await view.each(shares, lambda node: m.Describe(tuple(shares[node]), view.spec.options))
     found = [
         (source.file, schema)
-        for node, schemas in described.items()
+        for node, schemas in replies.items()
         for source, schema in zip(shares[node], schemas, strict=True)
         if schema is not None
     ]
-    if not found:
-        raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
-    start = view.writer.record.warm_start
-    fitted = start.modes if start and view.spec.assigns else None
-    return reading.merge_schemas(sorted(found, key=lambda pair: pair[0].path), view.spec.options, fitted)
+    return sorted(found, key=lambda pair: pair[0].path)
 
 
 def _as_submitted(view: View, sources: list[Source]) -> list[Source]:

@@ -26,9 +26,10 @@ async def check(
     options: InputOptions,
     readers: Callable[[Source], Sequence[Member]],
     call: Callable[[Member, CheckClaims], Awaitable[None]],
+    passed_over: Sequence[Source] = (),
 ) -> None:
     """Where machines have their own copies of a file, each is checked, since any of them may be read."""
-    claims = claims_on(patterns, [source.file for source in sources], manifests)
+    claims = claims_on(patterns, [source.file for source in (*sources, *passed_over)], manifests)
     shares = defaultdict(list)
     for index, source in enumerate(each for each in sources if each.file.path in claims):
         able = readers(source)
