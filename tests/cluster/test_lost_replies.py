@@ -84,10 +84,8 @@ def test_a_kernel_that_tells_nothing_keeps_the_time_itself(told_bytes):
             return super().getsockopt(level, option, told_bytes)
 
     with sockets.listen("127.0.0.1", 0) as listener, Reticent() as sock:
-        sockets.watch(sock, 3, 15)
+        sockets.watch(sock, 3, is_judged=True)
         sock.connect(listener.getsockname())
         state = sockets.state(sock)
         assert not (state.is_unread or state.suits_reno or state.unacknowledged_bytes)
-        assert sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == (
-            15_000 if told_bytes else 3000
-        )
+        assert sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == (0 if told_bytes else 3000)

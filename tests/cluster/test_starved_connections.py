@@ -10,7 +10,9 @@ import pytest
 from elastic_cp.cluster.network import server, slices, sockets
 from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.cluster.setup import init
+from elastic_cp.protocol.core.budget import Budget
 from elastic_cp.protocol.core.ports import Unreachable
+from elastic_cp.protocol.core.starvation import STARVED_SILENCES
 from tests.cluster.echo import Echo
 from tests.cluster.test_lost_replies import lose_large_packets
 from tests.cluster.test_transport import Act, Peer, UrgentAct
@@ -67,13 +69,79 @@ def test_a_starved_request_is_not_sent_again(peer):
     peer.run(scenario)
 
 
-def test_a_starved_reply_is_kept_while_large_packets_reach_the_callers_machine(peer):
+@pytest.mark.parametrize("lost_trials", [0, 1])
+def test_a_starved_reply_is_kept_while_large_packets_reach_the_callers_machine(
+    peer, monkeypatch, lost_trials
+):
+    monkeypatch.setattr(server, "REPLY_SILENCE_S", SILENCE_S + lost_trials * server.LOOK_EVERY_S)
+
+    async def scenario():
+        callers, _ = await peer.connect()
+        neighbours = [TcpNetwork(peer.key, peer.caller_tls) for _ in range(1 + lost_trials)]
+        for neighbour in neighbours:
+            await neighbour.call(peer.address, Act(""))
+        starved, *idle = peer.accepted
+        starved._neighbours = lambda: peer.accepted  # So that they are tried in this order.
+        for trial in idle[:lost_trials]:
+            lose_large_packets(trial._stream.get_extra_info("socket"), over=0)
+        await peer.echo_while_starved(callers)
+        for neighbour in neighbours:
+            await neighbour.close()
+
+    peer.run(scenario)
+
+
+def test_a_connection_that_was_long_idle_outlives_a_lost_probe_while_its_call_waits(peer, monkeypatch):
+    """As a second job's first rows wait for the budget, on the connections that the first job left."""
+    spend = Budget.spend
+
+    async def scenario():
+        callers, _ = await peer.connect()
+        line = peer.network._lines[peer.address, "ordinary"]
+        line.stop_watching()
+
+        async def spend_late(budget, flow, size, *, prompt):
+            monkeypatch.setattr(Budget, "spend", spend)
+            await asyncio.sleep(2.3)  # The kernel has probed twice.
+            callers.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+            await spend(budget, flow, size, prompt=prompt)
+
+        await asyncio.sleep(STARVED_SILENCES * SILENCE_S - 1.5)
+        monkeypatch.setattr(Budget, "spend", spend_late)
+        lose_large_packets(callers, over=0)
+        np.testing.assert_array_equal(await peer.call(Echo(np.arange(1000))), np.arange(1000))
+        assert not line.closed
+
+    peer.run(scenario)
+
+
+def test_a_starved_reply_is_kept_while_other_large_replies_reach_the_callers_machine(peer, monkeypatch):
+    monkeypatch.setattr(server._Caller, "_try_path", lambda _: None)  # As when no connection is idle.
+
     async def scenario():
         callers, _ = await peer.connect()
         neighbour = TcpNetwork(peer.key, peer.caller_tls)
-        await neighbour.call(peer.address, Act(""))
-        await peer.echo_while_starved(callers)
+        lose_large_packets(callers)
+        call = asyncio.create_task(peer.call(Echo(np.arange(1000))))
+        for _ in range(10):
+            await neighbour.call(peer.address, Echo(np.arange(2000)))
+            await asyncio.sleep((SILENCE_S + 1) / 10)
+        callers.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        np.testing.assert_array_equal(await call, np.arange(1000))
         await neighbour.close()
+
+    peer.run(scenario)
+
+
+def test_a_small_reply_that_is_starved_is_left_to_its_caller_to_judge(peer):
+    async def scenario():
+        callers, _ = await peer.connect()
+        peer.network.silence_s = 30
+        lose_large_packets(callers, over=0)
+        call = asyncio.create_task(peer.call(Act("")))
+        await asyncio.sleep(SILENCE_S + 1)
+        callers.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        assert await call == 1 and (peer.handled, len(peer.accepted)) == (2, 1)
 
     peer.run(scenario)
 

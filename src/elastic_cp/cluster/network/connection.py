@@ -44,7 +44,8 @@ class Connection(asyncio.Protocol):
         self._packet_bytes = self._written_bytes = self._acknowledged_bytes = 0
         self._deferred = b""
         self._wants_padding = False
-        self._padded_from: int | None = None
+        self._proving_from: int | None = None
+        """Where a write begins whose arrival will show that the path carries large packets."""
         self.closed = False
         self.pause_writing()
 
@@ -94,19 +95,19 @@ class Connection(asyncio.Protocol):
     def pad(self) -> None:
         """Tries the path with a full packet, now or after the handshake, unless one is on its way."""
         self._wants_padding = self.is_opening
-        if not self._wants_padding and self._padded_from is None:
-            self._padded_from = self._written_bytes
+        if not self._wants_padding and self._proving_from is None:
+            self._proving_from = self._written_bytes
             padding = memoryview(bytes(self._state().packet_bytes))
             self._write(*frames.split(frames.NO_CALL, Kind.PADDING, b"", [padding]))
 
     def take_proof(self) -> bool:
-        """True once for each padding, when its first packet has arrived."""
-        if self._padded_from is None or self._stream is None or self._stream.is_closing():
+        """True once for each such write, when its first packet has arrived."""
+        if self._proving_from is None or self._stream is None or self._stream.is_closing():
             return False
         left_bytes = self._state().unacknowledged_bytes
-        has_moved = self._written_bytes - left_bytes > self._padded_from
+        has_moved = self._written_bytes - left_bytes > self._proving_from
         if has_moved:
-            self._padded_from = None
+            self._proving_from = None
         return has_moved
 
     def close(self, reason: BaseException) -> None:

@@ -23,6 +23,10 @@ CALLER_SILENCE_S = 240.0
 REPLY_SILENCE_S = 3.0
 """How long a reply may be stuck. Its caller cannot judge that: a path that loses only large packets still
 answers its probes."""
+SMALL_PACKET_BYTES = 256
+"""A path that loses these loses the answers to the probes too, so the caller can judge it."""
+MOST_PADDINGS = 4
+"""On their way to one machine. Where large packets are lost, each costs a connection."""
 
 
 @contextlib.asynccontextmanager
@@ -30,12 +34,13 @@ async def serve(
     listener: socket.socket, handler: Handler, key: bytes, tls: ssl.SSLContext | None = None
 ) -> AsyncIterator[None]:
     callers: set[_Caller] = set()
+    doubted: set[_Caller] = set()
     tasks: set[asyncio.Task[None]] = set()
     if tls is not None:
-        sockets.watch(listener, CALLER_SILENCE_S, CALLER_SILENCE_S)  # Accepted sockets inherit these options.
+        sockets.watch(listener, CALLER_SILENCE_S)  # Accepted sockets inherit these options.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     server = await asyncio.get_running_loop().create_server(
-        lambda: _Caller(key, tls, handler, callers, tasks),
+        lambda: _Caller(key, tls, handler, callers, doubted, tasks),
         sock=listener,
         backlog=sockets.BACKLOG,
     )
@@ -57,24 +62,30 @@ class _Caller(Connection):
         tls: ssl.SSLContext | None,
         handler: Handler,
         callers: set["_Caller"],
+        doubted: set["_Caller"],
         tasks: set[asyncio.Task[None]],
     ):
         super().__init__(key, tls, is_caller=False)
         self._handler = handler
-        self._callers = callers
+        self._callers, self._doubted = callers, doubted
         self._tasks = tasks
         self._is_watched = tls is None  # Loopback loses nothing.
         self._replying = 0
-        self._is_ordinary = False
+        self._is_ordinary = self._is_padded = False
+        self._machine = ""
+        self._proving_bytes = self._stuck_bytes = 0
+        """The size of the write that is to prove the path, and of the packet that waits for a proof."""
         self._standstill = Standstill(now())
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._callers.add(self)
         super().connection_made(transport)
+        self._machine = self._host("peername")
         self._watch()  # A certificate takes a large packet too.
 
     def on_close(self, reason: BaseException) -> None:
         self._callers.discard(self)
+        self._doubted.discard(self)
 
     def on_message(self, message: Message) -> None:
         if message.kind is not Kind.REQUEST:
@@ -106,6 +117,11 @@ class _Caller(Connection):
         finally:
             self._replying -= 1
 
+    def _write_raw(self, data: bytes) -> None:
+        if len(data) > SMALL_PACKET_BYTES and self._proving_from in (None, self._written_bytes):
+            self._proving_from, self._proving_bytes = self._written_bytes, len(data)
+        super()._write_raw(data)
+
     def _watch(self) -> None:
         if not self._is_watched:
             self._is_watched, self._standstill = True, Standstill(now())
@@ -117,30 +133,38 @@ class _Caller(Connection):
             return
         state = self._state()
         if self.take_proof():
-            for other in self._neighbours():
-                other._standstill.prove_path()
-        # A caller that is paused keeps its connection.
-        moved_s_ago = 0.0 if state.is_unread else self._moved_s_ago(state)
+            self._is_padded = False
+            for other in self._doubted:
+                if other._machine == self._machine and other._stuck_bytes <= self._proving_bytes:
+                    other._standstill.prove_path()
+        moved_s_ago = self._moved_s_ago(state)
+        if state.is_unread or state.unacknowledged_bytes <= SMALL_PACKET_BYTES:
+            moved_s_ago = 0.0  # The caller is paused, or can judge for itself.
         verdict = self._standstill.judge(now(), moved_s_ago, REPLY_SILENCE_S)
+        self._doubted.discard(self)
         if verdict is Verdict.DOUBTED:
+            self._stuck_bytes = min(state.unacknowledged_bytes, state.packet_bytes)
+            self._doubted.add(self)
             self._try_path()
         if verdict is Verdict.CUT:
             sockets.reset_on_close(self._stream.get_extra_info("socket"))
             self.close(TimeoutError("a reply does not get through"))
-        elif state.unacknowledged_bytes or self._replying or self.is_opening or self._padded_from:
+        elif (
+            state.unacknowledged_bytes or self._replying or self.is_opening or self._proving_from is not None
+        ):
             asyncio.get_running_loop().call_later(LOOK_EVERY_S, self._look)
         else:
             self._is_watched = False
 
     def _neighbours(self) -> list["_Caller"]:
         """The connections from the same machine that carry no heartbeats, which padding must not hold up."""
-        host = self._host("peername")
-        return [other for other in self._callers if other._is_ordinary and other._host("peername") == host]
+        return [other for other in self._callers if other._is_ordinary and other._machine == self._machine]
 
     def _try_path(self) -> None:
-        """A server cannot call back, so it pads an idle connection."""
+        """A server cannot call back, so it pads an idle connection, and another if that padding is lost."""
         neighbours = self._neighbours()
         idle = (other for other in neighbours if not other._state().unacknowledged_bytes)
-        if not any(other._padded_from for other in neighbours) and (trial := next(idle, None)):
+        if sum(other._is_padded for other in neighbours) < MOST_PADDINGS and (trial := next(idle, None)):
+            trial._is_padded = True
             trial.pad()
             trial._watch()

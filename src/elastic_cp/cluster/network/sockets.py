@@ -16,6 +16,7 @@ _TCP_INFO = struct.Struct("=xB14xI32xII8xI32xQ36xI76xI")
 """Of `tcp_info`: ca_state, snd_mss, last_data_recv, last_ack_recv, rtt, pacing_rate, min_rtt, snd_wnd."""
 _UNKNOWN = 0xFFFFFFFF
 _NEAR_US = 1000
+_MOST_PROBES = 127
 _TCP_RTO_MAX_MS = 44
 
 
@@ -51,14 +52,17 @@ def listen(host: str, port: int) -> socket.socket:
     return socket.create_server((host, port), family=family_of(host), backlog=BACKLOG)
 
 
-def watch(sock: socket.socket, silence_s: float, limit_s: float) -> None:
-    """Probes the peer's kernel a few times in `silence_s`. Fails after `limit_s` without an answer."""
+def watch(sock: socket.socket, silence_s: float, *, is_judged: bool = False) -> None:
+    """Probes the peer's kernel a few times in `silence_s`, and then fails, unless the caller judges `state`.
+
+    The kernel counts from the last packet that came, so it ends an idle connection at the first lost probe.
+    """
     if sys.platform == "linux":
-        if not state(sock).packet_bytes:  # Then only the kernel can notice the silence.
-            limit_s = silence_s
+        limit_s = 0 if is_judged and state(sock).packet_bytes else silence_s
         probe_gap_s = max(1, int(silence_s / 4))
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, probe_gap_s)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, probe_gap_s)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _MOST_PROBES)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * limit_s))
         with contextlib.suppress(OSError):  # Before Linux 6.15, repeats of a packet get ever rarer.
             sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)

@@ -20,7 +20,7 @@ from elastic_cp.cluster.network.frames import Kind, Message
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core.ports import Refused, Request, Unreachable
-from elastic_cp.protocol.core.starvation import LOOK_EVERY_S, STARVED_SILENCES, Standstill, Verdict
+from elastic_cp.protocol.core.starvation import LOOK_EVERY_S, Standstill, Verdict
 from elastic_cp.protocol.core.tasks import now
 
 T = TypeVar("T")
@@ -197,7 +197,7 @@ class _Line(Connection):
                 self.is_watched, self.standstill = True, Standstill(now())
             self._silence_s = silence_s
             with contextlib.suppress(OSError):  # The loop has closed it, and is about to say so.
-                sockets.watch(self._socket, silence_s, STARVED_SILENCES * silence_s)
+                sockets.watch(self._socket, silence_s, is_judged=True)
 
     def judge(self, silence_s: float) -> Verdict:
         """It stands still while its bytes are stuck, and while the peer's kernel answers no probe."""
@@ -214,7 +214,7 @@ class _Line(Connection):
 
     def stop_watching(self) -> None:
         """Probing idle connections would cost a large cluster 100,000 packets a second."""
-        is_settled = self.is_watched and not (self.is_opening or self._padded_from)
+        is_settled = self.is_watched and not (self.is_opening or self._proving_from)
         if is_settled and not self._state().unacknowledged_bytes:
             self._silence_s, self.is_watched, self.stuck_looks = None, False, 0
             with contextlib.suppress(OSError):
