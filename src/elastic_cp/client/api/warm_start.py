@@ -102,7 +102,7 @@ def rows_of(
         long_mode, refitted = assigned, True
     rows = {}
     for mode in earlier.modes:
-        if not (mode == long_mode and refitted):
+        if not (mode == long_mode and refitted) or mode in (settings.fix or ()):
             label_parts, row_parts = zip(*itertools.chain(*earlier.groups(mode)), strict=True)
             labels = pa.chunked_array(label_parts)
             as_integers = pa.types.is_boolean(labels.type) or (

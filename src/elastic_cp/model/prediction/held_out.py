@@ -59,10 +59,13 @@ def is_fitted_afresh(problem: Problem) -> bool:
     numbers = (sum(problem.shape) - problem.shape[problem.slice_mode]) * problem.settings.rank
     nnz, kind = problem.totals.nnz, "poisson" if problem.settings.is_poisson else "other"
     few, most = MOST_AFRESH[kind if is_sparse(nnz, problem.shape) else "dense"]
-    return splitting.FOLDS <= nnz <= min(few * numbers, most) and not problem.assigning
+    return splitting.FOLDS <= nnz <= min(few * numbers, most) and not (problem.assigning or problem.fixed)
 
 
 def validated_blocks(problem: Problem) -> list[int]:
+    """None beside fixed modes, since both methods take every row to have been fitted to these entries."""
+    if problem.fixed:
+        return []
     count = min(problem.blocks, _folds(problem) if is_fitted_afresh(problem) else MOST_BLOCKS)
     return [(2 * place + 1) * problem.blocks // (2 * count) for place in range(count)]
 

@@ -55,6 +55,8 @@ def _nonnegative_rows(
     rank = problem.settings.rank
     if mode == problem.slice_mode:
         return np.repeat((margins / rank).astype(np.float32)[:, None], rank, axis=1)
+    if mode in problem.fixed and earlier is not None:
+        return earlier
     shares = (margins / problem.totals.absolute).astype(np.float32)[:, None]
     if earlier is not None:
         known = np.where(np.isnan(earlier), shares, earlier)
@@ -69,7 +71,7 @@ def around(shares: Array, noise: Array) -> Array:
 
 def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Sequence[Proposal]) -> Array:
     """Applies one step to some rows of a mode. Writes none of its inputs."""
-    if not proposals:
+    if not proposals or mode in problem.fixed:
         return center
     by_counts = loss_of(problem).by_counts
     if problem.is_private(mode) and (mode == problem.slice_mode or not by_counts):

@@ -62,6 +62,7 @@ class GeneralReplica:
         """What each of `_modes` is divided by. Their product is the unit."""
         self._steps = steps_for(problem, index, block, margins)
         self._steps.check = check
+        self._steps.fixed = [place for place, mode in enumerate(self._modes[1:]) if mode in problem.fixed]
         self._chunker = Chunker(block, problem.settings.rank, values_unit(problem), self._steps.listed)
         self._slice_weights: Array | None = None
         """As `Steps.other_weights`, where blocks share the slice mode's rows."""
@@ -243,7 +244,7 @@ class GeneralReplica:
             fraction = self._visit_batch(rows, start, plan, budget)
             rate = self._rate(plan, fraction)
             self._travelled += rate
-            moves = steps.finish(fraction, rate, self._scale_shares)
+            moves = steps.of_free_modes(steps.finish(fraction, rate, self._scale_shares))
             others = [
                 aligned(steps.bounded(x + rate / (1 + pull) * (move - pull * (x - anchor)), x))
                 for x, move, anchor in zip(others, moves, seen, strict=True)

@@ -27,7 +27,7 @@ async def kept_order(
     assert layout is not None
     if not layout.problem.warm:
         return None
-    if layout.problem.assigning:
+    if layout.problem.assigning or layout.problem.fixed:
         return tuple(range(manifest.rank))
     sharding, earlier = layout.sharding, await warm_rows(control, record, patience)
     names = {
