@@ -26,6 +26,8 @@ def objective(problem: Problem, loss: float, sums: Sequence[Array], squares: Seq
 
 def is_clearly_short(problem: Problem, baseline: Baseline, score: Score, reached: float) -> bool:
     """Whether a plain model beats the objective `reached` by so much that a rest there is no convergence."""
+    if problem.fixed:
+        return False  # The plain model may be out of its reach.
     if not problem.settings.ridge:
         return baseline.fit(score.loss) < -CLEARLY_WORSE
     if not loss_of(problem).log_link:

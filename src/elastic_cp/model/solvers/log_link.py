@@ -377,7 +377,8 @@ class LogLinkSteps(NewtonSteps):
 
         def precondition(stacked: Array) -> Array:
             pairs = zip(systems, np.split(stacked, cuts), strict=True)
-            return np.vstack([system.hessian.solve(rest, system.curvatures) for system, rest in pairs])
+            moves = [system.hessian.solve(rest, system.curvatures) for system, rest in pairs]
+            return np.vstack(self.of_free_modes(moves))
 
         descent = np.vstack([system.descent for system in systems])
         if self.tilts:

@@ -50,6 +50,8 @@ class Steps:
     """What to add to each mode's gradient. See `training/consensus.py`."""
     slice_weights: Array | None = None
     """What the last refit divided the gradient by, beside `curvatures`: for each entry, or for each row."""
+    fixed: Sequence[int] = ()
+    """The places, among the other modes, of those that must not move."""
     check: Callable[[], object] = bool
     """Steps that are long over one chunk call it often. It raises to abandon them."""
 
@@ -104,6 +106,10 @@ class Steps:
         scale, so each corrects only its part of it, which `scale_shares` gives.
         """
         raise NotImplementedError
+
+    def of_free_modes(self, moves: Sequence[Array]) -> list[Array]:
+        """The other modes' moves, with zeros for the fixed ones."""
+        return [np.zeros_like(move) if place in self.fixed else move for place, move in enumerate(moves)]
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
         """How components trade off in the slice mode and each other mode: (rank, rank), or no rows.
