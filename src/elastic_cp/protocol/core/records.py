@@ -533,6 +533,13 @@ class Roster(msgspec.Struct, frozen=True):
     """Node ids and machine names that are to get no work and no copies."""
     absent: tuple[str, ...] = ()
     """Ids of nodes that were given up, so that a new leader need not wait for them again."""
+    leaving: tuple[str, ...] = ()
+    """Incarnations whose machines have been told to stop. They are drained, and their next starts are not."""
+    left: tuple[str, ...] = ()
+    """Those that have handed everything over. They are forgotten unless they soon start again."""
+    slow: dict[str, float] = {}
+    """By machine, its share of the usual speed. These get work only where a job cannot do without them."""
 
     def is_drained(self, member: Member) -> bool:
-        return member.id in self.drained or member.machine in self.drained
+        is_named = member.id in self.drained or member.machine in self.drained
+        return is_named or member.incarnation in self.leaving
