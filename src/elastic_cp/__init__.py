@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from elastic_cp.client.api.anomalies import anomalies
     from elastic_cp.client.api.assigning import assign
     from elastic_cp.client.api.cluster import Cluster
+    from elastic_cp.client.api.datasets import Dataset
+    from elastic_cp.client.api.erasing import erase
     from elastic_cp.client.api.fitting import fit
     from elastic_cp.client.api.inspecting import inspect
     from elastic_cp.client.api.job import Job
@@ -35,6 +37,7 @@ _HOMES = {
     "DaysLeftOut": "client.anomalies.days",
     "Cluster": "client.api.cluster",
     "Coordinates": "client.tables",
+    "Dataset": "client.api.datasets",
     "Job": "client.api.job",
     "JobFailed": "client.status",
     "Options": "client.options",
@@ -46,6 +49,7 @@ _HOMES = {
     "anomalies": "client.api.anomalies",
     "declare_folders": "client.api.administering",
     "init_cluster": "client.api.administering",
+    "erase": "client.api.erasing",
     "fit": "client.api.fitting",
     "generate": "synthetic.generate",
     "generate_raw": "synthetic.raw",
@@ -61,6 +65,7 @@ __all__ = [
     "CellsLeftOut",
     "Cluster",
     "Coordinates",
+    "Dataset",
     "DaysLeftOut",
     "ElasticError",
     "InputError",
@@ -75,6 +80,7 @@ __all__ = [
     "anomalies",
     "assign",
     "declare_folders",
+    "erase",
     "fit",
     "generate",
     "generate_raw",

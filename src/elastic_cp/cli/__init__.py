@@ -10,7 +10,7 @@ from typing import Any
 
 import typer
 
-from elastic_cp.cli import assigning, clusters, data, fitting, jobs, results
+from elastic_cp.cli import assigning, clusters, data, erasing, fitting, jobs, results
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say, spare_standard_error
 from elastic_cp.errors import ElasticError, InputError, Stalled, require_local, require_utf8
 from elastic_cp.version import __version__
@@ -26,6 +26,7 @@ _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         assigning.assign,
         results.anomalies,
         results.strip,
+        erasing.erase,
     ),
     "Jobs": (
         jobs.status,
@@ -59,7 +60,7 @@ def _with_local_paths(command: Callable[..., Any]) -> Callable[..., Any]:
     return checked
 
 
-for registered in (*app.registered_commands, *clusters.app.registered_commands):
+for registered in (each for group in (app, clusters.app) for each in group.registered_commands):
     registered.callback = registered.callback and _with_local_paths(registered.callback)
 
 

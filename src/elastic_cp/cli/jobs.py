@@ -9,7 +9,7 @@ from typer import Argument, Option
 import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table, say
-from elastic_cp.cli.watching import announce, showing_stalls, status_line, tensor_lines, watching
+from elastic_cp.cli.watching import announce, change_line, showing_stalls, status_line, tensor_lines, watching
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.wording import duration, moment
 from elastic_cp.errors import STALL_TIMEOUT_S
@@ -90,11 +90,11 @@ def jobs(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
             (
                 each.job,
                 moment(each.submitted_at),
-                each.state,
-                each.rank,
+                each.condition,
+                None if each.change else each.rank,
                 each.version,
                 None if each.fit is None else f"{each.fit:.4f}",
-                each.inputs[0] + (" ..." if len(each.inputs) > 1 else ""),
+                each.task or each.inputs[0] + (" ..." if len(each.inputs) > 1 else ""),
                 each.submitter,
                 each.name,
             )
@@ -139,7 +139,7 @@ def wait(
     elif as_json:
         answer_json(final)
     else:
-        answer(status_line(final))
+        answer(change_line(final.dataset, final.changed) if final.change else status_line(final))
     if not (result.converged if out else final.state == "converged"):
         raise typer.Exit(NOT_CONVERGED)
 
@@ -169,7 +169,7 @@ def trace(
 def cancel(job: p.JobId, cluster: p.ClusterPath) -> None:
     """End a job. Its latest saved version can still be exported."""
     with elastic_cp.Cluster(cluster) as connected:
-        answer(f"job {job}: {connected.job(job).cancel().state}")
+        answer(f"job {job}: {connected.job(job).cancel().condition}")
 
 
 def restart(job: p.JobId, cluster: p.ClusterPath) -> None:

@@ -11,15 +11,17 @@ from typing import Annotated, Any, Literal
 
 from typer import Argument, Option
 
-from elastic_cp.client.options import Options
+from elastic_cp.client.options import CLUSTER_VARIABLE, Options
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Method
 
 CLUSTER_HELP = "A local cluster's folder, or a cluster file."
-CLUSTER_VARIABLE = "ELASTIC_CP_CLUSTER"
 
 Inputs = Annotated[
-    list[str], Argument(metavar="INPUT...", help="Files, folders or quoted globs, here or under s3://.")
+    list[str],
+    Argument(
+        metavar="INPUT...", help="Files, folders or quoted globs, here or under s3://; or dataset:NAME."
+    ),
 ]
 JobId = Annotated[str, Argument(metavar="JOB", help="The id that `submit` printed.")]
 ResultDir = Annotated[str, Argument(metavar="RESULT_DIR")]
@@ -31,6 +33,7 @@ Rank = Annotated[
 Out = Annotated[str, Option(help="The result folder, or s3:// prefix, to make.")]
 Overwrite = Annotated[bool, Option("--overwrite", help="Replace an earlier result in that folder.")]
 Json = Annotated[bool, Option("--json", help="Answer in JSON.")]
+Labels = Annotated[list[str], Option(metavar="MODE=FILE", help="The labels to erase, one a line.")]
 WarmStart = Annotated[str | None, Option(help="Start from this result, matching rows by label.")]
 Upload = Annotated[
     bool | None,
@@ -46,7 +49,7 @@ _tuning = functools.partial(Option, rich_help_panel="Tuning (chosen and adapted 
 
 
 @dataclasses.dataclass(frozen=True)
-class InputFlags:
+class ReadingFlags:
     modes: Annotated[
         str | None,
         _input(
@@ -119,12 +122,6 @@ class InputFlags:
     first_index: Annotated[
         int | None, _input(metavar="0|1", help="Where a coordinate file's indices start. Default: 1.")
     ] = None
-    since: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The first date to keep.")] = None
-    until: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The last date to keep.")] = None
-    closed: Annotated[
-        str | None,
-        _input(metavar="DATES", help="Dates that rightly have no rows, such as sun,2024-12-24..2024-12-26."),
-    ] = None
     leave_out: Annotated[
         list[str] | None,
         _input(metavar="MODE=FILE", help="Leave out the rows of the labels in this file, one a line."),
@@ -139,29 +136,34 @@ class InputFlags:
     day_starts: Annotated[
         str | None, _input(metavar="HH:MM", help="Earlier times of day count for the date before.")
     ] = None
-    public: Annotated[
-        str | None, Option(metavar="MODES", help="Further modes whose labels may be shown to others.")
-    ] = None
 
     def options(self) -> Options:
         # A switch that is not given is not turned off: a warm start may have it from the earlier result.
         values = {name: value for name, value in dataclasses.asdict(self).items() if value is not False}
-        for name in ("modes", "missing", "columns", "key", "closed", "public"):
-            if values[name] is not None:
+        for name in ("modes", "missing", "columns", "key", "closed", "public", "fix"):
+            if values.get(name) is not None:
                 values[name] = values[name].split(",")
         if self.leave_out:
-            lists = {
-                mode: path for mode, _, path in (given.partition("=") for given in self.leave_out) if path
-            }
-            if len(lists) < len(self.leave_out):
-                raise InputError("--leave-out takes one file for a mode, as in card=staff-cards.txt")
-            values["leave_out"] = lists
+            values["leave_out"] = files_by_mode("--leave-out", self.leave_out)
         for name in ("shape", "grid"):
             if values.get(name) is not None:
                 values[name] = _sizes(name, values[name])
         if values.get("loss") is None:
             values.pop("loss", None)
         return typing.cast(Options, values)
+
+
+@dataclasses.dataclass(frozen=True)
+class InputFlags(ReadingFlags):
+    since: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The first date to keep.")] = None
+    until: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The last date to keep.")] = None
+    closed: Annotated[
+        str | None,
+        _input(metavar="DATES", help="Dates that rightly have no rows, such as sun,2024-12-24..2024-12-26."),
+    ] = None
+    public: Annotated[
+        str | None, Option(metavar="MODES", help="Further modes whose labels may be shown to others.")
+    ] = None
 
 
 @dataclasses.dataclass(frozen=True)
@@ -175,6 +177,9 @@ class FitFlags(InputFlags):
         ),
     ] = None
     ridge: Annotated[float, _model(help="The weight of a penalty on the factors' squares.")] = 0.0
+    fix: Annotated[
+        str | None, _model(metavar="MODES", help="Modes of the warm start that are held still.")
+    ] = None
     seed: Annotated[int, _model(help="Of the random start.")] = 0
     time_limit: Annotated[
         float | None, _model(metavar="SECONDS", help="Stop fitting after this long, converged or not.")
@@ -187,6 +192,13 @@ class FitFlags(InputFlags):
     batch: Annotated[int | None, _tuning(help="Nonzeros a mini-batch.")] = None
     pull: Annotated[float | None, _tuning(help="The strength of the pull toward the center.")] = None
     owners: Annotated[int | None, _tuning(help="Nodes that share the rows that all workers use.")] = None
+
+
+def files_by_mode(option: str, given: list[str]) -> dict[str, str]:
+    lists = {mode: path for mode, _, path in (each.partition("=") for each in given) if path}
+    if len(lists) < len(given):
+        raise InputError(f"{option} takes one file for a mode, as in card=cards.txt")
+    return lists
 
 
 def ranks(text: str | None) -> list[int] | None:

@@ -4,13 +4,14 @@ import contextlib
 import functools
 import shlex
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import elastic_cp
 from elastic_cp import submissions
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
+from elastic_cp.cli.time_left import TimeLeft
 from elastic_cp.client.status import OnStatus, Status
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import Stalled
@@ -18,9 +19,18 @@ from elastic_cp.errors import Stalled
 if TYPE_CHECKING:
     from elastic_cp.client.results.summary import Summary
 
+_CHANGES = {
+    "files_added": "files added",
+    "files_passed_over": "files in already",
+    "rows_read": "rows read",
+    "superseded": "superseded",
+    "dropped": "dropped",
+    "erased": "erased",
+}
+
 
 def status_line(status: Status) -> str:
-    parts = [status.state]
+    parts = [status.condition]
     if status.phase and status.state != "stalled":
         done = "" if status.phase_done is None else f" {status.phase_done:.0%}"
         parts = [f"{status.state} ({status.phase}{done})"]
@@ -39,13 +49,22 @@ def status_line(status: Status) -> str:
 
 
 def tensor_lines(status: Status) -> list[str]:
+    if status.task:
+        return [change_line(status.dataset, status.changed) if status.changed else status.task]
     if status.modes is None or status.shape is None:
         return []
     modes = " x ".join(f"{name} ({size:,})" for name, size in zip(status.modes, status.shape, strict=True))
     counts = (
         f"{status.nnz:,} nonzeros, {status.repeats:,} repeats merged, {status.dropped_rows:,} rows dropped"
     )
-    return [f"modes: {modes}", f"{value_line(status.value)}; {counts}"]
+    read = [f"input: version {status.dataset_version} of dataset {status.dataset}"] if status.dataset else []
+    return [*read, f"modes: {modes}", f"{value_line(status.value)}; {counts}"]
+
+
+def change_line(dataset: str | None, changed: Mapping[str, int]) -> str:
+    done = ", ".join(f"{text} {changed[name]:,}" for name, text in _CHANGES.items() if changed[name])
+    now = f"version {changed['version']} has {changed['rows']:,} rows"
+    return f"dataset {dataset}: {now} ({done or 'as before'})"
 
 
 def value_line(column: str | None) -> str:
@@ -63,9 +82,9 @@ def showing_stalls(cluster: Path) -> "elastic_cp.Cluster":
 
 
 @contextlib.contextmanager
-def watching(cluster: Path | None) -> Iterator[OnStatus]:
+def watching(cluster: Path | None, *, fits: bool = True) -> Iterator[OnStatus]:
     """`cluster` is the standing cluster, where the job outlives this command."""
-    began = time.monotonic()
+    began, time_left = time.monotonic(), TimeLeft()
     latest: Status | None = None
 
     def on_status(status: Status) -> None:
@@ -77,14 +96,16 @@ def watching(cluster: Path | None) -> Iterator[OnStatus]:
             say("\n".join(tensor_lines(status)))
         latest = status
         stage = status.phase or status.state, status.version, status.reason
-        show(stage, f"[{duration(time.monotonic() - began)}] {status_line(status)}")
+        spent_s = time.monotonic() - began
+        left = time_left.words((status.phase, status.state, status.epoch), status.phase_done, spent_s)
+        show(stage, f"[{duration(spent_s)}] {status_line(status)}{left}")
 
-    with advising(cluster) as jobs, progress_line() as show:
+    with advising(cluster, fits=fits) as jobs, progress_line() as show:
         yield on_status
 
 
 @contextlib.contextmanager
-def advising(cluster: Path | None) -> Iterator[list[str]]:
+def advising(cluster: Path | None, *, fits: bool = True) -> Iterator[list[str]]:
     """After an interrupt or a stall, names the job that was last submitted, or added to the list."""
     with submissions.collected() as jobs:
         try:
@@ -92,10 +113,10 @@ def advising(cluster: Path | None) -> Iterator[list[str]]:
         except (KeyboardInterrupt, SystemExit, Stalled):
             if jobs and cluster:
                 which = f"{jobs[-1]} --cluster {shlex.quote(str(cluster))}"
+                export = f"  export:    elastic-cp export {which} --out DIR\n" if fits else ""
                 say(
                     f"Job {jobs[-1]} stays on the cluster.\n"
-                    f"  reattach:  elastic-cp wait {which}\n"
-                    f"  export:    elastic-cp export {which} --out DIR\n"
+                    f"  reattach:  elastic-cp wait {which}\n{export}"
                     f"  cancel:    elastic-cp cancel {which}"
                 )
             raise

@@ -15,7 +15,9 @@ _QUOTED = re.compile(r'"((?:[^"]|"")*)"')
 _WITH_A_REMARK = re.compile(r'\t|[,;]([^\s\d]|$)|^\S*[\d"][,;] *[^\d ]|\s#\s*[^\d\s]|^\d+\s+#')
 
 
-def read_lists(given: Any, option: str = "--leave-out", most: int = MOST_LISTED) -> dict[str, list[str]]:
+def read_lists(
+    given: Any, option: str = "--leave-out", advice: str = "filter the input instead"
+) -> dict[str, list[str]]:
     """A path stands for a text file with a label on each line."""
     lists = {}
     for mode, labels in given.items():
@@ -31,8 +33,8 @@ def read_lists(given: Any, option: str = "--leave-out", most: int = MOST_LISTED)
         if is_table or any(isinstance(label, list | tuple) for label in labels):
             raise InputError(f"{option} {mode}: give one column of labels, such as table[{mode!r}]")
         lists[mode] = sorted({spelling for label in labels for spelling in _spellings(label)} - {""})
-    if sum(map(len, lists.values())) > most:
-        raise InputError(f"{option} takes up to {most:,} labels; filter the input instead")
+    if sum(map(len, lists.values())) > MOST_LISTED:
+        raise InputError(f"{option} takes up to {MOST_LISTED:,} labels; {advice}")
     return lists
 
 

@@ -16,6 +16,8 @@ from elastic_cp.client.lists import read_lists
 from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.model.problem import Method
 
+CLUSTER_VARIABLE = "ELASTIC_CP_CLUSTER"
+DATASET = "dataset:"
 MAX_RANK = 256
 LONGEST_NAME = 100
 MOST_RANKS = 12
@@ -62,6 +64,7 @@ class Options(TypedDict, total=False):
     batch: int | None
     pull: float | None
     ridge: float
+    fix: Sequence[str] | None
     owners: int | None
     seed: int
     time_limit: float | None
@@ -115,7 +118,7 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
 
                 days = spelled_out(_listed(value), values.get("since"), values.get("until"))
                 plain = [_day(flag, day) for day in days]
-            plain = _listed(value) if value is not None and name in ("key", "public") else plain
+            plain = _listed(value) if value is not None and name in ("key", "public", "fix") else plain
             plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())
             values[name] = msgspec.convert(plain, _CHECKED_AS.get(name, int))
         except (msgspec.ValidationError, AttributeError, TypeError, KeyError) as error:
@@ -147,6 +150,13 @@ def _listed(given: Any) -> list[Any]:
     return list(given) if isinstance(given, Iterable) and not isinstance(given, str) else [given]
 
 
+def checked_date(flag: str, given: object) -> date:
+    try:
+        return msgspec.convert(_day(flag, given), date)
+    except msgspec.ValidationError:
+        raise InputError(f"{flag} takes a date such as 2025-03-03, not {given!r}") from None
+
+
 def _day(flag: str, given: object) -> object:
     """A midnight stands for its date, whether it is Python's, pandas' or numpy's."""
     if not (found := re.fullmatch(r"(\d{4}-\d\d-\d\d)(?:[ T]([\d:.]+)(?:Z|[+-][\d:]+)?)?", str(given))):
@@ -173,7 +183,15 @@ def paths_in(data: object) -> list[str] | None:
         return None
     if not items or not all(map(os.fspath, items)):
         raise InputError("no input was named")
-    paths = [objects.absolute(item) for item in items]
+    paths = [own if own.startswith(DATASET) else objects.absolute(own) for own in map(os.fspath, items)]
     for path in paths:
         require_utf8(path)
     return paths
+
+
+def cluster_of_dataset(data: object) -> str | None:
+    """Where no cluster is given. None unless `data` is a dataset, which needs one."""
+    names = [path for path in paths_in(data) or () if path.startswith(DATASET)]
+    if names and not os.environ.get(CLUSTER_VARIABLE):
+        raise InputError(f"{names[0]} is kept on a cluster; name that with --cluster")
+    return os.environ[CLUSTER_VARIABLE] if names else None

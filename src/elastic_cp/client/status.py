@@ -34,6 +34,14 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     machines: tuple[str, ...] = ()
     """Those that it works on now."""
     inputs: tuple[str, ...]
+    dataset: str | None = None
+    """The one that it reads or changes."""
+    dataset_version: int | None = None
+    """The one that it reads, or has made."""
+    change: str | None = None
+    """`add`, `drop` or `erase`. Such a job fits nothing, so its rank, loss and method mean nothing."""
+    changed: dict[str, int] = {}
+    """What it did, once it has."""
     rank: int
     """Of that version, or else the first to be fitted."""
     ranks: tuple[int, ...] = ()
@@ -57,6 +65,15 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     bytes_exchanged: int = 0
     stragglers: tuple[str, ...] = ()
     controller: dict[str, float] = {}
+
+    @property
+    def condition(self) -> str:
+        return "done" if self.change and self.state == "converged" else self.state
+
+    @property
+    def task(self) -> str | None:
+        """Of a job that fits nothing."""
+        return self.change and f"dataset {self.change} {self.dataset}"
 
 
 class Node(msgspec.Struct, frozen=True, kw_only=True):

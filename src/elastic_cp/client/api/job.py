@@ -147,6 +147,7 @@ class Job:
         self,
         out: Location,
         *,
+        omit: Collection[str] = (),
         overwrite: bool = False,
         stall_timeout: float = STALL_TIMEOUT_S,
         began: float | None = None,
@@ -159,7 +160,7 @@ class Job:
             self.wait(stall_timeout=stall_timeout, on_status=on_status)
         self.has_succeeded = True
         return self.export(
-            out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
+            out, omit=omit, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
         )
 
     def export(
@@ -296,7 +297,15 @@ async def status_of(
         exchanges=saved.exchanges if saved else 0.0,
         bytes_exchanged=saved.bytes_exchanged if saved else 0,
     )
-    if layout := record.layout:
+    if change := record.spec.change:
+        kind = "add" if record.spec.inputs else "erase" if change.erases else "drop"
+        status = replace(status, dataset=change.dataset, change=kind)
+    if changed := record.changed:
+        counts = {name: count for name, count in msgspec.structs.asdict(changed).items() if name != "job"}
+        status = replace(status, dataset_version=changed.version, changed=counts)
+    if (layout := record.layout) and (read := layout.dataset):
+        status = replace(status, dataset=read.name, dataset_version=read.version)
+    if layout:
         status = replace(
             status,
             modes=tuple(mode.name for mode in layout.schema.modes),

@@ -33,6 +33,11 @@ class Fingerprint(msgspec.Struct, frozen=True):
     fingerprint: str
 
 
+class DatasetVersion(msgspec.Struct, frozen=True):
+    name: str
+    version: int
+
+
 class SavedVersion(msgspec.Struct, frozen=True):
     version: int
     loss: float
@@ -165,6 +170,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     public: list[str] = []
     omitted_modes: list[str]
     omitted_components: list[int] = []
+    erased_labels: dict[str, int] = {}
     shape: list[int]
     value: str | None
     total: float | None = None
@@ -190,6 +196,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     history: list[SavedVersion]
     events: list[Event]
     inputs: list[Fingerprint]
+    dataset: DatasetVersion | None = None
     date_orders: dict[str, DateOrder] = {}
     dates: list[datetime.date] = []
     dated_by: str | None = None
@@ -345,7 +352,11 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
 
     def check_unchanged(self, folder: Path) -> None:
         found = Summary.read(folder)
-        if (found.identity, found.omitted_modes) != (self.identity, self.omitted_modes):
+        if (
+            found.identity != self.identity
+            or found.omitted_modes != self.omitted_modes
+            or found.erased_labels != self.erased_labels
+        ):
             raise InputError(f"{folder} was overwritten after it was opened; open it again")
 
     def write(self, folder: Path) -> None:

@@ -47,6 +47,10 @@ class Input:
         self, result: ResultFolder, files: list[InputFile], pool: ThreadPoolExecutor, *, apart: bool = False
     ) -> None:
         """With `apart`, small files are not joined, since other machines' files may come between them."""
+        if result.summary.erased_labels:
+            raise InputError(
+                f"{result.location} cannot be verified, since `erase` has removed some of its rows"
+            )
         self.pool, self._job = pool, result.summary.job
         self.loss = loss_named(result.summary.loss_name, result.summary.epsilon)
         self._options = msgspec.convert(result.summary.options, InputOptions)

@@ -1,0 +1,36 @@
+"""The command that takes people out of exported results."""
+
+from typing import Annotated
+
+from typer import Argument, Exit, Option
+
+import elastic_cp
+from elastic_cp.cli import parameters as p
+from elastic_cp.cli.output import BAD_INPUT, answer, answer_json, say
+from elastic_cp.errors import InputError
+
+
+def erase(
+    result_dirs: Annotated[list[str], Argument(metavar="RESULT_DIR...")],
+    labels: p.Labels,
+    dry_run: Annotated[bool, Option("--dry-run", help="Only say which results hold them.")] = False,
+    as_json: p.Json = False,
+) -> None:
+    """Remove people's labels and rows from results, in place."""
+    from elastic_cp.client.api.erasing import labels_to_erase
+
+    lists, done = labels_to_erase(p.files_by_mode("--labels", labels)), []
+    for folder in result_dirs:
+        try:
+            done.append(found := elastic_cp.erase(folder, lists, dry_run=dry_run))
+        except InputError as error:  # The other results need not keep these people meanwhile.
+            say(f"error: {error}")
+            continue
+        rows = ", ".join(f"{count:,} of {mode}" for mode, count in found.rows.items()) or "a mention"
+        outcome = f"holds {rows}" if dry_run else f"removed {rows}, and any report"
+        if not as_json:
+            answer(f"{folder}: {outcome if found.had_any else 'holds none of them'}")
+    if as_json:
+        answer_json(done)
+    if len(done) < len(result_dirs):
+        raise Exit(BAD_INPUT)

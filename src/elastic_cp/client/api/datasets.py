@@ -1,0 +1,128 @@
+"""Rows that a cluster keeps, so that later fits need not read their files again."""
+
+from collections.abc import Callable
+from datetime import date
+from typing import Any, Unpack
+
+import msgspec
+from msgspec.structs import replace
+
+from elastic_cp.client.api.bridge import Bridge
+from elastic_cp.client.api.job import Job
+from elastic_cp.client.options import Options, checked, checked_date, paths_in
+from elastic_cp.client.status import OnStatus
+from elastic_cp.client.tables import as_paths
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError
+from elastic_cp.model.problem import Settings
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.datasets import dataset_record, dataset_state, delete_dataset
+from elastic_cp.protocol.core.dataset_states import DatasetState
+from elastic_cp.protocol.core.datasets import PREFIX, Change, Changed, DatasetRecord, checked_name, named_by
+from elastic_cp.protocol.core.records import Spec
+from elastic_cp.tensor.calendar import date_of
+from elastic_cp.tensor.source import InputOptions
+
+MOST_ERASED = 20_000
+"""At a time, since their digests are part of the job's record."""
+_OF_FITS = {"since", "until", "closed"}
+
+
+class DatasetFacts(DatasetState, frozen=True, kw_only=True):
+    """docs/datasets.md describes each field."""
+
+    dates: tuple[date, ...]
+    bytes: int
+    columns: tuple[str, ...]
+    value: str | None
+    key: tuple[str, ...]
+    dropped_before: date | None
+    erased_in: int | None
+    rows_by_day: dict[str, int]
+
+
+Submit = Callable[[Spec, bool | None, float], Job]
+"""Is told whether to upload, and the stall timeout."""
+
+
+class Dataset:
+    """From `Cluster.dataset`. It stands for `dataset:NAME` wherever input is taken.
+
+    Each change is a job, which is waited for as in `Job.wait`. It happens whole or not at all.
+    """
+
+    def __init__(self, name: str, control: Control, bridge: Bridge, submit: Submit) -> None:
+        self.name = checked_name(name.removeprefix(PREFIX))
+        self._control, self._run, self._submit = control, bridge.run, submit
+
+    def __repr__(self) -> str:
+        return f"<Dataset {self.name}>"
+
+    def __fspath__(self) -> str:
+        return PREFIX + self.name
+
+    def add(
+        self,
+        data: Any,
+        *,
+        upload: bool | None = None,
+        stall_timeout: float = STALL_TIMEOUT_S,
+        on_status: OnStatus | None = None,
+        **options: Unpack[Options],
+    ) -> Changed:
+        """Stores the rows of `data`, in any form that `fit` takes. The first add fixes the options."""
+        values = {name: value for name, value in checked(1, options).items() if value is not None}
+        for name in values.keys() - {"rank"} - ({*InputOptions.__struct_fields__} - _OF_FITS):
+            raise InputError(f"--{name.replace('_', '-')} is for a fit of the dataset, and not for an add")
+        is_table = paths_in(data) is None
+        with as_paths(data) as paths:
+            if named_by(tuple(paths)):
+                raise InputError("a dataset is made from files or tables, and not from another dataset")
+            spec = self._spec(Change(dataset=self.name), InputOptions.for_new_job(values))
+            spec = replace(spec, inputs=tuple(paths), notes={"from_memory": "yes"} if is_table else {})
+            job = self._submit(spec, is_table or upload, stall_timeout)
+        return _outcome(job, stall_timeout, on_status)
+
+    def drop(
+        self, before: date | str, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None
+    ) -> Changed:
+        """Removes the days before this date for good."""
+        change = Change(dataset=self.name, before=checked_date("--before", before))
+        self._record()
+        return self._change(change, stall_timeout, on_status)
+
+    def delete(self) -> None:
+        """Removes it from every node, also from those that return later. Jobs that read it go on."""
+        self._run(delete_dataset(self._control, self.name))
+
+    def show(self) -> DatasetFacts:
+        record, state = self._run(dataset_state(self._control, self.name))
+        assert record.schema
+        days = {date_of(day): rows for day, rows in sorted(record.rows_by_day.items()) if rows}
+        days = days if record.schema.dated_mode else {}
+        return DatasetFacts(
+            **msgspec.structs.asdict(state),
+            dates=(min(days), max(days)) if days else (),
+            bytes=state.copies.bytes,
+            columns=tuple("+".join(mode.sources) for mode in record.schema.modes),
+            value=record.schema.value,
+            key=tuple(column.source for column in record.schema.key),
+            dropped_before=record.before,
+            erased_in=record.erased_in or None,
+            rows_by_day={str(day): rows for day, rows in days.items()},
+        )
+
+    def _record(self) -> DatasetRecord:
+        """Raises InputError if there is no such dataset."""
+        return self._run(dataset_record(self._control, self.name))
+
+    def _spec(self, change: Change, options: InputOptions) -> Spec:
+        return Spec(inputs=(), options=options, settings=Settings(rank=1), change=change)
+
+    def _change(self, change: Change, stall_timeout: float, on_status: OnStatus | None) -> Changed:
+        job = self._submit(self._spec(change, InputOptions.for_new_job({})), False, stall_timeout)
+        return _outcome(job, stall_timeout, on_status)
+
+
+def _outcome(job: Job, stall_timeout: float, on_status: OnStatus | None) -> Changed:
+    status = job.wait(stall_timeout=stall_timeout, on_status=on_status)
+    return Changed(job=job.id, **status.changed)

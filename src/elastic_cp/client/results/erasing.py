@@ -1,0 +1,101 @@
+"""Finds people's labels in an exported result, and removes them with their rows."""
+
+import shutil
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from msgspec.structs import replace
+
+from elastic_cp import resources
+from elastic_cp.client.results.factor import damage_named
+from elastic_cp.client.results.folder import ResultFolder, previous_file
+from elastic_cp.client.results.staging import staged
+from elastic_cp.client.results.summary import Summary
+from elastic_cp.client.results.synced import written
+from elastic_cp.client.scratch import DRAFT
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.arrays import as_arrow, text_array
+from elastic_cp.tensor.factor_files import GROUP_ROWS, LABEL
+from elastic_cp.tensor.input.columns import listed_dates, selection
+from elastic_cp.tensor.input.columns.cells import BadCell
+from elastic_cp.tensor.source import Mode
+
+
+class Erasure:
+    """Making one reads the labels of the listed modes, and changes nothing."""
+
+    def __init__(self, result: ResultFolder, lists: Mapping[str, Sequence[str]]) -> None:
+        self._result, self._options = result, result.summary.reading()
+        self._hashes = {name.lower(): listed_dates.packed(labels) for name, labels in lists.items()}
+        self._rows: dict[Path, np.ndarray] = {}
+        self.held: dict[str, int] = {}
+        """By mode, how many of the labels have rows."""
+        for mode in (mode for mode in result.exported_modes if mode.lower() in self._hashes):
+            with resources.thread_pool() as pool:
+                paths = self._files(mode)
+                self._rows |= zip(paths, pool.map(self._rows_in, paths, [mode] * len(paths)), strict=True)
+            if count := sum(len(self._rows[path]) for path in result.files(mode)):
+                self.held[mode] = count
+        self._summary = self._erased(result.summary)
+
+    @property
+    def is_needed(self) -> bool:
+        return self._summary != self._result.summary or any(map(len, self._rows.values()))
+
+    def carry_out(self) -> None:
+        """Replaces the result in one step. Its report goes, since that may show any label."""
+        result = self._result
+        for mode in (mode for mode, size in zip(result.modes, self._summary.shape, strict=True) if not size):
+            raise InputError(f"{result.location} has no other {mode}; delete the whole result")
+        with staged(result.location, overwrite=True) as staging, resources.thread_pool() as pool:
+            paths = [path for mode in result.exported_modes for path in self._files(mode)]
+            copies = (staging / DRAFT / path.relative_to(result.path) for path in paths)
+            list(pool.map(self._copy, paths, copies))
+            result.check_unchanged()
+            self._summary.write(staging / DRAFT)
+
+    def _files(self, mode: str) -> list[Path]:
+        return [*self._result.files(mode), *filter(Path.exists, [previous_file(self._result.path, mode)])]
+
+    def _rows_in(self, path: Path, mode: str) -> np.ndarray:
+        with damage_named(path):
+            labels = pq.ParquetFile(path).read([LABEL])[LABEL].combine_chunks()
+        return np.flatnonzero(self._are_listed(mode, labels))
+
+    def _are_listed(self, name: str, labels: pa.Array) -> np.ndarray:
+        if (hashes := self._hashes.get(name.lower())) is None or not len(labels):
+            return np.zeros(len(labels), np.bool_)
+        labels = labels.cast(pa.int64() if pa.types.is_signed_integer(labels.type) else pa.string())
+        mode = Mode(name=name, kind="text", label_type="string")
+        try:
+            return selection.listed("--labels", mode, hashes, labels, self._options)
+        except BadCell as bad:
+            raise InputError(f"{self._result.location}, mode {name!r}: {bad}") from None
+
+    def _erased(self, summary: Summary) -> Summary:
+        """A `--where` that names such a label keeps only its hashes, as one of a list does."""
+        options = dict(summary.options)
+        for at, own in enumerate(self._options.where):
+            if self._are_listed(own.name, text_array(own.labels)).any():
+                options["where"] = filters = list(options["where"])
+                filters[at] = filters[at] | {"labels": []}
+        erased = {mode: count + summary.erased_labels.get(mode, 0) for mode, count in self.held.items()}
+        shape = [
+            size - self.held.get(mode, 0) for mode, size in zip(summary.modes, summary.shape, strict=True)
+        ]
+        return replace(summary, options=options, shape=shape, erased_labels=summary.erased_labels | erased)
+
+    def _copy(self, original: Path, copy: Path) -> None:
+        copy.parent.mkdir(parents=True, exist_ok=True)
+        if not len(rows := self._rows.get(original, ())):
+            with original.open("rb") as source, written(copy) as file:
+                shutil.copyfileobj(source, file)
+            return
+        with damage_named(original):
+            table = pq.ParquetFile(original).read()
+        if len(kept := np.delete(np.arange(len(table)), rows)):
+            with written(copy) as file:
+                pq.write_table(table.take(as_arrow(kept)), file, GROUP_ROWS, compression="zstd")
