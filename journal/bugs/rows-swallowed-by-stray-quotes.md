@@ -1,6 +1,6 @@
 # Two stray quotes swallowed every row between them
 
-Status: fixed, by `--multiline`. The rules before "Asking instead" are deleted.
+Status: fixed, by `--multiline` and `--trust-quotes`. The rules before "Asking instead" are deleted.
 Cases: input-1
 
 Found by independent testing of the readers (model-run). Two ditto marks, two remarks that began with a quote, or Spark's `"gate 36\""`, in a column that was not even a mode: 1,500 of 4,000 taps were fitted, with no row dropped.
@@ -67,3 +67,10 @@ Nothing looks at letters, digits or other cells, and there is no threshold. It a
 | `read_once_told`, in three files | Sound: both the refusal and the rows are asserted |
 | `multiline=True` in `test_reading_text.py` and `test_folders.py` | Sound, but needless for coordinates, where it is removed |
 | The adapted script of input-13 | Sound: it differs by that one word |
+
+## Two facts, two words
+
+`--multiline` said that cells may hold line breaks, and was taken to say also that no quote is stray. So `"gate open` above `36"` still lost the rows between them in silence.
+Judging by the widths alone, which was not taken above, lacked only a word to overrule it. Now a cell whose every line is as wide as a row is refused until `--trust-quotes`. Ditto marks are refused even then.
+
+`test_rows_between_two_stray_quotes_are_not_swallowed` now runs with `--multiline` too. Three valid cells of the tests, and the random tables of `test_reading_text.py`, have such widths, and are read once told.

@@ -1,6 +1,7 @@
 """No row vanishes into a quote, a stretch of zeros or a skipped part, and no header becomes a row."""
 
 import random
+from functools import partial
 
 import pytest
 
@@ -11,10 +12,14 @@ from .reading_support import cut_finely, read, write
 HEADER = ("card", "station", "remark", "fare")
 
 
-def read_once_told(path, **options):
+def read_once_told(path, *, as_wide_as_rows=False, **options):
     with pytest.raises(InputError, match="say --multiline"):
         read(path, **options)
-    return read(path, multiline=True, **options)
+    if not as_wide_as_rows:
+        return read(path, multiline=True, **options)
+    with pytest.raises(InputError, match="with --trust-quotes"):
+        read(path, multiline=True, **options)
+    return read(path, trust_quotes=True, **options)
 
 
 def remarks(cells, sep=",", end="\n", rows=400):
@@ -36,8 +41,9 @@ def remarks(cells, sep=",", end="\n", rows=400):
 )
 def test_rows_between_two_stray_quotes_are_not_swallowed(tmp_path, sep, first, second, later, end):
     path = write(tmp_path / "taps.csv", remarks({150: first, later: second}, sep, end))
-    with pytest.raises(InputError, match=r"taps.csv, line 152: .*quote"):
-        read(path, modes=["card", "station"])
+    for multiline in (False, True):
+        with pytest.raises(InputError, match=r"taps.csv, line 152: .*quote"):
+            read(path, modes=["card", "station"], multiline=multiline)
 
 
 def test_a_quote_that_is_closed_within_a_cell_is_stray_even_with_multiline(tmp_path):
@@ -61,7 +67,7 @@ def test_without_multiline_each_line_is_a_row_or_the_file_is_refused(tmp_path, m
 
 
 @pytest.mark.parametrize("seed", range(80))
-def test_ditto_marks_swallow_no_rows_even_with_multiline(tmp_path, monkeypatch, seed):
+def test_ditto_marks_swallow_no_rows_even_if_quotes_are_trusted(tmp_path, monkeypatch, seed):
     rng = random.Random(seed)
     if seed % 2:
         cut_finely(monkeypatch)
@@ -73,7 +79,7 @@ def test_ditto_marks_swallow_no_rows_even_with_multiline(tmp_path, monkeypatch, 
         rows[row] = ['"' if column in columns else "7" for column in range(5)]
     path = write(tmp_path / "taps.csv", end.join(map(sep.join, [names, *rows])))
     with pytest.raises(InputError, match=r"line [12]\d\d: .*(quote|ragged)"):
-        read(path, modes=["a", "b"], multiline=True, drop_incomplete=True, count_rows=True)
+        read(path, modes=["a", "b"], trust_quotes=True, drop_incomplete=True, count_rows=True)
 
 
 @pytest.mark.parametrize("lines", [2, 3, 6])
@@ -105,7 +111,8 @@ def test_a_stray_quote_in_the_header_swallows_no_rows(tmp_path):
 def test_quotes_that_swallow_nothing_are_read(tmp_path, monkeypatch, cell):
     cut_finely(monkeypatch)
     path = write(tmp_path / "taps.csv", remarks(dict.fromkeys(range(3, 400, 5), cell)))
-    rows = (read_once_told if "\n" in cell else read)(path, modes=["card", "station"]).rows
+    told = partial(read_once_told, as_wide_as_rows="Leeds" in cell)
+    rows = (told if "\n" in cell else read)(path, modes=["card", "station"]).rows
     assert [row[0] for row in rows] == list(map(str, range(400)))
 
 

@@ -67,7 +67,8 @@ ROWS = "".join(f"{n},Stop {n % 7},2025-03-10 08:{n:02},ok\n" for n in range(50))
     ],
 )
 def test_prose_of_two_lines_is_read_though_it_has_as_many_commas_as_a_row(tmp_path, text):
-    assert len(read_once_told(write(tmp_path / "a.csv", text), modes=["card", "stop"]).rows) == 50
+    path, is_in_heading = write(tmp_path / "a.csv", text), "Refund" not in text
+    assert len(read_once_told(path, as_wide_as_rows=is_in_heading, modes=["card", "stop"]).rows) == 50
 
 
 @pytest.mark.parametrize("lost", [0, 1, 20])

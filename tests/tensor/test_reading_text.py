@@ -134,12 +134,12 @@ def random_table(seed):
 def test_pieces_hold_every_row_once_and_errors_find_their_line(tmp_path, monkeypatch, seed, name):
     cut_finely(monkeypatch)
     text, rows, starts = random_table(seed)
-    result = read(write(tmp_path / name, text), multiline=True)
+    result = read(write(tmp_path / name, text), trust_quotes=True)
     assert result.rows == rows
     assert result.pieces > 3 or name.endswith(".gz")
     bad = random.Random(seed).randrange(len(rows))
     with pytest.raises(InputError, match=f"line {starts[bad]:,}, column 'count'"):
-        read(write(tmp_path / name, text.replace(str(1000 + bad), "-1")), multiline=True)
+        read(write(tmp_path / name, text.replace(str(1000 + bad), "-1")), trust_quotes=True)
 
 
 def test_stray_quotes_do_not_confuse_the_pieces(tmp_path, monkeypatch):

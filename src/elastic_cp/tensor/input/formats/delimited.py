@@ -64,7 +64,8 @@ class DelimitedTable(Table):
         super().__init__(text.path)
         self._text, self._plain_quotes = text, options.first_edition
         self._wary, self._multiline = options.reader_edition >= 5, options.multiline
-        self._checks_quotes = self._wary or not self._multiline
+        self._checks_quotes = self._wary or not (self._multiline and options.trust_quotes)
+        self._trusts_quotes = options.trust_quotes
         self.types, self.rows, self.pieces = {}, 0, 1
         lines = list(islice(text.first_lines(), 3 * _LINES_LOOKED_AT))
         self._delimiter, header = self._find_header([line for line, _ in lines])
@@ -187,8 +188,11 @@ class DelimitedTable(Table):
                 is_closed = block.count(b'"', line) > 1
                 cause = _SWALLOWS if is_closed else _NOT_CLOSED
                 raise self._text.error(offset + line, 0, f"{cause}. {_SAY_MULTILINE}")
-        elif (at := quotes.stray_quote(block, self._delimiter, len(self._names))) is not None:
-            raise self._text.error(offset + at, 0, f"{_SWALLOWS}. If those lines are one cell, use Parquet")
+            return
+        at = quotes.stray_quote(block, self._delimiter, len(self._names), is_trusted=self._trusts_quotes)
+        if at is not None:
+            advice = "use Parquet" if self._trusts_quotes else "fit with --trust-quotes, or use Parquet"
+            raise self._text.error(offset + at, 0, f"{_SWALLOWS}. If those lines are one cell, {advice}")
 
     def _usual_quotes(self, offset: int, block: bytes) -> bytes:
         """Without the spaces before opening quotes, which Arrow would take for the start of a bare cell."""
