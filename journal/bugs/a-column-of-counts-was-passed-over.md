@@ -11,9 +11,16 @@ Numbers that are left over are asked about, unless they number the rows or descr
 
 **What failed.** Looking for a grouping in every file raised the description of a file of raw taps from 89 to 134 ms. A fitted column of exact times shows single events, so only names count there: 90 ms.
 
-**The limit.** Counts under an unknown name are passed over beside exact times, in a table of a few dozen rows, in one that repeats cells, and in a sparse one unless most are 1. The progress line says that each row counts 1.
-
 **Test.** `tests/tensor/test_counts.py`, in both directions.
 
 **Independent testing** (model-run) put 13 kinds of unfitted numbers beside 300 and 20,000 single events. Only `passenger_count` was asked about, and, in 300 rows without times, a column that was mostly 1.
-`TapCount` and `numTaps` were passed over in a sparse table, so names are now cut at their capitals. Counts that are named like a time or an id, as `per_day` and `no`, are still passed over.
+`TapCount` and `numTaps` were passed over in a sparse table, so names are now cut at their capitals.
+
+## Small and sparse tables
+
+The rule of mostly ones missed `anzahl` in 30 rows, and counts of hundreds in a sparse table. There `card,stop,hour,anzahl` and `card,stop,hour,fare` differ only in a name, and a list of names for counts fails toward a wrong fit.
+So the list is turned round, as [for private labels](../private-until-named.md): any whole numbers that are left over are asked about, unless they are named like a label or a price. The rule of ones is deleted.
+
+- **Its price** is one question for a label under another name, such as `tag` for the day. One test had that, and now has `fare`.
+- **Not taken:** believing a column with zeros in a sparse table. Boardings by trip and stop are just that.
+- **The limit.** Exact times, or rows that repeat, show single events, and then only a name such as `boardings` is asked about. Asking about every number there would stop nearly every raw feed. Nor is a column asked about that is named as an id or a time.

@@ -56,6 +56,19 @@ def test_so_are_those_of_a_sparse_table(saved):
         read(saved(table), modes=["card", "stop", "stunde"])
 
 
+@pytest.mark.parametrize("name", ["anzahl", "y", "per_day", "Voyageurs"])
+@pytest.mark.parametrize(
+    ("rows", "least", "most"), [(5, 2, 900), (30, 0, 9), (500, 1, 40), (500, 100, 10**6)]
+)
+def test_so_are_those_of_a_small_or_sparse_table_whatever_their_sizes(saved, name, rows, least, most):
+    table, modes = taps(1, rows, 10**6), ["card", "stop", "stunde"]
+    path = saved(table[modes].assign(**{name: np.random.default_rng(0).integers(least, most, rows)}))
+    with pytest.raises(InputError, match=f"--value {name}"):
+        read(path, modes=modes)
+    assert len(read(path, modes=modes, count_rows=True).rows) == rows
+    assert len(read(saved(table[[*modes, "zone", "fare", "transaction"]]), modes=modes).rows) == rows
+
+
 @pytest.mark.parametrize("name", ["boardings", "TapCount", "numTaps"])
 def test_so_are_counts_at_single_events_if_they_are_named_so(saved, name):
     table, modes = taps(2), ["stop", "time:hour"]
@@ -86,6 +99,6 @@ ODD = [
 
 @pytest.mark.parametrize("column", ODD, ids=lambda column: str(column.type))
 def test_an_unfitted_column_of_any_type_stops_nobody(tmp_path, column):
-    table = taps(3, 240, 10**6)[["card", "stop", "tag"]].to_dict("list") | {"odd": column, "total": column}
+    table = taps(3, 240, 10**6)[["card", "stop", "fare"]].to_dict("list") | {"odd": column, "total": column}
     save(tmp_path / "line=7/a.parquet", table)
     assert len(read(tmp_path, modes=["card", "stop"]).rows) == 240

@@ -1,7 +1,7 @@
 """Asks about a column that may hold counts, before each row is counted as 1.
 
-A column is asked about for its name, or because the table is grouped by other columns: no two rows agree
-in those, although many single events would. As with the other doubts, the answer is the user's.
+A column is asked about for its name, or because the table may be grouped by other columns: it has no exact
+times, and no two rows agree in those columns. As with the other doubts, the answer is the user's.
 """
 
 import math
@@ -15,15 +15,22 @@ import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import is_text
 from elastic_cp.tensor.input.columns import samples
-from elastic_cp.tensor.input.columns.doubts import Sample, holds_clock_times
+from elastic_cp.tensor.input.columns.doubts import INDEX_NAME, Sample, holds_clock_times
+from elastic_cp.tensor.input.formats.delimited import is_unnamed
 from elastic_cp.tensor.input.formats.table import Table
 from elastic_cp.tensor.source import InputOptions
 
 _ID_NAME = re.compile(r"(?i)(.*[^a-z])?(id|code|key|no|nr|mode\d)")
+_RATE_NAME = re.compile(r"(?i)(.*[^a-z])?per[^a-z].+")
 _TIME_NAME = re.compile(r"(?i)(.*[^a-z])?(year|month|week|day|hour|minute)")
 _COUNT_NAME = re.compile(
     r"(?i)0|n|len|size|(n|num|number)[_ ].+|(.*[^a-z])?(counts?|count_star|cnt|sum|total|freq|frequency|qty"
     r"|quantity|ridership|riders|rides|trips|taps|entries|exits|boardings|passengers|volume)([^a-z].*)?"
+)
+_LABEL_OR_PRICE_NAME = re.compile(
+    r"(?i)(.*[^a-z])?(id|card|rider|user|customer|item|station|stop|origin|destination|route|line|zone|gate"
+    r"|platform|direction|device|validator|vehicle|bus|bike|operator|product|type|class|category|status|mode"
+    r"|transaction|txn|seq|sequence|index|zip|date|time|timestamp|weekday|slot|age|fare|price|amount|cents)\d*"
 )
 _NUMBER = r"[-+]?[0-9]+([,.' ][0-9]{3})*([.,][0-9]+)?([eE][-+]?[0-9]+)?"
 _WHOLE_NUMBER = r"[0-9]+([,.' ][0-9]{3})*([.,]0+)?|[0-9.]+[eE]\+?[0-9]+"
@@ -65,16 +72,20 @@ def among_unfitted(table: Table, fitted: list[str], sample: Sample, options: Inp
         are_ones = samples.all_match(texts[name], "1") and samples.is_constant(table, name, own[name])
         if samples.all_match(texts[name], _WHOLE_NUMBER) and not are_ones:
             yield f"{_question(name)} to count each row as 1"
-    if not is_timed and (numbers := [name for name in numbers if not _TIME_NAME.fullmatch(name)]):
+    numbers = [name for name in numbers if _RATE_NAME.fullmatch(name) or not _TIME_NAME.fullmatch(name)]
+    if not is_timed and numbers:
         others = [name for name in unfitted if name not in numbers]
-        for name in _measures(fitted, others, numbers, _first_rows(table, list(kinds), sample)):
+        for name in _measures(fitted, others, numbers, _first_rows(table, list(kinds), sample), texts):
             yield f"{_question(name)} to count each row as 1"
 
 
 def _is_named_a_count(name: str) -> bool:
+    return bool(_COUNT_NAME.fullmatch(_in_words(name))) and not _ID_NAME.fullmatch(_in_words(name))
+
+
+def _in_words(name: str) -> str:
     """`TapCount` is read as `Tap_Count`."""
-    words = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name)
-    return bool(_COUNT_NAME.fullmatch(words)) and not _ID_NAME.fullmatch(words)
+    return re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name)
 
 
 def _question(name: str) -> str:
@@ -84,7 +95,9 @@ def _question(name: str) -> str:
     )
 
 
-def _measures(fitted: list[str], others: list[str], numbers: list[str], sample: Sample) -> list[str]:
+def _measures(
+    fitted: list[str], others: list[str], numbers: list[str], sample: Sample, texts: Sample
+) -> list[str]:
     """Those of `numbers` that are left once the rows are told apart, and that describe no single label."""
     codes = {name: samples.codes(cells) for name, cells in sample.items()}
     grouping: dict[str, np.ndarray] = {}
@@ -102,9 +115,20 @@ def _measures(fitted: list[str], others: list[str], numbers: list[str], sample: 
         return []
     if _are_grouped(list(grouping.values())):
         return left
-    # In a sparse table chance repeats no row either. Its counts are mostly 1, and it has no exact times.
-    is_timed = any(map(_holds_exact_times, sample.values()))
-    return [name for name in left if not is_timed and _falls_from_one(sample[name])]
+    if any(map(_holds_exact_times, sample.values())):
+        return []
+    # In a small or sparse table chance repeats no row either, so only a name can rule counts out.
+    return [
+        name
+        for name in left
+        if samples.all_match(texts[name], _WHOLE_NUMBER)
+        and codes[name].any()
+        and not (_LABEL_OR_PRICE_NAME.fullmatch(_in_words(name)) or _is_an_index(name, sample[name]))
+    ]
+
+
+def _is_an_index(name: str, cells: pa.Array) -> bool:
+    return bool(INDEX_NAME.fullmatch(name)) or is_unnamed(name) or samples.counts_rows(cells.drop_null(), 1)
 
 
 def _describes(codes: np.ndarray, labels: np.ndarray) -> bool:
@@ -129,12 +153,6 @@ def _holds_exact_times(cells: pa.Array) -> bool:
     some = samples.thinned(cells)
     some = some.view(pa.timestamp(some.type.unit)) if pa.types.is_timestamp(some.type) else some
     return not samples.all_match(some.cast(pa.string()), r"[^:]*(:[0-9][05](:00([.,]0+)?)?([^:.,0-9].*)?)?")
-
-
-def _falls_from_one(cells: pa.Array) -> bool:
-    texts = cells[: samples.ROWS_COMPARED].cast(pa.string()).to_pylist()
-    zeros, ones, twos, threes = (texts.count(str(n)) + texts.count(f"{n}.0") for n in range(4))
-    return not zeros and ones > max(2 * twos, len(texts) / 2) and twos > threes > 0
 
 
 def _is_serial(cells: pa.Array, files: int) -> bool:
