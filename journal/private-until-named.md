@@ -71,3 +71,7 @@ Is there a rule without patterns for analyst-3 and analyst-19? We found none tha
 Under these losses components multiply, so no one of them is the staff's. At rank 5, three staff had 61% and 60% of two components under `poisson-log`. Under `bernoulli-logit` they had 42% of one, which passed as 16 equal cards, and whose largest station was the depot.
 A lower threshold would mend nothing, since the components that are left mean something else without the others. So `strip` now refuses such a result if it has riders, until `--all-components`.
 `--public card --omit-mode card` would have needed no new option, but the copy records that name, and its warm starts would show the cards.
+
+## A limit, and no bug
+
+That a mode named `station`, `stop`, `route`, `line` or `fare` is shown whatever it holds is the rule itself: the name is the declaration, and `--hide-mode` withdraws it. The table above is the attempt to do better.
