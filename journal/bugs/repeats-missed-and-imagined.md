@@ -26,4 +26,13 @@ The Bay Area's bike trips were read in 52 of 54 cuts and choices of columns.
 
 - The two refused cuts dealt the rows out in turn, without the bike's number, so that companions always fell in neighbouring files. `--allow-overlap` reads them.
 - Without an id, repeats within a file excuse those between files: 2% within and 1% between passed.
-- The sample is by cell. With no fitted time and few cells it may be empty, or far more than a million rows: by calculation, 400 cells of three billion rows are all missed 7 times in 8.
+
+## Crowded cells
+
+The sample took whole cells, so with no fitted time it could be empty: by calculation, 400 cells of three billion rows were all missed 7 times in 8.
+
+Choosing by the whole row would not do, since a column of export times or of line numbers must not part equal rows, and only whole files show which those are. Tables of counts also need whole cells.
+So a piece whose batch has ten rows for each cell now stops there, and names the columns that tell its rows apart. All pieces are then sampled by those too. Equal rows travel once, with their count,
+and the share is reckoned from the distinct rows, so a table with no other column is compared whole. `inspect` and `anomalies` have the files of such a batch compared, whatever their own sample holds.
+
+The expected failure still failed after that: its sample of 33 rows cannot hold the 26 shared ones that proof takes. The second sample of a pair is now four times the first, and the test passes unchanged.

@@ -101,7 +101,6 @@ def test_exports_that_number_their_rows_are_not_set_apart_by_that(tmp_path, firs
         look(tmp_path, modes=TIMED, since=since)
 
 
-@pytest.mark.xfail(strict=True, reason="the sample takes whole cells, and may miss all of a few")
 def test_an_overlap_is_found_in_a_large_input_with_few_cells(tmp_path, monkeypatch):
     monkeypatch.setattr(counts, "SAMPLED_ROWS", 33)  # The share that three billion rows get.
     table = taps(100_000)
@@ -109,3 +108,34 @@ def test_an_overlap_is_found_in_a_large_input_with_few_cells(tmp_path, monkeypat
     save(tmp_path, [table[:75_000], table[25_000:]])
     with pytest.raises(InputError, match=TWICE):
         look(tmp_path, modes=["station", "fare"])
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("other", ["time", "card", "serial"])
+def test_crowded_cells_are_sampled_by_any_column_that_tells_rows_apart(tmp_path, monkeypatch, other, seed):
+    monkeypatch.setattr(counts, "SAMPLED_ROWS", 2000)
+    table = taps(60_000 + seed)[:60_000]
+    table = table.set_column(0, "card", [np.random.default_rng(seed).integers(10**5, size=60_000)])
+    table = table.set_column(1, "station", [table["station"].to_numpy() + 1 + 7 * seed])
+    table = table.append_column("serial", [np.arange(60_000)]).select(["station", "fare", other])
+
+    def exports(*starts):
+        parts = [table[at:][:20_000].append_column("line", [np.arange(20_000)]) for at in starts]
+        return [own.append_column("export", [[at] * 20_000]) for at, own in enumerate(parts)]
+
+    save(tmp_path, exports(0, 20_000, 40_000))
+    assert look(tmp_path, modes=["station", "fare"]) == 60_000
+    save(tmp_path, exports(0, 20_000, 37_000))
+    with pytest.raises(InputError, match=r"01\.parquet and .*02\.parquet share rows"):
+        look(tmp_path, modes=["station", "fare"])
+
+
+def test_crowded_cells_without_other_columns_are_all_counted(tmp_path, monkeypatch):
+    monkeypatch.setattr(counts, "SAMPLED_ROWS", 300)
+    table = taps(100_000)
+    table = pa.table({"card": 1 + table["card"].to_numpy() % 10, "station": table["station"]})
+    save(tmp_path, cut(table, 3))
+    assert look(tmp_path) == 100_000
+    save(tmp_path, [*cut(table, 3), cut(table, 3)[1].sort_by("card")])
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path)

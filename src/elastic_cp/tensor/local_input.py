@@ -11,7 +11,7 @@ from elastic_cp.tensor.input.reading import FirstBad, Piece
 from elastic_cp.tensor.repeats import superseded, verdict
 from elastic_cp.tensor.repeats.counts import CellSample, share_of
 from elastic_cp.tensor.repeats.superseded import Superseded
-from elastic_cp.tensor.repeats.whole_rows import RowSample, sample_of
+from elastic_cp.tensor.repeats.whole_rows import Order, RowSample, sample_of
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import Placed, of_piece, of_run
 from elastic_cp.tensor.scatter.row_format import RowFormat
@@ -50,10 +50,10 @@ class LocalInput:
     def refuse_repeats(self) -> None:
         schema, options = self._schema, self._options
 
-        def sample(order: verdict.Order) -> tuple[verdict.Order, RowSample]:
+        def sample(order: Order) -> tuple[Order, RowSample]:
             file = self.files[order.file]
             batches = reading.read_piece(file, order.piece, schema, options, self._first_bad, schema.others)
-            return order, sample_of(batches, schema, order.share, seeks_ids=order.seeks_ids)
+            return order, sample_of(batches, schema, order)
 
         equals = CellSample.union(self._samples).equals(share_of(self._rows))
         orders = verdict.orders(self.files, equals, schema, options)

@@ -84,9 +84,7 @@ class Reader(WatchedReads):
                     read = reading.read_piece(
                         file, order.piece, schema, request.options, _any_value, schema.others
                     )
-                    yield sample_of(
-                        _in_steps(read, source, on_step), schema, order.share, seeks_ids=order.seeks_ids
-                    )
+                    yield sample_of(_in_steps(read, source, on_step), schema, order)
 
         sources = list({source.name: source for source, _ in request.orders}.values())
         self.refuse_if_hung(sources)

@@ -6,8 +6,7 @@ from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.load.post import grouped
-from elastic_cp.tensor.repeats.verdict import Order
-from elastic_cp.tensor.repeats.whole_rows import RowSample
+from elastic_cp.tensor.repeats.whole_rows import Order, RowSample
 from elastic_cp.tensor.source import InputOptions, Schema
 
 

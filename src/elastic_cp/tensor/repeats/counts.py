@@ -15,6 +15,8 @@ from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.source import Batch, Schema
 
 SAMPLED_ROWS = 1_000_000
+ROWS_IN_A_CROWD = 10
+"""Where a batch has so many rows for each of its cells, a sample of whole cells may miss them all."""
 
 
 class Equals(msgspec.Struct, frozen=True, eq=False):
@@ -45,7 +47,15 @@ class CellSample(msgspec.Struct, frozen=True, eq=False):
 
     @staticmethod
     def of(placed: Placed, schema: Schema, share: float) -> "CellSample":
-        at, hashes = sampled(placed.batch, schema, share)
+        hashes = fitted_hashes(placed.batch, schema)
+        at = sampled(hashes, share)
+        if is_crowded(hashes, at, share):
+            # Such rows stand as one cell, which has their files compared whatever the sample holds.
+            at = at[np.unique(hashes[at], return_index=True)[1]]
+            crowd = np.arange(0, len(hashes), min(len(hashes) // 2, round(1 / share)))
+            at, hashes = np.append(at, crowd), np.append(hashes[at], np.zeros(len(crowd), np.uint64))
+        else:
+            hashes = hashes[at]
         if isinstance(placed.file, int):
             return CellSample(hashes, np.full(len(at), placed.file, np.int32))
         return CellSample(
@@ -71,16 +81,30 @@ def share_of(rows: int) -> float:
     return min(1.0, SAMPLED_ROWS / max(rows, 1))
 
 
-def sampled(batch: Batch, schema: Schema, share: float) -> tuple[Array, Array]:
-    """Which of the kept rows are in the sample, and their hashes. Equal rows are in it or not together."""
+def sampled(hashes: Array, share: float) -> Array:
+    """Which rows are in the sample. Equal rows are in it or not together."""
+    return np.flatnonzero(hashes <= min(int(share * 2**64), 2**64 - 1))
+
+
+def is_crowded(hashes: Array, at: Array, share: float) -> bool:
+    """`at` is the sample. If that has cells enough, the batch's own need no counting."""
+    fewest = len(hashes) / ROWS_IN_A_CROWD
+    is_thin = count_distinct(hashes[at]) < max(fewest * share, ROWS_IN_A_CROWD)
+    return share < 1 and is_thin and count_distinct(hashes) < fewest
+
+
+def count_distinct(hashes: Array) -> int:
+    return int(np.count_nonzero(np.diff(np.sort(hashes)))) + bool(len(hashes))
+
+
+def fitted_hashes(batch: Batch, schema: Schema) -> Array:
+    """Of the kept rows' labels, and their times to the second."""
     if not len(batch.values):
-        return np.empty(0, np.intp), np.empty(0, np.uint64)
+        return np.empty(0, np.uint64)
     columns = {
         "+".join(mode.sources).lower() if mode.time_part else f":{mode.name.lower()}": (
             as_arrow(batch.seconds[mode.name]) if mode.time_part else labels
         )
         for mode, labels in zip(schema.modes, batch.labels, strict=True)
     }
-    hashes = row_hashes([columns[name] for name in sorted(columns)])
-    at = np.flatnonzero(hashes <= min(int(share * 2**64), 2**64 - 1))
-    return at, hashes[at]
+    return row_hashes([columns[name] for name in sorted(columns)])

@@ -6,6 +6,7 @@ Rules:
   So is one that numbers each file's rows.
 - Two files are refused if they share more rows than the repeats within each explain. So are one and the rest.
 - If the sample is too thin to judge two files, they are sampled again by themselves.
+- If rows crowd into few cells, all are sampled again, by the other columns that tell them apart.
 - Cells may recur in tables of counts. So with a value, nearly all cells that both have must agree in it.
 - Where a column would be unique but for the repeats, they need no such proof, and one file is refused too.
 """
@@ -13,15 +14,15 @@ Rules:
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from typing import NamedTuple, NoReturn
+from typing import NoReturn
 
 import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labels import offsets_of
-from elastic_cp.tensor.repeats.counts import Equals, share_of
-from elastic_cp.tensor.repeats.whole_rows import NEARLY_UNIQUE, RowSample, count_distinct
+from elastic_cp.tensor.repeats.counts import Equals, count_distinct, share_of
+from elastic_cp.tensor.repeats.whole_rows import NEARLY_UNIQUE, Order, RowSample, Spread
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 
 SUSPECT_SHARE = 0.001
@@ -35,20 +36,13 @@ MOST_MEETINGS = 1_000_000
 """Of two files in one row, by which those pairs are chosen."""
 LEAST_GAIN = 2
 """Two files are sampled again only if so many times more of their rows are taken."""
+SAMPLES_OF_A_PAIR = 4
+"""The size of that sample, as a multiple of the first."""
 
 _ADVICE = (
     "Name the columns that identify a row with --key{key}, and the last of each key counts; "
     "or say --allow-overlap if every row is to count"
 )
-
-
-class Order(NamedTuple):
-    """A piece to sample."""
-
-    file: int
-    piece: int
-    share: float
-    seeks_ids: bool
 
 
 def is_needed(schema: Schema, options: InputOptions) -> bool:
@@ -80,10 +74,12 @@ def orders(files: Sequence[InputFile], equals: Equals, schema: Schema, options: 
 def refuse_repeats(
     files: Sequence[InputFile], found: Sequence[tuple[Order, RowSample]], schema: Schema
 ) -> list[Order]:
-    """Returns what to sample for another call, if a larger share of two files may decide."""
+    """Returns what to sample for another call, if these samples cannot decide."""
     pieces = defaultdict(list)
     for order, sample in found:
         pieces[0 if schema.is_one_table else order.file].append(sample)
+    if any(sample.wanted for _, sample in found):
+        return _spread_out(files, found, [RowSample.union(own) for own in pieces.values()])
     by_file = {at: sample for at in sorted(pieces) if len((sample := RowSample.union(pieces[at])).rows)}
     if not by_file:
         return []
@@ -93,7 +89,6 @@ def refuse_repeats(
     numbering = set.intersection(*(set(own.row_numbers()) for own in by_file.values()))
     ids = tuple(name for name in ids or () if name not in numbering or len(by_file) == 1)
     samples = [sample.without(constant, numbering) for sample in by_file.values()]
-    rows = [sample.with_values() for sample in samples]
     advice = _ADVICE.format(key=f", as in --key {ids[0]} if that is unique through all files" if ids else "")
 
     def refuse(one: str, other: str, share: float, apart: Sequence[str] = ()) -> NoReturn:
@@ -103,32 +98,51 @@ def refuse_repeats(
             f"which would count twice.{but} {advice}"
         )
 
-    distinct, numbers, excesses = [np.unique(own) for own in rows], list(by_file), {}
+    distinct, numbers, excesses = [np.unique(own.with_values()) for own in samples], list(by_file), {}
     for one, other in _likest_pairs(distinct):
         a, b = samples[one], samples[other]
         share, excesses[numbers[one], numbers[other]] = _copied(a, b, schema, bool(ids))
         if share:
             apart = sorted(name for name in constant if a.constants[name] != b.constants[name])
             refuse(paths[one], paths[other], share, apart)
-    if len(rows) > 2 and excesses and (schema.dated_mode or samples[0].times):
+    if len(samples) > 2 and excesses and (schema.dated_mode or samples[0].times):
         one = _most_shared(distinct)
         rest = RowSample.union([*samples[:one], *samples[one + 1 :]])
-        is_like_one_file = count_distinct(rest.rows) >= NEARLY_UNIQUE * len(rest.rows)
+        is_like_one_file = count_distinct(rest.rows) >= NEARLY_UNIQUE * rest.size
         if is_like_one_file and (share := _copied(samples[one], rest, schema, bool(ids))[0]):
             refuse(paths[one], "the other files", share)
-    for path, own, once in zip(paths, rows, distinct, strict=True) if ids else ():
-        if (share := 1 - len(once) / len(own)) > SUSPECT_SHARE:
+    for path, own, once in zip(paths, samples, distinct, strict=True) if ids else ():
+        if (share := 1 - len(once) / own.size) > SUSPECT_SHARE:
             raise InputError(
                 f"{path}: {_percent(share)} of its rows repeat another in every column, "
                 f"and would count twice. {advice}"
             )
-    return _closer_look(files, excesses, found[0][0].share)
+    return _closer_look(files, excesses, found[0][0])
+
+
+def _spread_out(
+    files: Sequence[InputFile], found: Sequence[tuple[Order, RowSample]], by_file: Sequence[RowSample]
+) -> list[Order]:
+    """The same pieces, by all that any wanted. A column that counts on through the files is taken too."""
+    wanted = [sample.wanted for _, sample in found if sample.wanted]
+    read = [own for own in by_file if own.numberings is not None]
+    runs = {name for own in read for name in own.numberings or ()}
+    ignored = tuple(sorted(runs.intersection(*(own.row_numbers() for own in read))))
+    serials = sorted(runs.difference(ignored))[:1]
+    columns = sorted({*serials, *(name for own in wanted for name in own.columns)})
+    spread = Spread(tuple(columns), any(own.by_value for own in wanted), 1.0, ignored)
+
+    def distinct_rows(file: InputFile, own: Spread | None) -> float:
+        return file.rows / file.pieces * (own.distinct_share if own and not serials else 1)
+
+    share = share_of(round(sum(distinct_rows(files[order.file], sample.wanted) for order, sample in found)))
+    return [order._replace(share=share, spread=spread) for order, _ in found]
 
 
 def _copied(one: RowSample, other: RowSample, schema: Schema, has_ids: bool) -> tuple[float, float]:
     """The share of the smaller that is in the other, or 0 if chance explains it; and the deviations."""
-    a, b = _multiplicities(one.with_values(), other.with_values())
-    shared, fewer = int(np.minimum(a, b).sum()), min(len(one.rows), len(other.rows))
+    a, b = _multiplicities(one, other)
+    shared, fewer = int(np.minimum(a, b).sum()), min(one.size, other.size)
     excess, (agreeing, telling, disagreeing) = max(_excess(a, b), _ties(a, b)), _values(one, other)
     is_proven = excess > DEVIATIONS or (has_ids and shared > SUSPECT_SHARE * fewer)
     has_times = bool(schema.dated_mode or one.times or other.times)
@@ -152,17 +166,17 @@ def _copied(one: RowSample, other: RowSample, schema: Schema, has_ids: bool) -> 
 
 
 def _closer_look(
-    files: Sequence[InputFile], excesses: Mapping[tuple[int, int], float], sampled: float
+    files: Sequence[InputFile], excesses: Mapping[tuple[int, int], float], last: Order
 ) -> list[Order]:
     """At the likeliest pair, if its excess would pass in a sample of its own."""
     if not excesses:
         return []
     pair = max(excesses, key=excesses.__getitem__)
-    share = share_of(sum(files[at].rows for at in pair))
-    gain = share / sampled
+    share = share_of(sum(files[at].rows for at in pair) // SAMPLES_OF_A_PAIR)
+    gain = share / last.share
     if gain < LEAST_GAIN or not excesses[pair] <= DEVIATIONS < excesses[pair] * math.sqrt(gain):
         return []
-    return [Order(at, piece, share, False) for at in pair for piece in range(files[at].pieces)]
+    return [Order(at, piece, share, False, last.spread) for at in pair for piece in range(files[at].pieces)]
 
 
 def _most_shared(distinct: Sequence[Array]) -> int:
@@ -198,11 +212,11 @@ def _likest_pairs(rows: Sequence[Array]) -> Iterator[tuple[int, int]]:
         yield int(one[best]), int(other[best])
 
 
-def _multiplicities(one: Array, other: Array) -> tuple[Array, Array]:
+def _multiplicities(one: RowSample, other: RowSample) -> tuple[Array, Array]:
     """How often each distinct row is in either."""
-    distinct, codes = np.unique(np.concatenate([one, other]), return_inverse=True)
-    a, b = (np.bincount(own, minlength=len(distinct)) for own in np.split(codes, [len(one)]))
-    return a.astype(np.float64), b.astype(np.float64)
+    distinct, codes = np.unique(np.concatenate([one.with_values(), other.with_values()]), return_inverse=True)
+    a, b = np.split(codes, [len(one.rows)])
+    return np.bincount(a, one.counts, len(distinct)), np.bincount(b, other.counts, len(distinct))
 
 
 def _excess(a: Array, b: Array) -> float:

@@ -1,7 +1,13 @@
-"""A sample of a piece's whole rows, as hashes that are the same in any format."""
+"""A sample of a piece's whole rows, as hashes that are the same in any format.
+
+Rows are chosen by their fitted columns. Where those crowd them into few cells, a piece answers instead with
+the other columns that tell its rows apart, and is asked again to choose by those too.
+"""
 
 import contextlib
+import dataclasses
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -11,13 +17,34 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded
 from elastic_cp.tensor.labels import Labels, row_hashes
 from elastic_cp.tensor.repeats.cells import cell_hashes
-from elastic_cp.tensor.repeats.counts import sampled
+from elastic_cp.tensor.repeats.counts import count_distinct, fitted_hashes, is_crowded, sampled
 from elastic_cp.tensor.source import Batch, Schema
 
 ROWS_SEARCHED_FOR_IDS = 1 << 18
 FEWEST_ROWS_WITH_IDS = 20
 NEARLY_UNIQUE = 0.95
 """An id is not quite unique among the distinct rows of a feed that also sends corrections."""
+
+
+class Spread(NamedTuple):
+    """What chooses rows beside the fitted columns."""
+
+    columns: tuple[str, ...]
+    by_value: bool
+    distinct_share: float
+    """Of the rows, in all of those."""
+    ignored: tuple[str, ...] = ()
+    """The columns that number each file's rows."""
+
+
+class Order(NamedTuple):
+    """A piece to sample."""
+
+    file: int
+    piece: int
+    share: float
+    seeks_ids: bool
+    spread: Spread | None = None
 
 
 class Numbering(msgspec.Struct, frozen=True, eq=False):
@@ -33,6 +60,8 @@ class RowSample(msgspec.Struct, frozen=True, eq=False):
     values: np.ndarray
     cells: np.ndarray
     """uint64: the term of the fitted columns."""
+    counts: np.ndarray
+    """How many rows each stands for. Equal rows may still be listed apart."""
     constants: dict[str, int] = {}
     """The terms of the columns that have one cell in all these rows."""
     times: tuple[str, ...] = ()
@@ -43,10 +72,17 @@ class RowSample(msgspec.Struct, frozen=True, eq=False):
     """The columns that are unique but for repeated rows, where that was looked into."""
     numberings: dict[str, Numbering] | None = None
     """None if no row was kept."""
+    wanted: Spread | None = None
+    """Set if the piece's cells are crowded. The sample is then unfinished."""
+
+    @property
+    def size(self) -> int:
+        return int(self.counts.sum())
 
     @staticmethod
     def union(parts: Iterable["RowSample"]) -> "RowSample":
-        parts = [RowSample(np.empty(0, np.uint64), np.empty(0), np.empty(0, np.uint64)), *parts]
+        none = np.empty(0, np.uint64)
+        parts = [RowSample(none, np.empty(0), none, np.empty(0, np.uint32)), *parts]
         constants = [set(part.constants.items()) for part in parts if len(part.rows)]
         ids = [set(part.ids) for part in parts if part.ids is not None]
         numbered = [part.numberings for part in parts if part.numberings is not None]
@@ -62,6 +98,7 @@ class RowSample(msgspec.Struct, frozen=True, eq=False):
             np.concatenate([part.rows for part in parts]),
             np.concatenate([part.values for part in parts]),
             np.concatenate([part.cells for part in parts]),
+            np.concatenate([part.counts for part in parts]),
             dict(sorted(set.intersection(*constants))) if constants else {},
             tuple(sorted({name for part in parts for name in part.times})),
             tuple(sorted({name for part in parts for name in part.dates})),
@@ -88,39 +125,90 @@ class RowSample(msgspec.Struct, frozen=True, eq=False):
         )
 
     def has_each_cell_once(self) -> bool:
-        return count_distinct(self.cells) == len(self.cells)
+        return count_distinct(self.cells) == self.size
 
     def with_values(self) -> Array:
         return row_hashes([as_arrow(each.view(np.int64)) for each in (self.rows, self.values)])
 
 
-def sample_of(batches: Iterable[Batch], schema: Schema, share: float, *, seeks_ids: bool) -> RowSample:
+def sample_of(batches: Iterable[Batch], schema: Schema, order: Order) -> RowSample:
     """The batches have the columns that are not fitted as their `others`."""
-    parts, searched = [], []
-    unsearched = ROWS_SEARCHED_FOR_IDS if seeks_ids else 0
-    for batch in batches:
-        part, terms = _sample(batch, *sampled(batch, schema, share))
-        if len(batch.values):
-            numberings = {name: Numbering(first, terms.get(name, part.rows)) for name, first in _runs(batch)}
-            parts.append(msgspec.structs.replace(part, numberings=numberings))
+    parts, searched, wanted = [], [], None
+    unsearched = ROWS_SEARCHED_FOR_IDS if order.seeks_ids else 0
+    for batch in (_without(each, order.spread) for each in batches if len(each.values)):
+        hashes = fitted_hashes(batch, schema)
+        at = sampled(_spread_hashes(batch, hashes, order.spread) if order.spread else hashes, order.share)
+        runs = {} if order.spread else dict(_runs(batch))
+        if not order.spread and is_crowded(hashes, at, order.share):
+            at, wanted = at[:0], _spread_for(batch, hashes, runs)
+        part, terms = _sample(batch, at, hashes[at])
+        numberings = {name: Numbering(first, terms.get(name, part.rows)) for name, first in runs.items()}
+        parts.append(msgspec.structs.replace(_tallied(part) if order.spread else part, numberings=numberings))
+        if wanted:
+            break
         if unsearched > 0:
-            at, hashes = sampled(batch, schema, 1.0)
-            searched.append(_sample(batch, at[:unsearched], hashes[:unsearched]))
-            unsearched -= len(at)
-    return msgspec.structs.replace(RowSample.union(parts), ids=_ids(searched))
+            searched.append(_sample(batch, np.arange(len(hashes))[:unsearched], hashes[:unsearched]))
+            unsearched -= len(hashes)
+    return msgspec.structs.replace(RowSample.union(parts), ids=_ids(searched), wanted=wanted)
+
+
+def _without(batch: Batch, spread: Spread | None) -> Batch:
+    ignored = spread.ignored if spread else ()
+    return dataclasses.replace(
+        batch, others={name: own for name, own in batch.others.items() if name not in ignored}
+    )
+
+
+def _spread_for(batch: Batch, hashes: Array, runs: Collection[str]) -> Spread:
+    """Takes columns until most rows differ. Only whole files show whether `runs` may be taken."""
+    columns, distinct = [], count_distinct(hashes)
+    for name in (name for name in batch.others if name not in runs):
+        finer = hashes + _terms(name, batch.others[name])[0]
+        if (more := count_distinct(finer)) > distinct:
+            columns.append(name)
+            hashes, distinct = finer, more
+        if 2 * distinct > len(hashes):
+            return Spread(tuple(columns), False, 1.0)
+    more = count_distinct(hashes + _value_terms(batch))
+    return Spread(tuple(columns), more > distinct, more / len(hashes))
+
+
+def _spread_hashes(batch: Batch, hashes: Array, spread: Spread) -> Array:
+    hashes = sum((_terms(name, batch.others[name])[0] for name in spread.columns), hashes)
+    return hashes + _value_terms(batch) if spread.by_value else hashes
+
+
+def _tallied(sample: RowSample) -> RowSample:
+    _, at, counts = np.unique(sample.with_values(), return_index=True, return_counts=True)
+    rows, values, cells = (each[at] for each in (sample.rows, sample.values, sample.cells))
+    return msgspec.structs.replace(
+        sample, rows=rows, values=values, cells=cells, counts=counts.astype(np.uint32)
+    )
+
+
+def _terms(name: str, column: pa.Array) -> tuple[Array, str]:
+    cells, kind = cell_hashes(column)
+    return Labels((cells ^ Labels.from_strings([name]).hashes()).view(np.int64)).hashes(), kind
+
+
+def _rounded(values: Array) -> Array:
+    """One copy may have had fewer digits."""
+    return values.astype(np.float32).astype(np.float64)
+
+
+def _value_terms(batch: Batch) -> Array:
+    return Labels(_rounded(batch.values).view(np.int64)).hashes()
 
 
 def _sample(batch: Batch, at: Array, hashes: Array) -> tuple[RowSample, dict[str, Array]]:
     terms, kinds = {}, {}
     for name, column in batch.others.items() if len(at) else ():
-        cells, kinds[name] = cell_hashes(column.take(as_arrow(at)))
-        salt = Labels.from_strings([name]).hashes()
-        terms[name] = Labels((cells ^ salt).view(np.int64)).hashes()
+        terms[name], kinds[name] = _terms(name, column.take(as_arrow(at)))
     constants = {name: int(own[0]) for name, own in terms.items() if (own == own[0]).all()}
-    values = batch.values[at].astype(np.float32).astype(np.float64)  # One copy may have had fewer digits.
     times = tuple(name for name, kind in kinds.items() if kind == "times")
     dates = tuple(name for name, kind in kinds.items() if kind != "other")
-    return RowSample(sum(terms.values(), hashes), values, hashes, constants, times, dates), terms
+    rows, ones = sum(terms.values(), hashes), np.ones(len(at), np.uint32)
+    return RowSample(rows, _rounded(batch.values[at]), hashes, ones, constants, times, dates), terms
 
 
 def _runs(batch: Batch) -> Iterator[tuple[str, int]]:
@@ -152,7 +240,3 @@ def _ids(searched: Sequence[tuple[RowSample, Mapping[str, Array]]]) -> tuple[str
         if name not in whole.dates
         and count_distinct(np.concatenate([own[name] for own in terms])) >= NEARLY_UNIQUE * distinct
     )
-
-
-def count_distinct(hashes: Array) -> int:
-    return int(np.count_nonzero(np.diff(np.sort(hashes)))) + bool(len(hashes))
