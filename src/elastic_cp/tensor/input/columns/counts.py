@@ -28,8 +28,8 @@ _COUNT_NAME = re.compile(
     r"|quantity|ridership|riders|rides|trips|taps|entries|exits|boardings|passengers|volume)([^a-z].*)?"
 )
 _LABEL_OR_PRICE_NAME = re.compile(
-    r"(?i)(.*[^a-z])?(id|card|rider|user|customer|item|station|stop|origin|destination|route|line|zone|gate"
-    r"|platform|direction|device|validator|vehicle|bus|bike|operator|product|type|class|category|status|mode"
+    r"(?i)(.*[^a-z])?(id|card|ticket|rider|user|item|station|stop|origin|destination|route|line|zone|gate"
+    r"|customer|platform|direction|device|validator|vehicle|bus|bike|operator|product|type|class|category|mode"
     r"|transaction|txn|seq|sequence|index|zip|date|time|timestamp|weekday|slot|age|fare|price|amount|cents)\d*"
 )
 _NUMBER = r"[-+]?[0-9]+([,.' ][0-9]{3})*([.,][0-9]+)?([eE][-+]?[0-9]+)?"
