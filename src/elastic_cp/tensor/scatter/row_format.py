@@ -74,7 +74,7 @@ class RowFormat(msgspec.Struct, frozen=True, eq=False, dict=True):
         settling = Settling.ADD_EQUALS if schema.key else Settling.COUNT_EQUALS
         if grid.counts[grid.slice_mode] == grid.blocks and _slice_key(schema, grid) is not None:
             settling = Settling.KEEP_LAST
-        return RowFormat(schema, grid, settling, pieces, rows)
+        return RowFormat(schema, grid, settling, pieces, rows, is_stored=grid.in_hash_order)
 
     @staticmethod
     def for_keys(schema: Schema, blocks: int, pieces: int, rows: int) -> "RowFormat":
