@@ -35,6 +35,8 @@ class EarlierRows(msgspec.Struct, frozen=True):
 
     labels: Labels
     rows: np.ndarray
+    first_selves: np.ndarray | None = None
+    """What its components were at first, for the export to compare with."""
 
 
 def matched(labels: Labels, known: Labels) -> Array:

@@ -9,25 +9,18 @@ from typing import Any, Literal
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp import resources
 from elastic_cp.client.anomalies.findings import Anomaly, findings
 from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
 from elastic_cp.client.api.cluster import Cluster
-from elastic_cp.client.api.warm_start import require_lists
-from elastic_cp.client.options import Location, checked, several
+from elastic_cp.client.api.margins import later_reading, margin_of, sum_here
+from elastic_cp.client.options import Location, Options, several
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.verify.entries import files_of
 from elastic_cp.errors import ElasticError, InputError
-from elastic_cp.model.losses import loss_named
-from elastic_cp.tensor.closed_dates import require_dates
-from elastic_cp.tensor.input import manifests
-from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.input.reading import read_schemas
-from elastic_cp.tensor.local_input import LocalInput
-from elastic_cp.tensor.margins import Margin, schema_for
+from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 
@@ -61,29 +54,14 @@ def anomalies(
     asked = question(result, several(by))
     for each in results:
         asked.check(each)
-    stated = checked(result.rank, {"since": since, "until": until, "closed": closed, "value_is": value_is})
-    own, options = InputOptions.for_new_job(stated), result.summary.reading()
-    options = replace(
-        options,
-        since=own.since,
-        until=own.until,
-        closed=own.closed,
-        value_is=own.value_is or options.value_is,
-        multiline=multiline or options.multiline,
-    )
-    require_lists(result, options)
+    stated = Options(since=since, until=until, closed=closed, value_is=value_is)
+    options = later_reading(result, stated, multiline)
     require_kind_of_value(options)
     with contextlib.ExitStack() as stack:
         paths = stack.enter_context(as_paths(data))
         if cluster is not None and not isinstance(cluster, Cluster):
             cluster = stack.enter_context(Cluster(cluster))
-        if cluster is None:
-            manifests.check_here(paths, files := local_files(paths), options)
-            margin = _sum_here(files, options, result.modes, asked)
-        else:
-            margin = cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
-        options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
-        require_dates(margin.days, own.closed_by_filters(margin.seen))
+        margin = margin_of(result, paths, options, asked, cluster)
         places = [paths] if earlier is None else [stack.enter_context(as_paths(earlier))]
         if earlier is not None and not _own_files(result, places[0]):
             raise InputError(f"--earlier is not the very input that {result.location} was fitted to")
@@ -117,7 +95,7 @@ def _own_margin(
         return None
     try:
         if cluster is None:
-            margin = _sum_here(files, options, result.modes, asked, is_refit=True)
+            margin = sum_here(files, options, result.modes, asked, is_refit=True)
         else:
             margin = cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
     except (ElasticError, OSError):
@@ -128,34 +106,3 @@ def _own_margin(
 
 def _identities(files: Sequence[InputFile] | Sequence[Fingerprint]) -> list[tuple[int, str]]:
     return sorted((file.size, file.fingerprint) for file in files)
-
-
-def _sum_here(
-    files: list[InputFile],
-    options: InputOptions,
-    modes: Sequence[str],
-    asked: Question,
-    is_refit: bool = False,
-) -> Margin:
-    clock = asked.clock
-    with resources.thread_pool() as pool:
-        whole = read_schemas(files, options, pool, fitted=modes, is_refit=is_refit)
-        schema = schema_for(clock.modes if clock else asked.modes, whole, options)
-        source = LocalInput(files, whole, options, loss_named("poisson").first_bad, pool)
-        pieces = iter(source.pieces)
-
-        def read(_: int) -> Margin:
-            margin = Margin.empty(len(asked.modes), clock, options)
-            for piece in pieces:
-                for placed in source.read(piece, schema):
-                    margin.add_batches([placed.batch])
-                    source.note(placed, schema)
-            return margin
-
-        try:
-            total = Margin.total(list(pool.map(read, range(resources.cores()))))
-        finally:
-            list(pieces)  # After an error or an interrupt, the other threads find nothing left to read.
-        if not is_refit:
-            source.refuse_repeats()
-    return total

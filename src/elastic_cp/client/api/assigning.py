@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from elastic_cp import objects
+from elastic_cp.client.api import passing
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.fitting import fit
 from elastic_cp.client.api.fixed_result import FixedResult
@@ -17,10 +18,9 @@ from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location
 from elastic_cp.client.results.assignment import require_counts, write_assignment
 from elastic_cp.client.results.staging import staged
-from elastic_cp.client.status import OnStatus, Status
-from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError
+from elastic_cp.client.status import OnStatus
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError
 from elastic_cp.model.losses import loss_named
-from elastic_cp.protocol.core.records import SUCCEEDED
 
 
 def assign(
@@ -61,14 +61,6 @@ def assign(
         require_counts(fixed, fixed.assigned)
     if isinstance(folder, Path) and folder.is_dir() and any(folder.iterdir()):
         raise InputError(f"{folder} is not empty; choose a new or empty folder")
-    latest: Status | None = None
-
-    def watch(status: Status) -> None:
-        nonlocal latest
-        latest = status
-        if on_status:
-            on_status(status)
-
     with (
         objects.patience(stall_timeout),
         contextlib.ExitStack() as at_last,
@@ -79,7 +71,7 @@ def assign(
                 fixed, fixed.assigned, staging / "result", 1 / float(loss.model_for(np.ones(())))
             )
             return folder
-        try:
+        with passing.deleted_if_failed(cluster, on_status) as watch:
             fitted = fit(
                 data,
                 fixed.rank,
@@ -96,20 +88,6 @@ def assign(
                 stall_timeout=stall_timeout,
                 on_status=watch,
             )
-        except ElasticError:
-            if latest and latest.ended and latest.state not in SUCCEEDED:
-                with contextlib.suppress(InputError):  # Someone has deleted it already.
-                    _delete(cluster, latest.job)
-            raise
-        at_last.callback(_delete, cluster, fitted.summary.job)
+        at_last.callback(passing.delete, cluster, fitted.summary.job)
         write_assignment(fitted, fixed.assigned, staging / "result")
     return folder
-
-
-def _delete(cluster: Cluster | Location | None, job: str) -> None:
-    """The job holds people's rows, and is of no further use."""
-    if isinstance(cluster, Cluster):
-        cluster.job(job).delete()
-    elif cluster is not None:
-        with Cluster(cluster) as connected:
-            connected.job(job).delete()

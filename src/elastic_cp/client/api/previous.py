@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from elastic_cp.client.results.folder import previous_file
+from elastic_cp.client.results.layout import FIRST
 from elastic_cp.client.results.synced import write_synced
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.fetching import warm_rows
@@ -23,14 +24,13 @@ async def keep_previous(
     options = record.spec.options
     for mode, earlier in (await warm_rows(control, record, patience)).items():
         if mode in modes:
-            labels, rows = earlier.labels, earlier.rows
+            labels, kept = earlier.labels, np.arange(len(earlier.labels))
             for listed in (listed for name, listed in options.leave_out if name == mode):
                 found = left_out.among(labels.to_arrow(), listed, but_for_zeros=options.strip_zeros)
-                labels, rows = labels.take(kept := np.flatnonzero(~found)), rows[kept]
-            if not len(labels):
-                continue
-            rank, label_type = rows.shape[1], "int64" if labels.text is None else "string"
-            (path := previous_file(folder, mode)).parent.mkdir(exist_ok=True)
-            write_synced(
-                path, factor_files.render(labels, label_type, rows, np.ones(rank), tuple(range(rank)))
-            )
+                labels, kept = labels.take(np.flatnonzero(~found)), kept[~found]
+            rank, label_type = earlier.rows.shape[1], "int64" if labels.text is None else "string"
+            for kind, rows in (("", earlier.rows), (FIRST, earlier.first_selves)):
+                if rows is not None and len(labels):
+                    (path := previous_file(folder, mode, kind)).parent.mkdir(exist_ok=True)
+                    scales, order = np.ones(rank), tuple(range(rank))
+                    write_synced(path, factor_files.render(labels, label_type, rows[kept], scales, order))

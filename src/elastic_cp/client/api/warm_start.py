@@ -10,6 +10,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.client.options import Options
+from elastic_cp.client.results.first_selves import to_hand_on
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days
@@ -114,7 +115,7 @@ def rows_of(
                 raise InputError(
                     f"{earlier.location} is damaged: {mode!r} has rows that its loss does not allow"
                 )
-            rows[mode] = EarlierRows(Labels.from_arrow(labels), matrix)
+            rows[mode] = EarlierRows(Labels.from_arrow(labels), matrix, to_hand_on(earlier, mode, matrix))
     return rows
 
 

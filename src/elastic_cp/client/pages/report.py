@@ -12,7 +12,7 @@ from elastic_cp.client.pages.profiles import Profile, profiles_by_component, sig
 from elastic_cp.client.pages.rendering import fit_curve, render
 from elastic_cp.client.pages.titles import leaders_of, names_of
 from elastic_cp.client.results import modes
-from elastic_cp.client.results.comparison import compare, with_similarities
+from elastic_cp.client.results.comparison import LEAST_SIMILARITY, compare, with_similarities
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.people import HANDFUL, maybe_people
 from elastic_cp.client.results.privacy import how_to_show
@@ -114,6 +114,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         indexes=[index(result, each.mode) for each in by_component[0] if each.kind == "top"],
         least_predictive_fit=LEAST_PREDICTIVE_FIT,
         least_stability=LEAST_STABILITY,
+        least_similarity=LEAST_SIMILARITY,
         least_share=LEAST_SHARE,
         member_share=spread and spread.member_share,
         hidden=hidden,

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from elastic_cp.client.results.first_selves import as_stored_beside, first_selves, of_length_one
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import rows_among
 from elastic_cp.client.results.modes import is_of_dates, label_text, time_of
@@ -56,11 +57,26 @@ def with_similarities(result: ResultFolder) -> Summary:
     modes = [mode for mode in shared if not is_of_dates(result, mode)]
     if result.summary.similarities and modes == shared:
         return result.summary  # With dates they are not trusted, since earlier releases counted some.
-    compared = (_aligned(result, mode) for mode in modes)
-    cosines = [np.abs(each.cosines()) for each in compared if each]  # Pairs of signs may flip.
+    compared = [found for mode in modes if (found := _aligned(result, mode))]
+    cosines = [np.abs(each.cosines()) for each in compared]  # Pairs of signs may flip.
     means = np.mean(cosines, axis=0).round(4).tolist() if cosines else []
-    changed = [number for number, mean in enumerate(means) if mean < LEAST_SIMILARITY]
-    return replace(result.summary, similarities=means, changed_components=changed)
+    firsts = np.mean([_cosines_with_first(result, each) for each in compared], axis=0) if compared else []
+    changed = {number for number, mean in enumerate(np.minimum(means, firsts)) if mean < LEAST_SIMILARITY}
+    # A stripped result has lost the first selves that told these.
+    own = result.summary
+    changed |= {
+        number
+        for number, mean in enumerate(own.similarities)
+        if mean >= LEAST_SIMILARITY and number in own.changed_components
+    }
+    return replace(own, similarities=means, changed_components=sorted(changed))
+
+
+def _cosines_with_first(result: ResultFolder, compared: Comparison) -> Array:
+    if result.first_factor(compared.mode) is None:
+        return np.asarray(np.abs(compared.cosines()))
+    now = of_length_one(result.stored(compared.mode).matrix())
+    return np.asarray(np.abs((now * first_selves(result, compared.mode)).sum(axis=0)))
 
 
 def compare(result: ResultFolder, mode: str) -> Comparison | None:
@@ -73,9 +89,8 @@ def compare(result: ResultFolder, mode: str) -> Comparison | None:
 def _aligned(result: ResultFolder, mode: str) -> Comparison | None:
     if (previous := result.previous_factor(mode)) is None:
         return None
-    labels, old_labels = result.labels(mode), previous[LABEL].combine_chunks()
-    if pa.types.is_boolean(labels.type) and pa.types.is_integer(old_labels.type):
-        old_labels = old_labels.cast(pa.bool_())  # Nodes keep booleans as integers.
+    labels = result.labels(mode)
+    old_labels = as_stored_beside(previous[LABEL].combine_chunks(), labels)
     old_rows = rows_among(old_labels, labels)
     is_gone = old_rows < 0
     old_rows[is_gone] = len(labels) + np.arange(is_gone.sum())

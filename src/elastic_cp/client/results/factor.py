@@ -15,7 +15,7 @@ from elastic_cp import resources
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.factor_files import LABEL
 
 T = TypeVar("T")
@@ -59,6 +59,10 @@ class Factor:
         self.check_unchanged()
         if rows != size or not rows:
             raise InputError(f"{result} is damaged: the mode {mode!r} has {rows:,} rows, not {size:,}")
+        schema = self._groups[0].footer.schema.to_arrow_schema()
+        self._number = np.float32 if schema.field(components[0]).type == pa.float32() else np.float64
+        self.label_type: pa.DataType = schema.field(LABEL).type
+        self.nbytes = size * len(components) * np.dtype(self._number).itemsize
 
     def check_unchanged(self) -> None:
         self._summary.check_unchanged(self._result)
@@ -104,9 +108,7 @@ class Factor:
 
     def empty_matrix(self) -> Array:
         """Its rows take no memory until they are filled."""
-        first_column = self._groups[0].footer.schema.to_arrow_schema().field(self._components[0])
-        number = np.float32 if first_column.type == pa.float32() else np.float64
-        return np.empty((self._size, len(self._components)), number)
+        return np.empty((self._size, len(self._components)), self._number)
 
     def groups_of(self, rows: Array) -> set[int]:
         """The row groups that hold these rows."""
@@ -128,6 +130,29 @@ class Factor:
                 row += len(batch)
 
         _in_parallel(fill_group, self._groups if groups is None else [self._groups[i] for i in groups])
+
+    def rows_of(self, wanted: Array) -> Array:
+        """The rows of these rising numbers. It holds no more than them and a row group a thread."""
+        found = np.empty((len(wanted), len(self._components)), self._number)
+
+        def take_group(group: _Group) -> None:
+            row = group.first_row
+            for batch in self._batches(group, self._components):
+                own = slice(*np.searchsorted(wanted, [row, row + len(batch)]))
+                found[own] = self._columns(batch.take(as_arrow(wanted[own] - row))).T
+                row += len(batch)
+
+        _in_parallel(take_group, [self._groups[number] for number in self.groups_of(wanted)])
+        return found
+
+    def map_labels(self, work: Callable[[int, pa.Array], T]) -> list[T]:
+        """`work` of each row group's first row and labels, on all cores."""
+
+        def of_group(group: _Group) -> T:
+            parts = [batch.column(LABEL) for batch in self._batches(group, [LABEL])]
+            return work(group.first_row, pa.concat_arrays(parts))
+
+        return _in_parallel(of_group, self._groups)
 
     def _columns(self, batch: pa.RecordBatch) -> Array:
         return np.stack([as_numpy(batch.column(name)) for name in self._components])

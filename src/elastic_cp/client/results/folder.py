@@ -13,11 +13,12 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from elastic_cp import objects
+from elastic_cp.client.results.cells import as_cells
 from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.results.held import HeldFolder
-from elastic_cp.client.results.layout import PARTS, PREVIOUS
+from elastic_cp.client.results.layout import FIRST, PARTS, PREVIOUS
 from elastic_cp.client.results.mirror import Mirror
-from elastic_cp.client.results.prediction import RowsByLabel, as_cells, predict, predict_smoothed
+from elastic_cp.client.results.prediction import RowsByLabel, predict, predict_smoothed
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -109,7 +110,13 @@ class ResultFolder:
 
     def previous_factor(self, mode: str) -> pa.Table | None:
         """The factor that the job was warm-started from. A private long mode's is not kept."""
-        path = previous_file(self.path, mode)
+        return self._earlier(previous_file(self.path, mode))
+
+    def first_factor(self, mode: str) -> pa.Table | None:
+        """The components' first selves, from the second warm start on."""
+        return self._earlier(previous_file(self.path, mode, FIRST))
+
+    def _earlier(self, path: Path) -> pa.Table | None:
         try:
             with damage_named(path):
                 # `read_table` would import Arrow's datasets, and pandas with them: a quarter of a second.
@@ -178,7 +185,7 @@ class ResultFolder:
     def predict(self, cells: Any) -> Array:
         """The model's value at each cell, or NaN where the result does not know a label.
 
-        `cells` is a table or a dict with a column of labels for each mode. What is read stays in memory.
+        `cells` is a table or a dict with a column for each mode, or the timestamps that it was made from.
         """
         return predict(*self._asked(cells), self.weights)
 
@@ -200,10 +207,8 @@ class ResultFolder:
         )
 
     def _asked(self, cells: Any) -> tuple[pa.Table, list[RowsByLabel]]:
-        table = as_cells(cells)
+        table = as_cells(self.summary, cells)
         for mode in self.modes:
-            if mode not in table.column_names:
-                raise InputError(f"the cells have no column {mode!r}; they need {', '.join(self.modes)}")
             if mode not in self._by_label:
                 self._by_label[mode] = RowsByLabel(mode, self.stored(mode), self.summary.reading())
         return table, [self._by_label[mode] for mode in self.modes]
@@ -241,5 +246,5 @@ class ResultFolder:
         yield from parts
 
 
-def previous_file(result: Path, mode: str) -> Path:
-    return result / PREVIOUS / f"{Path(mode_folder(mode)).name}.parquet"
+def previous_file(result: Path, mode: str, kind: str = "") -> Path:
+    return result / PREVIOUS / f"{Path(mode_folder(mode)).name}{kind}.parquet"

@@ -14,6 +14,8 @@ from elastic_cp.protocol.access.drafts import PART
 SUMMARY = "result.json"
 FACTORS = "factors"
 PREVIOUS = "previous"
+FIRST = "%first"
+"""After a mode's name in PREVIOUS, which has no bare `%`."""
 REPORT = "report.html"
 PARTS = "part-*.parquet"
 WANTED = "wanted"
@@ -105,7 +107,7 @@ def is_own_file(names: tuple[str, ...], stamp: Stamp) -> bool:
     top, *inner = names
     if top == PREVIOUS and len(inner) == 1:
         return inner[0].endswith(".parquet") and stamp.has_previous(
-            unquote(inner[0].removesuffix(".parquet"))
+            unquote(inner[0].removesuffix(".parquet").removesuffix(FIRST))
         )
     if top == FACTORS and len(inner) == 2:
         part = PART.fullmatch(inner[1])

@@ -1,17 +1,17 @@
 """The model's value at cells that are named by their labels."""
 
 import math
+import threading
 from collections.abc import Callable, Sequence
 from decimal import Decimal
-from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from elastic_cp import resources
 from elastic_cp.client.results.factor import PART_NUMBERS, Factor
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
-from elastic_cp.client.tables import as_table
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.prediction.smoothing import blended, counted, smoothed_mix
@@ -31,35 +31,56 @@ from elastic_cp.tensor.input.formats.parquet_types import of_extension
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.spellings import as_read, without_idle_zeros
 
+LARGE_BYTES = 1 << 28
 _TRUTHS = (("0", "false", "False", "FALSE"), ("1", "true", "True", "TRUE"))
 
 
 class RowsByLabel:
-    """Keeps a mode's labels, and those row groups of its factor that have been asked about."""
+    """Keeps a mode's labels, and those row groups of its factor that have been asked about.
+
+    A large factor is only scanned for the first question. Its rows are never kept if they would take over a
+    quarter of the memory.
+    """
 
     def __init__(self, mode: str, factor: Factor, options: InputOptions) -> None:
         self._mode, self._factor, self._options = mode, factor, options
-        labels = factor.labels()
-        self._label_type, self._lookup = labels.type, RowLookup(_comparable(labels))
-        self.matrix = factor.empty_matrix()
+        self._label_type, self._was_asked = factor.label_type, False
+        self._lookup: RowLookup | _Scan = _Scan(factor)
+        self._matrix: Array | None = None
         self._filled_groups: set[int] = set()
+        self._keeping = threading.Lock()
 
-    def find(self, cells: pa.Table) -> Array:
-        """Each cell's row of `matrix`, which is then filled in, or ABSENT."""
-        column = cells[self._mode]
-        if column.null_count:
-            raise InputError(f"the column {self._mode!r} has an empty label")
-        meaning, asked = of_extension(cells.field(self._mode)), column.combine_chunks()
-        asked = decoded(plain_text(meaning.convert(asked) if meaning else asked))
+    def find(self, cells: pa.Table) -> tuple[Array, Array]:
+        """Some of the factor's rows, and each cell's place among them or ABSENT."""
+        with self._keeping:
+            if isinstance(self._lookup, _Scan) and (self._was_asked or self._factor.nbytes <= LARGE_BYTES):
+                self._lookup = RowLookup(_comparable(self._factor.labels()))
+                if self._factor.nbytes <= max(LARGE_BYTES, resources.memory_bytes() // 4):
+                    self._matrix = self._factor.empty_matrix()
+            self._was_asked = True
+        rows = self._rows_of_cells(cells)
+        if self._matrix is None:
+            is_known = rows != ABSENT
+            wanted, rows[is_known] = np.unique(rows[is_known], return_inverse=True)
+            return self._factor.rows_of(wanted), rows
+        if groups := self._factor.groups_of(rows[rows != ABSENT]) - self._filled_groups:
+            self._factor.fill(self._matrix, groups)
+            self._filled_groups |= groups
+        return self._matrix, rows
+
+    def _rows_of_cells(self, cells: pa.Table) -> Array:
+        meaning, column = of_extension(cells.field(self._mode)), cells[self._mode].combine_chunks()
+        asked = plain_text(column).drop_null() if column.null_count else column
         try:
-            rows = self._rows(asked)
+            found = self._rows(decoded(plain_text(meaning.convert(asked) if meaning else asked)))
         except pa.ArrowException as error:
             raise InputError(
                 f"the labels of {self._mode!r} are of type {self._label_type}: {error}"
             ) from None
-        if groups := self._factor.groups_of(rows[rows != ABSENT]) - self._filled_groups:
-            self._factor.fill(self.matrix, groups)
-            self._filled_groups |= groups
+        if not column.null_count:
+            return found
+        rows = np.full(len(column), ABSENT)
+        rows[as_numpy(column.is_valid())] = found
         return rows
 
     def _rows(self, asked: pa.Array) -> Array:
@@ -118,11 +139,25 @@ class RowsByLabel:
         return rows
 
 
-def as_cells(cells: Any) -> pa.Table:
-    try:
-        return as_table(cells)
-    except InputError as error:
-        raise InputError(f"the cells must be a table, or a dict of equally long lists ({error})") from None
+class _Scan:
+    """Finds rows as `RowLookup` does, by looking up each of the factor's labels among the asked ones."""
+
+    def __init__(self, factor: Factor) -> None:
+        self._factor = factor
+
+    def rows(self, labels: pa.Array) -> Array:
+        if not len(labels):
+            return np.empty(0, np.int64)
+        coded = labels.dictionary_encode()
+        asked, found = RowLookup(coded.dictionary), np.full(len(coded.dictionary), ABSENT)
+
+        def match(first_row: int, own: pa.Array) -> None:
+            places = asked.rows(_comparable(own))
+            rows = np.flatnonzero(places != ABSENT)
+            found[places[rows]] = first_row + rows
+
+        self._factor.map_labels(match)
+        return found.take(as_numpy(coded.indices))
 
 
 def predict(cells: pa.Table, modes: Sequence[RowsByLabel], weights: Array) -> Array:
@@ -154,13 +189,13 @@ def predict_smoothed(
 
 def _at(cells: pa.Table, modes: Sequence[RowsByLabel], value: Callable[[list[Array]], Array]) -> Array:
     """`value` takes each mode's rows for some cells."""
-    rows = [mode.find(cells) for mode in modes]
+    matrices, rows = zip(*(mode.find(cells) for mode in modes), strict=True)
     known = np.flatnonzero(np.all([of_mode != ABSENT for of_mode in rows], axis=0))
     values = np.full(cells.num_rows, np.nan)
-    step = PART_NUMBERS // modes[0].matrix.shape[1]
+    step = PART_NUMBERS // matrices[0].shape[1]
     for start in range(0, len(known), step):
         some = known[start : start + step]
-        values[some] = value([mode.matrix[of_mode[some]] for mode, of_mode in zip(modes, rows, strict=True)])
+        values[some] = value([matrix[of_mode[some]] for matrix, of_mode in zip(matrices, rows, strict=True)])
     return values
 
 

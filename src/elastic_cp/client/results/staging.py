@@ -128,12 +128,19 @@ def write_whole(
     If the file's folder is replaced after `check`, the draft goes with it, and nothing is written.
     """
     check_file(path, replaces, kind)
+    with replacing(path) as draft:
+        write_synced(draft, content.encode() if isinstance(content, str) else content)
+        check()
+
+
+@contextmanager
+def replacing(path: Path) -> Iterator[Path]:
+    """Yields the place for a draft, which becomes `path` if the block ends without an error."""
     target = Path(os.path.realpath(path))
     try:
         with scratch(target.parent) as folder:
-            write_synced(draft := folder / "draft", content.encode() if isinstance(content, str) else content)
+            yield (draft := folder / "draft")
             _keep_access(target, draft)
-            check()
             draft.replace(target)
         _sync(target.parent)
     except OSError as error:

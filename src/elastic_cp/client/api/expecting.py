@@ -1,0 +1,180 @@
+"""`expected`: what a result expects in each cell of a few modes, as if every cell had been observed."""
+
+import math
+import warnings
+from collections.abc import Iterator, Sequence
+from datetime import date
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.client.anomalies.question import Question
+from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.api.margins import later_reading, margin_of
+from elastic_cp.client.options import Location, several
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.lookup import ABSENT, rows_among
+from elastic_cp.client.results.modes import has_the_dates, mode_of_days, time_of
+from elastic_cp.client.results.sums import MOST_SORTED, Scales, summed
+from elastic_cp.client.results.table_files import check_table_file, write_table_file
+from elastic_cp.client.tables import as_paths
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.model.losses import loss_named
+from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, hours_of
+from elastic_cp.tensor.margins import MOST_CELLS, Margin, check_size
+
+EXPECTED, OBSERVED = "expected", "observed"
+
+
+class _Axis(NamedTuple):
+    """One mode of the table."""
+
+    mode: str
+    parts: dict[str, Array]
+    """Where `--by` names the weekday or the hour in its place: those columns, for each group of labels."""
+    groups: Array | None = None
+    """Each label's group."""
+
+
+def expected(
+    result: ResultFolder | Location,
+    by: Sequence[str],
+    *,
+    out: Location | None = None,
+    per_week: bool = False,
+    beside: Any = None,
+    since: date | str | None = None,
+    until: date | str | None = None,
+    closed: Sequence[date | str] | None = None,
+    multiline: bool = False,
+    cluster: Cluster | Location | None = None,
+) -> "pa.Table | Path":
+    """The model's mean summed over the modes that `by` does not name, in the column `expected`.
+
+    With `out`, a .csv or .parquet file, the table is written a part at a time, and the path is returned.
+    `per_week` gives one average week of the result's period. `beside` is input in any form that `fit` takes,
+    whose sums become the column `observed`. The arguments after it are for that input, as in `anomalies`.
+    """
+    result, names = result if isinstance(result, ResultFolder) else ResultFolder(result), several(by)
+    if result.summary.omitted_components:
+        raise InputError(f"{result.location} lacks components that strip left out; use the whole result")
+    names = [result.summary.names.called(name) or name.strip() for name in names]
+    axes, path = _axes(result, names), None if out is None else check_table_file(out, EXPECTED)
+    modes, observed = [axis.mode for axis in axes], None
+    scale, scales = _for_one_week(result) if per_week else (1.0, {})
+    sums = summed(result, modes, scales)
+    if beside is not None:
+        if loss_named(result.summary.loss_name).binary:
+            raise InputError(f"{result.location} expects cells with a 1, which --beside's sums do not count")
+        check_size([result.shape[result.mode_index(mode)] for mode in modes])
+        options = later_reading(result, {"since": since, "until": until, "closed": closed}, multiline)
+        with as_paths(beside) as paths:
+            margin = margin_of(result, paths, options, Question(modes, modes, None, None), cluster)
+        observed = _on_own_labels(result, modes, margin)
+    elif any(each is not None for each in (since, until, closed)):
+        raise InputError("--since, --until and --closed are for the input of --beside, and none is given")
+    tables = (
+        table.select([*names, *table.column_names[len(names) :]])
+        for table in _tables(result, axes, sums, scale, observed)
+    )
+    sizes = [result.shape[result.mode_index(mode)] for mode in modes]
+    if math.prod(sizes) <= MOST_CELLS and max(sizes) <= MOST_SORTED:
+        tables = (
+            each.sort_by([(name, "ascending") for name in names]) for each in [pa.concat_tables(tables)]
+        )
+    if path is None:
+        return pa.concat_tables(tables)
+    write_table_file(path, tables, EXPECTED)
+    return path
+
+
+def _axes(result: ResultFolder, names: list[str]) -> list[_Axis]:
+    """The longest first, and one that is grouped last."""
+    if not names or len({*names, EXPECTED, OBSERVED}) < len(names) + 2:
+        raise InputError(f"--by takes one or more different modes, of {', '.join(result.exported_modes)}")
+    own = [name for name in names if name in result.modes]
+    axes = [_Axis(mode, {}) for mode in sorted(own, key=lambda mode: -result.shape[result.mode_index(mode)])]
+    if own == names:
+        return axes
+    days, parts = mode_of_days(result), {}
+    time = time_of(result, days) if days and days not in own else None
+    if days and time and (hours := hours_of(result.labels(days), time)) is not None:
+        parts["weekday"] = hours // HOURS_A_DAY % DAYS_A_WEEK
+        parts |= {"hour": hours % HOURS_A_DAY} if time == "hour-of-week" else {}
+    for name in set(names).difference(parts):
+        result.mode_index(name)
+    asked = [name for name in parts if name in names and name not in own]
+    distinct, groups = np.unique(
+        np.column_stack([parts[name] for name in asked]), axis=0, return_inverse=True
+    )
+    return [*axes, _Axis(str(days), dict(zip(asked, distinct.T.copy(), strict=True)), groups.ravel())]
+
+
+def _for_one_week(result: ResultFolder) -> tuple[float, Scales]:
+    """What the whole model is multiplied by, and what each label of its days is."""
+    summary = result.summary
+    counts, days = np.array(summary.weekdays), mode_of_days(result)
+    if not counts.any() or summary.may_be_cut:
+        raise InputError(
+            f"{result.location} does not tell how many whole days it has, which --per-week needs; "
+            "fit a mode of time, and name the period with --since and --until"
+        )
+    if len(distinct := np.unique(counts[counts > 0])) == 1:
+        return 1 / float(distinct[0]), {}
+    time = time_of(result, days) if days and has_the_dates(result, days) else None
+    if not (days and time) or (hours := hours_of(result.labels(days), time)) is None:
+        raise InputError(
+            f"{result.location} has more of some weekdays than of others, and no mode that tells them apart, "
+            "which --per-week needs; fit whole weeks"
+        )
+    return 1.0, {days: 1 / counts.clip(1)[hours // HOURS_A_DAY % DAYS_A_WEEK]}
+
+
+def _on_own_labels(result: ResultFolder, modes: list[str], margin: Margin) -> Array:
+    """The input's sums, in the order of the model's."""
+    is_long = result.shape[result.mode_index(modes[0])] > MOST_SORTED
+    labels = [
+        result.stored(modes[0]).labels() if is_long else result.labels(modes[0]),
+        *map(result.labels, modes[1:]),
+    ]
+    sums = np.zeros([len(each) for each in labels])
+    if not margin.sums.size:
+        return sums
+    rows = [rows_among(theirs.to_arrow(), own) for theirs, own in zip(margin.labels, labels, strict=True)]
+    known = margin.sums[np.ix_(*(each != ABSENT for each in rows))]
+    np.add.at(sums, np.ix_(*(each[each != ABSENT] for each in rows)), known)
+    if lacking := [mode for mode, each in zip(modes, rows, strict=True) if ABSENT in each]:
+        left = margin.sums.sum() - known.sum()
+        note = f"{OBSERVED} leaves out {left:,.0f} at labels of {', '.join(lacking)} that the result lacks"
+        warnings.warn(note, stacklevel=3)
+    return sums
+
+
+def _tables(
+    result: ResultFolder,
+    axes: list[_Axis],
+    sums: Iterator[tuple[pa.Array, Array]],
+    scale: float,
+    observed: Array | None,
+) -> Iterator[pa.Table]:
+    inner, done = [result.labels(axis.mode) for axis in axes[1:]], 0
+    if axes[0].parts:
+        labels, values = zip(*sums, strict=True)
+        sums = iter([(pa.concat_arrays(labels), np.concatenate(values))])
+    for leading, own in sums:
+        figures = {EXPECTED: scale * own.reshape(len(leading), *map(len, inner))}
+        if observed is not None:
+            figures[OBSERVED] = observed[done : done + len(leading)]
+        done += len(leading)
+        if (groups := axes[-1].groups) is not None:
+            figures = {name: each @ np.eye(groups.max() + 1)[groups] for name, each in figures.items()}
+        columns, places = dict[str, pa.Array](), np.indices(figures[EXPECTED].shape, np.int32)
+        for axis, own_labels, place in zip(axes, [leading, *inner], places, strict=True):
+            named = {name: as_arrow(each) for name, each in axis.parts.items()} or {axis.mode: own_labels}
+            columns |= {name: each.take(as_arrow(place.ravel())) for name, each in named.items()}
+        yield pa.table(columns | {name: as_arrow(each.ravel()) for name, each in figures.items()})
+    result.check_unchanged()

@@ -1,0 +1,87 @@
+"""Other input, read as a result's own was, and summed over all but a few modes."""
+
+import contextlib
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp import resources
+from elastic_cp.client.anomalies.question import Question
+from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.api.warm_start import require_lists
+from elastic_cp.client.options import Location, Options, checked
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.model.losses import loss_named
+from elastic_cp.tensor.closed_dates import require_dates
+from elastic_cp.tensor.input import manifests
+from elastic_cp.tensor.input.files import local_files
+from elastic_cp.tensor.input.reading import read_schemas
+from elastic_cp.tensor.local_input import LocalInput
+from elastic_cp.tensor.margins import Margin, schema_for
+from elastic_cp.tensor.source import InputFile, InputOptions
+
+
+def later_reading(result: ResultFolder, stated: Options, multiline: bool) -> InputOptions:
+    """The result's options, with the stated period and kind of value."""
+    own, options = InputOptions.for_new_job(checked(result.rank, stated)), result.summary.reading()
+    options = replace(
+        options,
+        since=own.since,
+        until=own.until,
+        closed=own.closed,
+        value_is=own.value_is or options.value_is,
+        multiline=multiline or options.multiline,
+    )
+    require_lists(result, options)
+    return options
+
+
+def margin_of(
+    result: ResultFolder,
+    paths: list[str],
+    options: InputOptions,
+    asked: Question,
+    cluster: Cluster | Location | None,
+) -> Margin:
+    """Summed here, or by the nodes of `cluster`."""
+    if cluster is None:
+        manifests.check_here(paths, files := local_files(paths), options)
+        margin = sum_here(files, options, result.modes, asked)
+    else:
+        with contextlib.nullcontext(cluster) if isinstance(cluster, Cluster) else Cluster(cluster) as nodes:
+            margin = nodes.margin(paths, options, result.modes, asked.modes, asked.clock)
+    options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
+    period = replace(InputOptions.for_new_job({}), since=options.since, until=options.until)
+    require_dates(margin.days, replace(period, closed=options.closed).closed_by_filters(margin.seen))
+    return margin
+
+
+def sum_here(
+    files: list[InputFile],
+    options: InputOptions,
+    modes: Sequence[str],
+    asked: Question,
+    is_refit: bool = False,
+) -> Margin:
+    clock = asked.clock
+    with resources.thread_pool() as pool:
+        whole = read_schemas(files, options, pool, fitted=modes, is_refit=is_refit)
+        schema = schema_for(clock.modes if clock else asked.modes, whole, options)
+        source = LocalInput(files, whole, options, loss_named("poisson").first_bad, pool)
+        pieces = iter(source.pieces)
+
+        def read(_: int) -> Margin:
+            margin = Margin.empty(len(asked.modes), clock, options)
+            for piece in pieces:
+                for placed in source.read(piece, schema):
+                    margin.add_batches([placed.batch])
+                    source.note(placed, schema)
+            return margin
+
+        try:
+            total = Margin.total(list(pool.map(read, range(resources.cores()))))
+        finally:
+            list(pieces)  # After an error or an interrupt, the other threads find nothing left to read.
+        if not is_refit:
+            source.refuse_repeats()
+    return total
