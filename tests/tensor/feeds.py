@@ -54,11 +54,11 @@ class Feed:
         return tuple(declared.get(mode, len(set(own))) for mode, own in labels)
 
 
-def write_feed(folder, seed, taps=1500, key=None):
+def write_feed(folder, seed, taps=1500, key=None, modes=None):
     rng = random.Random(seed)
     card, transaction = rng.choice(list(CARDS.values())), rng.choice(list(TRANSACTIONS.values()))
     options = {
-        "modes": CHOICES_OF_MODES[seed % 4],
+        "modes": modes or CHOICES_OF_MODES[seed % 4],
         "key": key or KEYS[seed // 4 % 4],
         "drop_incomplete": True,
     }

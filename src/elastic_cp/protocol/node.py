@@ -11,6 +11,8 @@ from typing import Any, TypeAlias, TypeVar
 from elastic_cp.protocol.access import keys
 from elastic_cp.protocol.access.rendering import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
+from elastic_cp.protocol.changes import messages as changes
+from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
 from elastic_cp.protocol.core.peers import Greet, GreetUrgently, Peers, TryPath, ask
@@ -32,6 +34,7 @@ from elastic_cp.protocol.load import notes
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.keeping import Keeping
 from elastic_cp.protocol.load.labeller import Labeller
+from elastic_cp.protocol.load.opener import OpenWindow, open_window
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.repeats import SampleRows
 from elastic_cp.protocol.load.shuffler import Shuffler
@@ -51,6 +54,7 @@ from elastic_cp.protocol.train.predicting import gather_and_fit
 from elastic_cp.protocol.train.rank_scores import ScoreFolds, score_folds
 from elastic_cp.protocol.train.serving import Serving
 from elastic_cp.protocol.train.worker import Working
+from elastic_cp.protocol.windows.parts import GetParts, Parts
 
 T = TypeVar("T")
 Handler: TypeAlias = Callable[[Any], Coroutine[Any, Any, Any]]
@@ -73,7 +77,9 @@ async def _send_back(request: TryPath) -> bytes:
 class Roles:
     """A node's roles in one epoch of one job, and how each request to them is made safe to repeat."""
 
-    def __init__(self, session: Session, reader: Reader, drafts: Drafts, searches: Searches) -> None:
+    def __init__(
+        self, session: Session, reader: Reader, parts: Parts, drafts: Drafts, searches: Searches
+    ) -> None:
         self.session, self.drafts, self.searches = session, drafts, searches
         shuffler = Shuffler(session, reader, drafts)
         of_keys = Shuffler(session, reader, drafts.of_keys)
@@ -83,7 +89,7 @@ class Roles:
 
         labeller = Labeller(session, shuffler, drafts)
         serving, working, keeping = Serving(session), Working(session), Keeping(session)
-        searching = Searching(session, searches)
+        searching, rewriting = Searching(session, searches), Rewriting(session, parts, drafts)
         self._repeatable: dict[type, Handler] = {
             search.GetExcerpt: searching.excerpt,
             search.CompareTrials: searching.compare_trials,
@@ -97,6 +103,7 @@ class Roles:
             load.FindRewritten: lambda _: notes.find_rewritten(reader, drafts.notes, drafts.of_keys.notes),
             load.Offers: labeller.take_offers,
             load.GetDictionaries: labeller.get_dictionaries,
+            changes.GetCancelled: rewriting.get_cancelled,
         }
         # The most frequent, which end with the epoch by themselves and so need no task of its scope.
         self._direct: dict[type, Handler] = {
@@ -125,6 +132,11 @@ class Roles:
             load.MeasureBaseline: (labeller.measure_baseline, ()),
             load.FetchBlocks: (keeping.fetch_blocks, ()),
             load.SaveBlock: (keeping.save_block, ("block", "attempt")),
+            OpenWindow: (functools.partial(open_window, session, parts, drafts), ("block",)),
+            changes.FindErased: (rewriting.find_erased, ("block",)),
+            changes.Rewrite: (rewriting.rewrite, ("block",)),
+            changes.SaveCancelled: (rewriting.save_cancelled, ("path",)),
+            changes.SaveNotes: (rewriting.save_notes, ()),
             search.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),
             search.Continue: (searching.continue_from, ()),
             search.KeepTrial: (searching.keep_trial, ("file",)),
@@ -163,6 +175,7 @@ class Node:
         self._peers = Peers(host, self.handle)
         self._store = Store(host, self._peers)
         self._reader = Reader(host, self._store)
+        self._parts = Parts(host, self._peers, self._store)
         self._lister = Lister(host, self._reader)
         self._forwarder = Forwarder(host.me, self._peers)
         self._following = Following(host.me, self._peers)
@@ -207,6 +220,8 @@ class Node:
             keys.GetSettled: of_sums.get_settled,
             keys.DropKeys: of_sums.drop,
             listing.HashInput: self._reader.hash_input,
+            load.HashFiles: self._reader.hash_files,
+            GetParts: self._parts.get,
             CheckClaims: self._reader.check_claims,
             Render: self._render,
             GetTimeline: self._timeline,
@@ -299,7 +314,7 @@ class Node:
                 "job %s: epoch %d opened by %s, with %d blocks", job, number, request.coordinator, len(blocks)
             )
             session = Session(request, self._host, self._peers, self._store, self._numerics, blocks, kept)
-            roles = self._roles[job] = Roles(session, self._reader, drafts, searches)
+            roles = self._roles[job] = Roles(session, self._reader, self._parts, drafts, searches)
         me, timeout_s = self._host.me.address, request.listing_timeout_s
         files, free_bytes = await both(
             ask(self._peers, me, request.listing, timeout_s), ask(self._peers, me, GetRoom(), timeout_s)

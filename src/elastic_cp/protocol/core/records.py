@@ -17,6 +17,7 @@ from elastic_cp.tensor.calendar import Rescaling, Time, weekday_bounds
 from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.needs import Memory
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
+from elastic_cp.tensor.stored.columns import Holding
 
 State = Literal["queued", "loading", "running", "stalled", "converged", "stopped", "failed", "cancelled"]
 ACTIVE: tuple[State, ...] = ("loading", "running", "stalled")
@@ -82,7 +83,9 @@ class Source(msgspec.Struct, frozen=True):
     """The machines that have it, with its modification time on each. None: all see the same file."""
     upload: Upload | None = None
     tiles: TileFile | None = None
-    """If it is a file of a dataset."""
+    holding: Holding | None = None
+    cancelled_at: tuple[str, ...] = ()
+    """These three if it is a file of a dataset. The addresses have its list of cancelled rows."""
 
     @property
     def name(self) -> str:
@@ -312,7 +315,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     pin: Pin | None = None
     """If its input is a dataset."""
     changed: Changed | None = None
-    """What it did to a dataset."""
+    """What it did to a dataset, once it has succeeded."""
     run: int = 0
     """Restarts by the user. Each lists the inputs anew."""
     rereads: int = 0
@@ -459,8 +462,15 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             rank: Found(each.standings, counts=each.counts, errors=each.errors)
             for rank, each in self.searches.items()
         }
+        uploads = () if self.spec and self.spec.change else self.uploads  # An erasure would not reach them.
         return msgspec.structs.replace(
-            self, state=state, reason=reason, bad_input=bad_input, layout=layout, searches=searches
+            self,
+            uploads=uploads,
+            state=state,
+            reason=reason,
+            bad_input=bad_input,
+            layout=layout,
+            searches=searches,
         )
 
     def erased(self) -> "JobRecord":

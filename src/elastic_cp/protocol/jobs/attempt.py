@@ -10,16 +10,17 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from elastic_cp.model.control.controller import Controller
+from elastic_cp.protocol.changes.changing import Changing
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, Layout, State
 from elastic_cp.protocol.core.tasks import both, every, first, now
 from elastic_cp.protocol.core.zones import only_zone
 from elastic_cp.protocol.epochs import time_shares
+from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
 from elastic_cp.protocol.epochs.view import (
     Recover,
     View,
 )
-from elastic_cp.protocol.listing.inputs import fixed_inputs
 from elastic_cp.protocol.listing.readers import note_blind
 from elastic_cp.protocol.load import copies, loading
 from elastic_cp.protocol.search import searching
@@ -27,6 +28,7 @@ from elastic_cp.protocol.train import predicting, ranks, restoring, resuming
 from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.steps import Steps
 from elastic_cp.protocol.train.versions import Versions
+from elastic_cp.protocol.windows.versions import job_inputs
 
 MOST_FRUITLESS_EPOCHS = 10
 _ZONES = "zones: "
@@ -46,8 +48,16 @@ class Attempt:
         self.view, self._writer = view, view.writer
         self.inputs: Inputs | None = None
         """Of a job that is yet to be loaded."""
+        self._changing: Changing | None = None
         self.is_searching = False
         self.training: Training | None = None
+
+    @property
+    def changes_a_large_dataset(self) -> bool:
+        """Then even a small add has work wherever the files lie."""
+        return self._changing is not None and self._changing.stored_rows >= ROWS_A_NODE * len(
+            self.view.usable
+        )
 
     def roles(self) -> dict[str, set[str]]:
         view, roles = self.view, defaultdict(set)
@@ -65,11 +75,16 @@ class Attempt:
             return restoring.require_files(self.view, layout)
         self._writer.enter("list")
         async with self._past_blind_machines():
-            self.inputs = await fixed_inputs(self.view)
+            if change := self.view.spec.change:
+                self._changing = await Changing.begin(self.view, change)
+            self.inputs = self._changing.inputs if self._changing else await job_inputs(self.view)
 
     async def fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
         view, writer = self.view, self._writer
         await self._note_zones()
+        if self._changing:
+            async with self._past_blind_machines():
+                return await self._changing.finish()
         if ranks.are_fitted(writer.record):
             return await ranks.conclude(writer)
         if writer.record.setbacks > ranks.MOST_SETBACKS + 1 and writer.record.latest:
@@ -82,7 +97,7 @@ class Attempt:
             layout = writer.record.layout
             assert layout is not None
             if not self.inputs:
-                copies.place_blocks(view, layout)
+                await copies.place_blocks(view, layout)
             await self._search_and_train(layout.at_rank(writer.record.rank), earned, on_running)
 
     async def _note_zones(self) -> None:
@@ -103,7 +118,7 @@ class Attempt:
         except Refused as refusal:
             if refusal.code != "unseen":
                 raise
-            await note_blind(self.view, (await fixed_inputs(self.view)).sources, refusal)
+            await note_blind(self.view, (await job_inputs(self.view)).sources, refusal)
             raise Recover(str(refusal)) from None
 
     async def _search_and_train(

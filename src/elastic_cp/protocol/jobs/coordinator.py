@@ -13,6 +13,7 @@ import math
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.changes import claims
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import JobRecord, Source, State
 from elastic_cp.protocol.core.refusals import encodable
@@ -139,6 +140,9 @@ class Coordinator:
         reason = self._failure
         while True:
             self._failure = reason
+            if await claims.change_ahead(self._cluster.registry, writer.record):
+                self._cluster.allocation.leave(self._claim)
+                await claims.await_turn(self._cluster.registry, writer)
             self._cluster.allocation.join(self._claim)
             try:
                 await self._raise_epoch(reason)
@@ -225,6 +229,7 @@ class Coordinator:
         await self._watch.over(attempt, attempt.look())
         if attempt.inputs:
             self._claim.sources = attempt.inputs.sources
+            self._claim.wants_all |= attempt.changes_a_large_dataset
             self._cluster.allocation.join(self._claim)
         return attempt
 

@@ -16,12 +16,13 @@ from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import UNSAVED, Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, every, first
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, by_node, some
-from elastic_cp.protocol.listing.inputs import fixed_inputs
 from elastic_cp.protocol.listing.readers import is_at_hand, note_blind
 from elastic_cp.protocol.load import loading, room, shuffling
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.messages import AwaitCopies, Located
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows.versions import job_inputs, tile_files
 
 COPY_AFTER_S = 3.0
 """The first exchanges gain most, so they get the links to themselves if the input outlives any machine."""
@@ -32,7 +33,7 @@ SPARE_COPIES_S = 30.0
 """How long the third copies may take, before others are made in their place."""
 
 
-def place_blocks(view: View, layout: Layout) -> None:
+async def place_blocks(view: View, layout: Layout) -> None:
     """Places the blocks and the shards of a loaded job, or stalls it."""
     held = defaultdict(list)
     for node, opened in view.opened.items():
@@ -40,7 +41,10 @@ def place_blocks(view: View, layout: Layout) -> None:
             held[block].append(node)
     for block, nodes in shuffling.drafted(view)[layout.grid].items():
         held.setdefault(block, list(nodes))
-    view.blocks = placement.place_blocks(layout.grid.blocks, view.workers, held, _holders(view))
+    on_disk = _holders(view)
+    if layout.grid.in_hash_order:
+        on_disk = ranges.holders(view, tile_files((await job_inputs(view)).sources), layout.grid.blocks)
+    view.blocks = placement.place_blocks(layout.grid.blocks, view.workers, held, on_disk)
     if reason := room.memory_shortage(view, layout.memory):
         raise Stall(f"too few nodes are left for the job: {reason}")
     view.place_shards(layout.sharding)
@@ -51,7 +55,7 @@ async def bring_back(view: View, layout: Layout) -> None:
     wanted: dict[Member, dict[int, Located | None]] = {node: {} for node in view.members}
     lost, on_disk = [], _holders(view)
     if (folder := layout.blocks) and view.inventory.unreadable:
-        sources = (await fixed_inputs(view)).sources
+        sources = (await job_inputs(view)).sources
         # Any other input may be gone for good, and then an unreadable copy is the last hope.
         if all(is_at_hand(view, source) for source in sources):
             on_disk = {
@@ -79,7 +83,7 @@ async def bring_back(view: View, layout: Layout) -> None:
 
 async def _rebuild(view: View, layout: Layout, lost: list[int]) -> None:
     """Input that is gone or changed fails no job whose blocks are stored: their holders may only be late."""
-    inputs = await fixed_inputs(view)
+    inputs = await job_inputs(view)
     try:
         try:
             await loading.rebuild(view, inputs, layout, lost)
@@ -111,7 +115,7 @@ async def copy_blocks(view: View, layout: Layout) -> None:
     has_failed = any(event.kind == "failure" for event in view.writer.record.events)
     if placement.share_a_host(view.members) and not has_failed:
         return
-    if not has_failed and all(source.machines is None for source in (await fixed_inputs(view)).sources):
+    if not has_failed and all(source.machines is None for source in (await job_inputs(view)).sources):
         await asyncio.sleep(COPY_AFTER_S - view.writer.record.fit_seconds)
     await _store(view, range(layout.grid.blocks))
     if not layout.loaded:
@@ -134,6 +138,8 @@ def _holders(view: View) -> dict[int, list[Member]]:
 async def _store(view: View, blocks: Iterable[int]) -> None:
     """Those of the blocks that have no copy. Each is entered in the ledger without waiting for the rest."""
     layout, stored = _layout(view), _holders(view)
+    if layout.grid.in_hash_order:  # A dataset's tiles are their copies.
+        return
     new_path = packing.folder_path(view.epoch, packing.LAST_STEP, "blocks")
     folder = layout.blocks or Folder(new_path, (UNSAVED,) * layout.grid.blocks)
     waiting = [block for block in blocks if block not in stored]
@@ -178,11 +184,13 @@ def _with_copies(empty: Folder, made: dict[int, Stored], record: JobRecord) -> J
 async def _say_loaded(view: View) -> None:
     """Waits for the third copies too. With two, losing 5 machines of 512 would take both in 4% of cases."""
     layout, peers, members = _layout(view), view.down, view.cluster.members
-    assert layout.blocks is not None
-    waiting = AwaitCopies((layout.dictionaries.path, layout.blocks.path))
+    folders = [layout.dictionaries, *filter(None, [layout.blocks])]
+    waiting = AwaitCopies(tuple(folder.path for folder in folders))
     await every(ask(peers, node.address, waiting, SPARE_COPIES_S) for node in view.members)
     warm = view.writer.record.warm_start
-    fixed = layout.dictionaries.saved() | layout.blocks.saved() | (warm.rows.saved() if warm else {})
+    fixed = {name: file for folder in folders for name, file in folder.saved().items()} | (
+        warm.rows.saved() if warm else {}
+    )
     keepers = view.share.keepers
     while True:
         files = fixed | (latest.shards.saved() if (latest := view.writer.record.latest) else {})

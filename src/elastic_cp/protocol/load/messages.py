@@ -34,6 +34,12 @@ class SurveyPiece(Request[Survey | None], frozen=True):
     loss: str
 
 
+class HashFiles(Request[list[str]], frozen=True):
+    """Answered with a digest of each one's bytes, as they are stored."""
+
+    sources: tuple[Source, ...]
+
+
 class Prepare(Request[None], frozen=True, dict=True):
     """Readies a node to read pieces and to collect its blocks."""
 

@@ -2,13 +2,16 @@
 
 import contextlib
 import os
+import weakref
 from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
+import xxhash
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Host, Refused
@@ -18,20 +21,26 @@ from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.listing import messages as m
 from elastic_cp.protocol.listing.manifests import CheckClaims
 from elastic_cp.protocol.listing.reads import WatchedReads, fault_text
-from elastic_cp.protocol.load.messages import ReadOrder
+from elastic_cp.protocol.load.messages import HashFiles, ReadOrder
 from elastic_cp.protocol.load.repeats import SampleRows
-from elastic_cp.protocol.storage.messages import Get
+from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.windows.local import local_batches
+from elastic_cp.protocol.windows.parts import Cancelled
 from elastic_cp.tensor.input import access, files, manifests, reading, small_files
+from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, open_stored
 from elastic_cp.tensor.repeats.whole_rows import RowSample, sample_of
 from elastic_cp.tensor.scatter.placed import Placed, of_piece
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
+from elastic_cp.tensor.stored.reading import NO_ROWS
+from elastic_cp.tensor.stored.window import Question
 
 
 class Reader(WatchedReads):
     def __init__(self, host: Host, store: Store) -> None:
         super().__init__(host)
         self._store = store
+        self._cancelled = weakref.WeakValueDictionary[str, Array]()
 
     async def describe(self, request: m.Describe) -> list[Schema | None]:
         def schema_of(source: Source, on_step: OnStep) -> Schema | None:
@@ -64,6 +73,23 @@ class Reader(WatchedReads):
         self.refuse_if_hung([request.source])
         return await self.watched(path, whole_hash)
 
+    async def hash_files(self, request: HashFiles) -> list[str]:
+        def digest_of(source: Source, on_step: OnStep) -> str:
+            digest = xxhash.xxh3_128()
+            on_step(source.name)
+            with self._opened(source) as file, files.unchanged(file), open_stored(file.path) as stream:
+                while block := stream.read(BLOCK_BYTES):
+                    digest.update(block)
+                    on_step(source.name)
+            return digest.hexdigest()
+
+        self.refuse_if_hung(request.sources)
+        for source in request.sources:
+            await self.check_upload(source)
+        return await self.watched(
+            "the input", lambda on_step: [digest_of(own, on_step) for own in request.sources]
+        )
+
     async def check_claims(self, request: CheckClaims) -> None:
         def check(on_step: OnStep) -> None:
             for source, claims in request.files:
@@ -92,15 +118,29 @@ class Reader(WatchedReads):
             await self.check_upload(source)
         return await self.watched("the input", lambda on_step: list(samples(on_step)))
 
-    async def check_upload(self, source: Source) -> None:
-        """The readers go to the disk directly, so a damaged upload has to be caught first."""
+    async def check_upload(self, source: Source) -> object:
+        """The readers go to the disk directly, so a damaged upload has to be caught first.
+
+        A dataset's file can be read for as long as the caller keeps what this returns.
+        """
         if source.upload:
             await self._store.get(Get(source.upload.name, source.upload.stored.checksum))
+        if not (source.tiles and (named := source.tiles.cancelled)):
+            return None
+        listed = Located(named.name, named.stored.checksum, source.cancelled_at)
+        return self._cancelled.setdefault(listed.name, (await self._store.load(listed, Cancelled)).rows())
 
     def batches(
         self, source: Source, piece: int, schema: Schema, options: InputOptions, loss: str
     ) -> Iterator[Batch]:
         """Blocks on the disk: call it within `watched`."""
+        if source.tiles and source.holding:
+            cancelled = self._cancelled[source.tiles.cancelled.name] if source.tiles.cancelled else NO_ROWS
+            question = Question(source.holding, schema, options, loss)
+            yield from local_batches(
+                self._host.disk.path(source.name), source.tiles, cancelled, question, piece
+            )
+            return
         with self._opened(source) as file:
             yield from reading.read_piece(file, piece, schema, options, loss_named(loss).first_bad)
 
@@ -121,7 +161,7 @@ class Reader(WatchedReads):
 
     def _joined(self, run: Sequence[Source]) -> list[InputFile]:
         """A run's files on this machine. None of them if they should be opened one by one."""
-        if len(run) == 1:
+        if len(run) == 1 or run[0].tiles:
             return []
         check = files.allowed_checker(self._host.data_folders)
 

@@ -1,0 +1,99 @@
+"""An add's own steps: fixing its new files, bringing their rows to the ranges, and judging them."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.changes import notes as notes_of
+from elastic_cp.protocol.changes.notes import Added, Notes
+from elastic_cp.protocol.core.datasets import Changed, DatasetRecord
+from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.epochs.view import Superseded, View, some
+from elastic_cp.protocol.listing import inputs as listing
+from elastic_cp.protocol.load import shuffling
+from elastic_cp.protocol.windows.versions import existing
+from elastic_cp.tensor.input.reading import merge_schemas
+from elastic_cp.tensor.repeats.verdict import DEVIATIONS, SUSPECT_SHARE
+from elastic_cp.tensor.scatter.row_format import Settling
+from elastic_cp.tensor.stored import schemas
+from elastic_cp.tensor.stored.columns import stored_form
+from elastic_cp.tensor.stored.rewriting import Counts
+from elastic_cp.tensor.survey import Survey, estimate_sizes
+
+SHORT_LABELS = 20_000
+"""Where no column has more, any of them will do as the long one."""
+
+
+async def fixed_files(view: View, dataset: DatasetRecord, notes: Notes) -> tuple[Inputs | None, Notes]:
+    """None if no file is new. The notes lack only the new files themselves."""
+    read = existing(dataset.name, dataset)[1] if dataset.exists else None
+    if inputs := await view.cluster.registry.inputs(view.writer.record):
+        if not inputs.sources:  # The job has been deleted.
+            raise Superseded
+        if (inputs.dataset and inputs.dataset.version) != (read and read.version):
+            raise InputError(
+                f"dataset {dataset.name} was deleted or changed under this add; add the files again"
+            )
+        return inputs, notes
+    sources, claimed = await listing.listed(view)
+    new, notes = await notes_of.new_among(view, dataset.name, notes, sources)
+    paths = {source.file.path for source in new}
+    found = await listing.described(
+        view, new, claimed, [own for own in sources if own.file.path not in paths]
+    )
+    begun = Changed(job=view.epoch.job, version=dataset.version, files_passed_over=len(sources) - len(new))
+    await view.writer.write(lambda record: replace(record, changed=begun))
+    if not (found or read):
+        raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
+    if not found:
+        return None, notes
+    schema = merge_schemas([*notes.described, *found], view.spec.options)
+    schema = replace(schema, is_one_table=all(own.is_one_table for _, own in found))
+    described = [*notes.described, *(own for own in found if own[1].modes)]
+    notes = replace(notes, described=(described[0], described[-1]))
+    return await listing.fix(
+        view, new, schemas.for_adding(schema, read.schema) if read else schema, read
+    ), notes
+
+
+def choose_long_mode(inputs: Inputs, survey: Survey) -> int:
+    schema, sizes = inputs.schema, estimate_sizes(survey, shuffling.rows_of(inputs))
+    labelled = sorted(
+        (at for at, mode in enumerate(schema.modes) if not mode.time_part), key=lambda at: -sizes[at]
+    )
+    if not labelled:
+        raise InputError("a dataset needs a column of labels, such as cards, beside its times")
+    for at in labelled if sizes[labelled[0]] <= SHORT_LABELS else labelled[:1]:
+        if stored_form(schema, at).settling != Settling.ADD_EQUALS:
+            return at
+    longest = schema.modes[labelled[0]].source
+    key = ",".join([longest, *(column.source for column in schema.key)])
+    raise InputError(f"a dataset's key must include its long column, {longest!r}; say --key {key}")
+
+
+def file_of_piece(inputs: Inputs | None, notes: Notes) -> Array:
+    pieces = [source.file.pieces for source in shuffling.in_order(inputs)] if inputs else []
+    return np.repeat(len(notes.added) + np.arange(len(pieces)), pieces)
+
+
+def ranks(files: Sequence[Added]) -> Array:
+    return np.argsort(sorted(range(len(files)), key=lambda at: files[at].sorts_as)).astype(np.int32)
+
+
+def refuse_stored_rows(name: str, inputs: Inputs, counts: Sequence[Counts]) -> None:
+    """The earlier files may be gone, so only the stored columns can be compared."""
+    pieces, shared = shuffling.pieces_of(inputs), Counter[int]()
+    for own in counts:
+        shared.update(own.equal_to_stored)
+    for piece, rows in shared.most_common():
+        file = pieces[piece][0].file
+        if rows > max(SUSPECT_SHARE * file.rows, min(DEVIATIONS**2, file.rows - 1)):
+            raise InputError(
+                f"{file.path}: {rows:,} of its rows equal rows that dataset {name} has, "
+                "in every column that it keeps, and would count twice. Say --allow-overlap if all count; "
+                "or begin a dataset with --key, in which the last of each key counts"
+            )

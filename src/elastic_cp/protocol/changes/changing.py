@@ -1,0 +1,215 @@
+"""One epoch of a job that changes a dataset: from its claim to the commit of the next version."""
+
+import secrets
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.changes import adding, claims, writing
+from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.changes import notes as notes_of
+from elastic_cp.protocol.changes.notes import Added, Notes
+from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.records import Inputs, JobRecord
+from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.epochs.view import Recover, View
+from elastic_cp.protocol.listing.readers import check_readers
+from elastic_cp.protocol.load import gridding, judging, shuffling
+from elastic_cp.protocol.storage.messages import AwaitCopies
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows.versions import complete_options, existing
+from elastic_cp.tensor.calendar import day_of
+from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.repeats.counts import Equals
+from elastic_cp.tensor.source import Schema, Seen
+from elastic_cp.tensor.stored import erasures, schemas
+from elastic_cp.tensor.stored.columns import stored_form
+from elastic_cp.tensor.stored.rewriting import Plan
+
+SPARE_COPIES_S = 10.0
+"""How long a commit waits for third copies. Those that are not made by then are left to the repair."""
+
+
+class Changing:
+    def __init__(self, view: View, change: Change, dataset: DatasetRecord) -> None:
+        self._view, self._change, self._dataset = view, change, dataset
+        self._notes = Notes()
+        self.stored_rows = dataset.rows
+        self.inputs: Inputs | None = None
+        """The new files, if there are any."""
+
+    @classmethod
+    async def begin(cls, view: View, change: Change) -> "Changing":
+        if await claims.change_ahead(view.cluster.registry, view.writer.record):
+            raise Recover
+        if not view.spec.inputs:
+            existing(change.dataset, await view.cluster.registry.dataset(change.dataset))
+        changing = cls(view, change, dataset := await claims.claim(view, change.dataset))
+        if not claims.committed(dataset, view.epoch.job):
+            await changing._look()
+        return changing
+
+    async def finish(self) -> None:
+        view, dataset, change = self._view, self._dataset, self._change
+        drops = change.before is not None and (dataset.before is None or change.before > dataset.before)
+        if not (changed := claims.committed(dataset, view.epoch.job)):
+            changed = view.writer.record.changed or Changed(job=view.epoch.job, version=0)
+            changed = replace(changed, version=dataset.version, rows=dataset.rows)
+            if self.inputs or change.erases or drops or self._options_differ():
+                changed = await self._make_version(changed)
+
+        def ended(record: JobRecord) -> JobRecord:
+            text = f"dataset {dataset.name} has {changed.rows:,} rows in version {changed.version}"
+            return view.writer.noted(replace(record, state="converged", reason=None, changed=changed), text)
+
+        await view.writer.write(ended)
+
+    async def _look(self) -> None:
+        view, dataset, change = self._view, self._dataset, self._change
+        notes = await notes_of.load(view, dataset)
+        if not view.spec.inputs:
+            columns = existing(dataset.name, dataset)[1].schema
+            if change.before and not columns.dated_mode:
+                raise InputError(f"dataset {dataset.name} has no column of dates, so it has no days to drop")
+            self._notes = _with_erasures(notes, dataset, columns, change)
+            return
+        stored = dataset.options if dataset.exists else None
+        await complete_options(view, schemas.options_of_add(dataset.name, view.spec.options, stored))
+        self.inputs, self._notes = await adding.fixed_files(view, dataset, notes)
+
+    def _options_differ(self) -> bool:
+        return bool(self._view.spec.inputs) and schemas.adds_facts(
+            self._view.spec.options, self._dataset.options
+        )
+
+    async def _make_version(self, changed: Changed) -> Changed:
+        view, dataset, inputs, notes = self._view, self._dataset, self.inputs, self._notes
+        columns = schemas.as_stored(inputs.schema) if inputs else dataset.schema
+        assert columns is not None
+        await ranges.find(view, dataset.current_files())
+        if inputs:
+            grid, added = await self._gather(inputs)
+        else:
+            grid, added = (
+                gridding.place_ranges(view, columns, dataset.long_mode, dataset.tile_files, dataset.rows),
+                [],
+            )
+            view.go_on("loading")
+
+        view.writer.enter("build")
+        before = max(filter(None, [dataset.before, self._change.before]), default=None)
+        file_of_piece, rows = adding.file_of_piece(inputs, notes), shuffling.rows_of(inputs) if inputs else 0
+        plan = Plan(
+            stored_form(columns, grid.slice_mode, grid.blocks, len(file_of_piece), rows),
+            file_of_piece,
+            adding.ranks([*notes.added, *added]) if columns.key else None,
+            day_of(before) if before else None,
+            notes.erased,
+            dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
+        )
+        matches = bool(
+            inputs and (columns.key or (columns.dated_mode and not view.spec.options.allow_overlap))
+        )
+        notes = replace(notes, added=(*notes.added, *added))
+        (files, replies), saved_notes = await both(
+            writing.write(view, dataset, plan, erases=bool(self._change.erases), matches=matches),
+            notes_of.save(view, notes, dataset.claim_folder),
+        )
+        counts, unsent = [reply.counts for reply in replies], replies[0].unsent
+        if inputs:
+            await judging.refuse_repeats(view, inputs, Equals.total([own.equals for own in counts]))
+            adding.refuse_stored_rows(dataset.name, inputs, counts)
+
+        view.writer.enter("save")
+        new = replace(
+            dataset,
+            schema=_with_clocks(columns, dataset.schema, replies),
+            long_mode=grid.slice_mode,
+            options=schemas.options_to_keep(view.spec.options, columns)
+            if view.spec.inputs
+            else dataset.options,
+            seen=dataset.seen | Seen(numerals=unsent.seen.numerals),
+            tile_files=tuple(files),
+            notes=saved_notes,
+            salt=plan.salt,
+            rows_by_day=writing.rows_by_day(dataset, plan, replies),
+            before=before,
+            erased_in=dataset.version + 1 if self._change.erases else dataset.erased_in,
+        )
+        superseded, erased = sum(own.superseded for own in counts), sum(own.erased for own in counts)
+        changed = replace(
+            changed,
+            version=dataset.version + 1,
+            files_added=len(added),
+            rows_read=replies[0].rows_read,
+            superseded=superseded,
+            dropped=dataset.rows + replies[0].rows_read - superseded - erased - new.rows,
+            erased=erased,
+            rows=new.rows,
+        )
+        waiting = AwaitCopies((dataset.claim_folder,))
+        await every(ask(view.down, node.address, waiting, SPARE_COPIES_S) for node in view.workers)
+        await claims.commit(view, dataset, new, changed)
+        return changed
+
+    async def _gather(self, inputs: Inputs) -> tuple[Grid, list[Added]]:
+        """Brings the new rows to the nodes of their ranges."""
+        view, dataset, rows = self._view, self._dataset, shuffling.rows_of(inputs)
+        view.writer.enter("survey")
+        await check_readers(view, inputs.sources)
+        vocabularies = {}
+        if (grid := gridding.resume(view, inputs)) is None:
+            survey = await gridding.survey(view, inputs)
+            if not (survey or dataset.exists):
+                raise judging.no_entries(view, inputs)
+            long_mode = (
+                adding.choose_long_mode(inputs, survey)
+                if survey and not dataset.exists
+                else dataset.long_mode
+            )
+            grid = gridding.place_ranges(
+                view, inputs.schema, long_mode, dataset.tile_files, dataset.rows + rows
+            )
+            gridding.check_least_room(view, inputs, grid)
+            vocabularies = gridding.vocabularies(view, grid, survey) if survey else {}
+        view.writer.enter("shuffle")
+        earlier, sources = judging.earlier_receipts(view, grid), shuffling.in_order(inputs)
+        _, digests = await both(
+            shuffling.shuffle(view, inputs, grid, range(grid.blocks), (), vocabularies),
+            notes_of.digests(view, sources),
+        )
+        await judging.require_one_state(view, inputs, earlier)
+        after = (
+            max((own.sorts_as for own in self._notes.added), default="")
+            if "from_memory" in view.spec.notes
+            else None
+        )
+        return grid, [Added(source.file, digests[source.file.path], after) for source in sources]
+
+
+def _with_erasures(notes: Notes, dataset: DatasetRecord, columns: Schema, change: Change) -> Notes:
+    erased = dict(notes.erased)
+    for name, listed in change.erases:
+        if change.salt != dataset.salt:
+            raise InputError(
+                f"dataset {dataset.name} was deleted and begun again meanwhile; repeat the erasure"
+            )
+        if (column := columns.mode_called(name)) is None or column.time_part:
+            names = ", ".join(mode.name for mode in columns.modes if not mode.time_part)
+            raise InputError(
+                f"dataset {dataset.name} has no column of labels called {name!r}; it has {names}"
+            )
+        erased[column.name] = erasures.joined(erased.get(column.name, b""), listed)
+    return replace(notes, erased=erased)
+
+
+def _with_clocks(columns: Schema, earlier: Schema | None, replies: Sequence[m.Rewritten]) -> Schema:
+    """Marks the columns of times that have never had a time of day."""
+    timed = {name for reply in replies for name in reply.counts.timed}
+    timed.update(mode.name for mode in (earlier.modes if earlier else ()) if not mode.whole_days)
+    modes = (
+        replace(mode, whole_days=bool(mode.time_part) and mode.name not in timed) for mode in columns.modes
+    )
+    return replace(columns, modes=tuple(modes))

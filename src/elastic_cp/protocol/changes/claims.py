@@ -1,0 +1,90 @@
+"""One change of a dataset at a time, in the order of submission. `core/datasets.py` has the rules."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core.datasets import Changed, DatasetRecord
+from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.epochs.view import QUEUE_PHASE, JobWriter, Recover, Superseded, View
+
+LOOK_EVERY_S = 0.25
+REMEMBERED_CHANGES = 64
+
+
+async def await_turn(registry: Registry, writer: JobWriter) -> None:
+    """Call it while the job has no nodes, which the change ahead may need."""
+    phase, said = writer.phase, None
+    while ahead := await change_ahead(registry, writer.record):
+        if (text := f"waiting for job {ahead}, which changes the same dataset") != said:
+            writer.enter(QUEUE_PHASE)
+            await writer.write(
+                lambda record: writer.noted(replace(record, state="queued", reason=text), text)
+            )
+            said = text
+        await asyncio.sleep(LOOK_EVERY_S)
+    writer.enter(phase)
+
+
+async def change_ahead(registry: Registry, record: JobRecord) -> str | None:
+    """The job that has the claim never waits."""
+    if (name := _changed_by(record)) is None:
+        return None
+    jobs, _ = await registry.readable_jobs()
+    rivals = [
+        job for job, own in jobs.items() if _changed_by(own) == name and not (own.ended or own.uploading)
+    ]
+    if set(rivals) <= {record.id}:
+        return None
+    dataset = await registry.dataset(name)
+    holder = dataset.claimed_by.job if dataset and dataset.claimed_by else None
+    first = holder if holder in rivals else rivals[0]
+    return None if first == record.id else first
+
+
+def committed(dataset: DatasetRecord, job: str) -> Changed | None:
+    return next((each for each in dataset.changes if each.job == job), None)
+
+
+async def claim(view: View, name: str) -> DatasetRecord:
+    """Unless the job's change is committed already."""
+
+    def change(dataset: DatasetRecord) -> DatasetRecord:
+        holder = dataset.claimed_by
+        if holder and holder.job == view.epoch.job and holder.number > view.epoch.number:
+            raise Superseded
+        if committed(dataset, view.epoch.job):
+            return dataset
+        return dataset.claimed(view.epoch)
+
+    return await view.cluster.registry.update_dataset(name, change)
+
+
+async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed) -> None:
+    def change(dataset: DatasetRecord) -> DatasetRecord:
+        if (dataset.claim_folder, dataset.claimed_by) != (claimed.claim_folder, view.epoch):
+            raise Recover
+        # Repairs may have given the files other holders meanwhile.
+        now = {each.name: each for each in dataset.current_files()}
+        files = (
+            replace(
+                own,
+                file=now.get(own.file.name, own.file),
+                cancelled=own.cancelled and now.get(own.cancelled.name, own.cancelled),
+            )
+            for own in new.tile_files
+        )
+        fields = (name for name in new.__struct_fields__ if getattr(new, name) is not getattr(claimed, name))
+        own = replace(dataset, **{name: getattr(new, name) for name in fields})
+        changes = (*dataset.changes[-REMEMBERED_CHANGES + 1 :], changed)
+        return dataset.followed_by(replace(own, tile_files=tuple(files), changes=changes))
+
+    await view.confirm()
+    # A job that was cancelled or taken over learns it by this write.
+    await view.writer.write(replace)
+    await view.cluster.registry.update_dataset(claimed.name, change)
+
+
+def _changed_by(record: JobRecord) -> str | None:
+    return record.spec.change.dataset if record.spec and record.spec.change else None

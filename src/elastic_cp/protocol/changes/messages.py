@@ -1,0 +1,64 @@
+"""The requests that write a dataset's next version. Each is for one of the plan's ranges of hashes."""
+
+import msgspec
+import numpy as np
+
+from elastic_cp.protocol.core.datasets import TileFile
+from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.windows.parts import Cancelled, LocatedTiles
+from elastic_cp.tensor.scatter.receipts import Unsent
+from elastic_cp.tensor.stored.rewriting import Counts, Plan
+
+
+class FindErased(Request[list[str]], frozen=True):
+    """Names the files that hold an erased label in the range."""
+
+    epoch: Epoch
+    block: int
+    plan: Plan
+    files: tuple[LocatedTiles, ...]
+
+
+class Rewritten(msgspec.Struct, frozen=True):
+    files: list[TileFile]
+    cancelled: list[str]
+    """The files in which it has superseded rows."""
+    counts: Counts
+    rows_read: int
+    unsent: Unsent
+    """These two are of the whole input."""
+
+
+class Rewrite(Request[Rewritten], frozen=True):
+    """Answered once the new files are saved. They have the block's rows, if the plan has pieces."""
+
+    epoch: Epoch
+    block: int
+    plan: Plan
+    folder: str
+    replaced: tuple[LocatedTiles, ...]
+    others: tuple[LocatedTiles, ...]
+    """Against which the new rows are held."""
+
+
+class GetCancelled(Request[Cancelled], frozen=True):
+    """The rows of a file that the node's ranges have superseded."""
+
+    epoch: Epoch
+    file: str
+
+
+class SaveCancelled(Request[Stored | None], frozen=True):
+    """Saves a file's earlier and new superseded rows as one list. None if it has no other rows."""
+
+    epoch: Epoch
+    path: str
+    file: LocatedTiles
+    addresses: tuple[str, ...]
+
+
+class SaveNotes(Request[Stored], frozen=True):
+    epoch: Epoch
+    name: str
+    packed: np.ndarray

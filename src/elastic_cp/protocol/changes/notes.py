@@ -1,0 +1,112 @@
+"""What a dataset remembers beside its rows, and so which of an add's files are new."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from pathlib import PurePosixPath
+
+import msgspec
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.core.stored import Named
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.listing.readers import readers
+from elastic_cp.protocol.load.messages import HashFiles
+from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.tensor.source import InputFile, Schema
+
+
+class Added(msgspec.Struct, frozen=True, array_like=True):
+    file: InputFile
+    digest: str
+    """Of all its bytes."""
+    after: str | None = None
+    """A table from memory has no name. It comes after this one, which was the last when it was added."""
+
+    @property
+    def sorts_as(self) -> str:
+        return self.file.path if self.after is None else self.after
+
+
+class Notes(msgspec.Struct, frozen=True):
+    added: tuple[Added, ...] = ()
+    """A stored row names its file by its place here."""
+    described: tuple[tuple[InputFile, Schema], ...] = ()
+    """What the first and the latest file said, with which new ones must agree."""
+    erased: dict[str, bytes] = {}
+    """Digests, by column."""
+
+
+async def load(view: View, dataset: DatasetRecord) -> Notes:
+    if dataset.notes is None:
+        return Notes()
+    await ranges.find(view, [dataset.notes])
+    return await Store(view.cluster.host, view.cluster.peers).load(ranges.locate(view, dataset.notes), Notes)
+
+
+async def save(view: View, notes: Notes, folder: str) -> Named:
+    name, packed = f"{folder}/notes", await view.cluster.host.threads.compute(lambda: packing.pack(notes))
+    return Named(name, await view.call(view.workers[0], m.SaveNotes(view.epoch, name, packed)))
+
+
+async def digests(view: View, sources: Sequence[Source]) -> dict[str, str]:
+    """By path."""
+    shares = defaultdict(list)
+    for turn, source in enumerate(sources):
+        able = readers(view, source)
+        shares[able[turn % len(able)]].append(source)
+    found = await view.each(shares, lambda node: HashFiles(tuple(shares[node])))
+    return {
+        own.file.path: digest
+        for node in shares
+        for own, digest in zip(shares[node], found[node], strict=True)
+    }
+
+
+async def new_among(
+    view: View, name: str, notes: Notes, sources: Sequence[Source]
+) -> tuple[list[Source], Notes]:
+    """With the notes, in which files that were only touched have their new times.
+
+    A file is in if its bytes are. With a key it must also have the same name, since a copy under a later name
+    would supersede the corrections between the two.
+    """
+
+    def likeness(file: InputFile) -> object:
+        return (
+            file.size,
+            file.fingerprint,
+            file.partitions,
+            view.spec.options.key and PurePosixPath(file.path).name,
+        )
+
+    by_path, alike = {own.file.path: own for own in notes.added}, defaultdict(set)
+    for own in notes.added:
+        alike[likeness(own.file)].add(own.digest)
+
+    def is_untouched(source: Source) -> bool:
+        file, known = source.file, by_path.get(source.file.path)
+        times = file.mtime_ns, *(source.machines or {}).values()
+        return bool(known and known.file.fingerprint == file.fingerprint and known.file.mtime_ns in times)
+
+    sources = [
+        own for own in sources if not is_untouched(own) and (own.file.rows or own.file.path in by_path)
+    ]
+    found = await digests(
+        view, [own for own in sources if own.file.path in by_path or likeness(own.file) in alike]
+    )
+    for file in (own.file for own in sources if own.file.path in by_path):
+        if found[file.path] != by_path[file.path].digest:
+            raise InputError(
+                f"{file.path} has changed since it was added to dataset {name}, and nothing was added. "
+                "Leave it out or put it back, and send new or corrected rows in a file with another name"
+            )
+        by_path[file.path] = replace(by_path[file.path], file=file)
+    others = (own for own in sources if own.file.path not in by_path)
+    new = [own for own in others if found.get(own.file.path) not in alike.get(likeness(own.file), ())]
+    return new, replace(notes, added=tuple(by_path.values()))

@@ -1,0 +1,131 @@
+"""A node's part in a change: writing the new files of its ranges."""
+
+import itertools
+from collections import defaultdict
+from functools import partial
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.core.datasets import TileFile
+from elastic_cp.protocol.core.stored import Named, Stored
+from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.windows.parts import PORTION_ROWS, Cancelled, LocatedTiles, Parts, rows_between
+from elastic_cp.tensor.blocks.draft import Draft
+from elastic_cp.tensor.scatter.receipts import Receipts
+from elastic_cp.tensor.stored.columns import columns_of
+from elastic_cp.tensor.stored.erasures import Erased
+from elastic_cp.tensor.stored.reading import Portion, steps
+from elastic_cp.tensor.stored.rewriting import Ended, NewRows, Rewriter
+from elastic_cp.tensor.stored.rows import bounds
+
+NEW_ROW_WEIGHT = 16
+"""A new row is unpacked while it waits, and takes as much memory as so many stored ones."""
+HELD_SHARE, MOST_HELD_BYTES = 0.1, 256 << 20
+"""Of a node's memory, for files that are being written."""
+
+
+class Rewriting:
+    def __init__(self, session: Session, parts: Parts, drafts: Drafts) -> None:
+        self._session, self._parts, self._drafts = session, parts, drafts
+        self._cancelled: dict[str, list[Array]] = defaultdict(list)
+
+    async def find_erased(self, request: m.FindErased) -> list[str]:
+        plan, columns = request.plan, columns_of(request.plan.form)
+        erased = {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
+        listed = [at for at, column in enumerate(columns) if column.role == "label" and column.name in erased]
+        ends, ids = bounds(request.block, plan.form.grid.blocks), erased.get(plan.long_column.name)
+
+        def has_an_id(portion: Portion) -> bool:
+            return any(ids and ids.among(cut.labels).any() for cut in portion.cuts(*ends))
+
+        async def has_one(located: LocatedTiles) -> bool:
+            file = await self._parts.open(located, listed)
+            if any(erased[columns[at].name].among(file.lists[at]).any() for at in listed):
+                return True
+            portion = await self._parts.portion(located, file, (), *ends) if ids else None
+            return portion is not None and await self._session.threads.compute(partial(has_an_id, portion))
+
+        return [located.file.name for located in request.files if await has_one(located)]
+
+    async def rewrite(self, request: m.Rewrite) -> m.Rewritten:
+        plan, compute, numbers = request.plan, self._session.threads.compute, itertools.count()
+        # Its tiles are let go as they are written, so a later epoch must not find it.
+        draft = self._drafts.by_block.pop(request.block) if plan.form.pieces else None
+        new = await compute(partial(_rows_of, draft)) if draft else None
+        days = plan.days_to_match(new) if new else None
+        located = [*request.replaced, *(own for own in request.others if _has_any(own.tiles, days))]
+        columns = [list(range(len(columns_of(plan.form))))] * len(request.replaced)
+        columns += [plan.matched_columns] * (len(located) - len(columns))
+        files = await every(map(self._parts.open, located, columns))
+        held_bytes = min(MOST_HELD_BYTES, int(HELD_SHARE * self._session.host.me.memory_bytes))
+        ends = bounds(request.block, plan.form.grid.blocks)
+        rewriter = await compute(
+            lambda: Rewriter(plan, new, files, len(request.replaced), ends[0], held_bytes)
+        )
+
+        async def advance(low: int, high: int) -> list[Ended]:
+            needed = await compute(lambda: rewriter.files_needed(high))
+            portions = await every(
+                self._parts.portion(located[at], files[at], columns[at], low, high) for at in needed
+            )
+            return await compute(
+                lambda: rewriter.advance(dict(zip(needed, portions, strict=True)), low, high)
+            )
+
+        async def save(own: Ended) -> TileFile:
+            name, written = f"{request.folder}/{request.block}-{next(numbers)}", own.written
+            with span("save tiles", bytes=len(written.data)):
+                file = Named(name, await self._save(name, written.data))
+            return TileFile(file, written.index_bytes, written.index_checksum, *own[1:], written.rows)
+
+        rows = rows_between((own.tiles for own in located), *ends)
+        saved: list[TileFile] = []
+        ended: list[Ended] = []
+        for step in steps(
+            *ends, rows + NEW_ROW_WEIGHT * plan.form.rows / plan.form.grid.blocks, PORTION_ROWS
+        ):
+            ended, more = await both(advance(*step), every(map(save, ended)))
+            saved += more
+        saved += await every(map(save, [*ended, *await compute(partial(rewriter.finish, ends[1]))]))
+        cancelled = {located[at].file.name: rows for at, rows in rewriter.cancelled().items()}
+        for name, own in cancelled.items():
+            self._cancelled[name].append(own)
+        receipts = draft.receipts if draft else Receipts.none(0)
+        return m.Rewritten(saved, list(cancelled), rewriter.counts(), receipts.rows, receipts.unsent)
+
+    async def get_cancelled(self, request: m.GetCancelled) -> Cancelled:
+        return await self._session.threads.compute(
+            lambda: Cancelled.of(np.concatenate(self._cancelled[request.file]))
+        )
+
+    async def save_cancelled(self, request: m.SaveCancelled) -> Stored | None:
+        session, asked = self._session, m.GetCancelled(request.epoch, request.file.file.name)
+        earlier, found = await both(
+            self._parts.cancelled(request.file),
+            every(session.peers.insist(at, asked) for at in request.addresses),
+        )
+        whole = await session.threads.compute(
+            lambda: Cancelled.of(np.concatenate([earlier, *(own.rows() for own in found)]))
+        )
+        return await session.save(request.path, whole) if len(whole.gaps) < request.file.tiles.rows else None
+
+    async def save_notes(self, request: m.SaveNotes) -> Stored:
+        return await self._save(request.name, request.packed)
+
+    async def _save(self, name: str, data: Array) -> Stored:
+        session, opened = self._session, self._session.opened
+        return await session.store.save_bytes(name, data, opened.keepers, opened.copies, session.scope)
+
+
+def _rows_of(draft: Draft) -> NewRows:
+    with draft.whole() as builder:
+        return NewRows(*builder.take_tiles())
+
+
+def _has_any(file: TileFile, days: Array | None) -> bool:
+    return days is None or bool(((file.first_day <= days) & (days <= file.last_day)).any())

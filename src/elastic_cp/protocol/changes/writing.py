@@ -1,0 +1,77 @@
+"""The coordinator's side of writing a dataset's next files."""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.changes import compaction
+from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
+from elastic_cp.protocol.core.stored import Named
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows.parts import LocatedTiles
+from elastic_cp.tensor.stored.rewriting import Plan
+
+
+async def write(
+    view: View, dataset: DatasetRecord, plan: Plan, *, erases: bool, matches: bool
+) -> tuple[list[TileFile], list[m.Rewritten]]:
+    """All files of the next version, and what each of the placed ranges said."""
+    files, epoch, folder = dataset.tile_files, view.epoch, dataset.claim_folder
+    replaced = set[TileFile]()
+    if (first_day := plan.first_day) is not None:
+        files = tuple(own for own in files if own.last_day >= first_day)
+        replaced.update(own for own in files if own.first_day < first_day)
+    if erases:
+        calls = [
+            (node, m.FindErased(epoch, block, plan, own))
+            for block, (node, own) in enumerate(zip(view.blocks, _by_range(view, files), strict=True))
+        ]
+        names = set[str]().union(*await view.calls(calls))
+        replaced.update(own for own in files if own.file.name in names)
+    if plan.form.pieces:
+        due = await view.cluster.host.threads.compute(lambda: list(compaction.due(files)))
+        replaced.update(own for own in due if all(view.inventory.of(file.name) for file in own.named()))
+    kept = [own for own in files if own not in replaced]
+    sources = (
+        _by_range(view, [own for own in files if own in replaced]),
+        _by_range(view, kept if matches else ()),
+    )
+    requests = [
+        m.Rewrite(epoch, block, plan, folder, *own) for block, own in enumerate(zip(*sources, strict=True))
+    ]
+    replies = await view.calls(list(zip(view.blocks, requests, strict=True)))
+
+    cancelling = defaultdict(list)
+    for node, reply in zip(view.blocks, replies, strict=True):
+        for name in reply.cancelled:
+            cancelling[name].append(node)
+
+    async def with_cancelled(number: int, file: TileFile) -> TileFile | None:
+        nodes, name = cancelling[file.file.name], f"{folder}/cancelled-{number}"
+        addresses = tuple(dict.fromkeys(node.address for node in nodes))
+        stored = await view.call(
+            nodes[0], m.SaveCancelled(epoch, name, ranges.locate_tiles(view, file), addresses)
+        )
+        return replace(file, cancelled=Named(name, stored)) if stored else None
+
+    changed = await every(with_cancelled(*own) for own in enumerate(kept) if own[1].file.name in cancelling)
+    unchanged = (own for own in kept if own.file.name not in cancelling)
+    return [*unchanged, *filter(None, changed), *(own for reply in replies for own in reply.files)], replies
+
+
+def rows_by_day(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> dict[int, int]:
+    rows = Counter(dataset.rows_by_day)
+    for reply in replies:
+        rows.update(reply.counts.rows_by_day)
+    return {day: rows[day] for day in sorted(+rows) if plan.first_day is None or day >= plan.first_day}
+
+
+def _by_range(view: View, files: Sequence[TileFile]) -> list[tuple[LocatedTiles, ...]]:
+    return [
+        tuple(ranges.locate_tiles(view, file) for file in own)
+        for own in ranges.by_range(files, len(view.blocks))
+    ]

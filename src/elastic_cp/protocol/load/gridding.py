@@ -1,0 +1,122 @@
+"""Chooses a load's grid, and places its blocks."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.datasets import TileFile
+from elastic_cp.protocol.core.records import Inputs, Source
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.allocation import block_count
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.listing.readers import readers
+from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load import room, shuffling
+from elastic_cp.protocol.load.fixed_modes import fixed_modes, grid_beside
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.tensor import needs
+from elastic_cp.tensor.grid import Grid, choose_grid, threads_for
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.source import Schema
+from elastic_cp.tensor.stored.columns import range_grid
+from elastic_cp.tensor.survey import Survey, estimate_sizes, merge_surveys
+
+SURVEYED_PIECES = 32
+KEPT_GRID_SHARE = 0.75
+"""A load goes on with its grid unless that has less than this share of the blocks it could have now."""
+NODES_A_SPARE = 64
+"""One in so many gets no block, the leader first. A lost block would else halve some survivor's speed."""
+
+
+def resume(view: View, inputs: Inputs) -> Grid | None:
+    """The grid of an interrupted load, whose blocks then stay where they are."""
+    drafted = shuffling.drafted(view)
+    least = (
+        0
+        if view.spec.grid
+        else KEPT_GRID_SHARE * block_count(view.writer.record, len(view.workers), shuffling.rows_of(inputs))
+    )
+    grid = max(
+        (each for each in drafted if each.blocks * each.threads >= least),
+        key=lambda g: len(drafted[g]),
+        default=None,
+    )
+    if grid is not None:
+        held = {block: list(nodes) for block, nodes in drafted[grid].items()}
+        view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {})
+        check_least_room(view, inputs, grid)
+    return grid
+
+
+async def survey(view: View, inputs: Inputs) -> Survey | None:
+    """None if no row is kept."""
+    spec, pieces = view.spec, shuffling.pieces_of(inputs)
+
+    async def survey_all(chosen: Sequence[tuple[Source, int]]) -> list[Survey]:
+        calls = []
+        for turn, (source, piece) in enumerate(chosen):
+            able = readers(view, source)
+            request = m.SurveyPiece(
+                view.epoch, source, piece, inputs.schema, spec.options, spec.settings.loss
+            )
+            calls.append((able[turn % len(able)], request))
+        return [found for found in await every(view.call(*call) for call in calls) if found]
+
+    count = min(SURVEYED_PIECES, len(pieces), max(4, len(view.workers)))
+    # Pieces may be empty, so a sample that finds nothing proves nothing.
+    surveys = await survey_all([pieces[i * len(pieces) // count] for i in range(count)]) or await survey_all(
+        pieces
+    )
+    return merge_surveys(surveys) if surveys else None
+
+
+def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
+    spec, rows = view.spec, shuffling.rows_of(inputs)
+    by_host, threads = list(Counter(node.host for node in view.workers).values()), 1
+    if spec.grid is None and spec.assigns is None and not spec.settings.fix:
+        threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
+    places = sum(nodes // threads for nodes in by_host)
+    blocks = block_count(view.writer.record, places, rows)
+    grid = choose_grid(merged, rows, inputs.schema, blocks, spec.grid, spec.partition, threads)
+    # Other grids need a number with many factors.
+    if spec.grid is None and len(by_host) > 1 and grid.counts[grid.slice_mode] == blocks:
+        blocks = min(blocks, places - places // NODES_A_SPARE)
+        counts = tuple(min(count, blocks) for count in grid.counts)
+        grid = choose_grid(merged, rows, inputs.schema, blocks, counts, spec.partition, threads)
+    if spec.assigns is not None:
+        is_assigned = [mode.name == spec.assigns for mode in inputs.schema.modes]
+        grid = Grid(tuple(blocks if each else 1 for each in is_assigned), is_assigned.index(True))
+    if fixed := fixed_modes(spec.settings, inputs.schema):
+        grid = grid_beside(fixed, estimate_sizes(merged, rows), blocks)
+    others = [node for node in view.workers if node != view.cluster.host.me]
+    has_spares = places >= NODES_A_SPARE and grid.blocks <= len(others)
+    view.blocks = placement.place_blocks(grid.blocks, others if has_spares else view.workers, {}, {})
+    # Only the labels that were seen are certain. The check is repeated once all are counted.
+    sizes = estimate_sizes(merged, merged.rows)
+    memory = needs.block_memory(needs.average_extent(merged, sizes, rows, grid), grid, spec.settings)
+    room.check_room(view, [memory] * grid.blocks, sizes)
+    return grid
+
+
+def place_ranges(view: View, schema: Schema, long_mode: int, files: Sequence[TileFile], rows: int) -> Grid:
+    """For a dataset with these files."""
+    spec, count = view.spec, block_count(view.writer.record, len(view.workers), rows)
+    grid = range_grid(len(schema.modes), long_mode, math.prod(spec.grid) if spec.grid else count)
+    view.blocks = placement.place_blocks(
+        grid.blocks, view.workers, {}, ranges.holders(view, files, grid.blocks)
+    )
+    return grid
+
+
+def check_least_room(view: View, inputs: Inputs, grid: Grid) -> None:
+    room.check_room(
+        view, [needs.least_memory(shuffling.rows_of(inputs), grid, view.spec.settings)] * grid.blocks, ()
+    )
+
+
+def vocabularies(view: View, grid: Grid, found: Survey) -> dict[int, Labels]:
+    if shuffling.drafted(view)[grid]:  # Those blocks have another one.
+        return {}
+    texts = enumerate(mode.texts for mode in found.modes)
+    return {mode: own for mode, own in texts if own is not None and mode != grid.slice_mode}

@@ -1,0 +1,74 @@
+"""A node's part in loading from a dataset: opening a block from the tiles of its range."""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from elastic_cp.model.losses import loss_named
+from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.windows.parts import PORTION_ROWS, LocatedTiles, Parts, rows_between
+from elastic_cp.tensor.blocks.builder import BlockBuilder
+from elastic_cp.tensor.blocks.draft import Draft
+from elastic_cp.tensor.blocks.opening import BlockOpener, Opened
+from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
+from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.stored.reading import Portion, steps
+from elastic_cp.tensor.stored.rows import bounds
+from elastic_cp.tensor.stored.window import Question, Window, fields_for
+
+BUCKET_ROWS = 1 << 18
+
+
+class OpenWindow(Request[None], frozen=True):
+    """Leaves the node with a draft of the block, as a shuffle of one piece would."""
+
+    epoch: Epoch
+    block: int
+    form: RowFormat
+    question: Question
+    files: tuple[LocatedTiles, ...]
+
+
+async def open_window(session: Session, parts: Parts, drafts: Drafts, request: OpenWindow) -> None:
+    opened, unsent = await open_block(session, parts, request)
+    builder = BlockBuilder(request.form, request.block)
+    builder.adopt(opened)
+    drafts.by_block[request.block] = draft = Draft(builder, request.form.pieces)
+    draft.accept([Stretch(0, 0, opened.rows, unsent)], None)
+
+
+async def open_block(session: Session, parts: Parts, request: OpenWindow) -> tuple[Opened, Unsent]:
+    form, question, compute = request.form, request.question, session.threads.compute
+    ends, columns, fields = (
+        bounds(request.block, form.grid.blocks),
+        question.read_columns,
+        fields_for(question, form),
+    )
+    files = await every(parts.open(own, columns) for own in request.files)
+    window, binary = await compute(lambda: Window(question, files)), loss_named(question.loss).binary
+    most_rows = sum(file.index.rows_between(*ends) for file in files)
+    opener = await compute(
+        lambda: BlockOpener(form, lambda field: window.lists[fields[field] or 0], most_rows, binary)
+    )
+
+    async def read(step: tuple[int, int]) -> list[Portion]:
+        return await every(
+            parts.portion(*own, columns, *step) for own in zip(request.files, files, strict=True)
+        )
+
+    def open_buckets(step: tuple[int, int], portions: list[Portion]) -> None:
+        for bucket in steps(*step, rows_between((own.tiles for own in request.files), *step), BUCKET_ROWS):
+            cuts = ((file, cut) for file, portion in enumerate(portions) for cut in portion.cuts(*bucket))
+            if tiles := [tile for file, cut in cuts if (tile := window.tile(file, cut, fields))]:
+                opener.open(tiles)
+
+    step, *later = steps(*ends, most_rows, PORTION_ROWS)
+    portions = await read(step)
+    for following in later:
+        _, portions = await both(compute(partial(open_buckets, step, portions)), read(following))
+        step = following
+    await compute(partial(open_buckets, step, portions))
+    return replace(await compute(opener.finish), rows=window.kept), Unsent(window.dropped, 0, window.seen)

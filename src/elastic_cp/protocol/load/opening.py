@@ -1,0 +1,71 @@
+"""The coordinator's side of loading from a dataset: each block is a range of hashes, opened where it lies.
+
+A fit that cuts the tensor in another way has the rows shuffled from the tiles, as from any files.
+"""
+
+import math
+from collections.abc import Iterable
+
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.records import Inputs, Spec
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.view import View, by_node
+from elastic_cp.protocol.load import shuffling
+from elastic_cp.protocol.load.messages import Prepare
+from elastic_cp.protocol.load.opener import OpenWindow
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows.versions import tile_files
+from elastic_cp.tensor.grid import MOST_WANTED_BLOCKS, Grid
+from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
+from elastic_cp.tensor.stored.window import Question
+
+
+def long_mode_of(inputs: Inputs, spec: Spec) -> int | None:
+    """The mode of the dataset's long column, if the job's blocks can be ranges of it."""
+    if inputs.dataset is None or spec.partition != "hash":
+        return None
+    modes, column = inputs.schema.modes, inputs.dataset.schema.modes[inputs.dataset.long_mode].source.lower()
+    for at, mode in enumerate(modes):
+        fits_grid = not spec.grid or (
+            len(spec.grid) == len(modes)
+            and min(spec.grid) > 0
+            and math.prod(spec.grid) == spec.grid[at] <= MOST_WANTED_BLOCKS
+        )
+        is_free = spec.assigns in (None, mode.name) and mode.name not in (spec.settings.fix or ())
+        if mode.source.lower() == column and fits_grid and is_free:
+            return at
+    return None
+
+
+async def open_blocks(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[int]) -> None:
+    """Those of the placed blocks that their nodes do not have from an earlier epoch."""
+    spec, holding, placed = (
+        view.spec,
+        inputs.sources[0].holding,
+        {block: view.blocks[block] for block in blocks},
+    )
+    assert holding is not None
+    form = RowFormat(inputs.schema, grid, Settling.ADD_EQUALS, 1, 0)
+    question = Question(holding, inputs.schema, spec.options, spec.settings.loss)
+    drafted, files = shuffling.drafted(view)[grid], ranges.by_range(tile_files(inputs.sources), grid.blocks)
+    requests = {
+        block: OpenWindow(
+            view.epoch, block, form, question, tuple(ranges.locate_tiles(view, own) for own in files[block])
+        )
+        for block, node in placed.items()
+        if not (node in drafted[block] and drafted[block][node].are_complete())
+    }
+
+    async def open_on(node: Member, own: list[int]) -> None:
+        for block in own:
+            await view.call(node, requests.pop(block))
+            view.writer.done = 1 - len(requests) / len(placed)
+
+    view.go_on("loading")
+    places = packing.pack(({block: node.address for block, node in placed.items()}, view.mesh, []))
+    prepare = Prepare(
+        view.epoch, view.writer.record.reading, form, spec.options, question.loss, places, 0.0, squeeze=False
+    )
+    await view.each(view.members, lambda _: prepare)
+    await every(open_on(node, own) for node, own in by_node(view.blocks, requests).items())

@@ -1,0 +1,1 @@
+"""Reading a dataset: finding the files of a window, and opening blocks from their tiles."""

@@ -1,0 +1,108 @@
+"""A node's reading of parts of a dataset's files, from its own disk or from their holders."""
+
+import contextlib
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.datasets import TileFile
+from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.ports import Host, Request
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.storage.fetching import Fetch
+from elastic_cp.protocol.storage.messages import Get, Located
+from elastic_cp.protocol.storage.store import Store
+from elastic_cp.tensor.scatter.row_format import Coding
+from elastic_cp.tensor.stored.file_format import HEADS, Index, Span
+from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile, Portion, unpacked_heads
+
+PORTION_ROWS = 8_000_000
+"""Of all files together, that are read at a time."""
+INLINE_BYTES = 1 << 20
+
+
+class GetParts(Request[np.ndarray], frozen=True):
+    name: str
+    checksum: int
+    """Of the whole file."""
+    span: Span
+
+
+class LocatedTiles(msgspec.Struct, frozen=True, array_like=True):
+    tiles: TileFile
+    file: Located
+    cancelled: Located | None
+
+
+class Cancelled(msgspec.Struct, frozen=True):
+    """What is stored of a file's superseded rows."""
+
+    gaps: np.ndarray
+
+    @staticmethod
+    def of(rows: Array) -> "Cancelled":
+        return Cancelled(np.diff(np.unique(rows), prepend=0).astype(np.uint32))
+
+    def rows(self) -> Array:
+        return np.cumsum(self.gaps, dtype=np.int64)
+
+
+class Parts:
+    def __init__(self, host: Host, peers: Peers, store: Store) -> None:
+        self._host, self._peers, self._store = host, peers, store
+
+    async def get(self, request: GetParts) -> Array:
+        span, size = request.span, sum(request.span.sizes)
+        with contextlib.suppress(OSError):
+            found = await self._host.disk.read(request.name, span.offset, size)
+            if found is not None and await self._matches(span, data := packing.as_array(found)):
+                return data
+        # The store deletes a damaged copy, and notes an unreadable one, so that it is replaced.
+        return (await self._store.get(Get(request.name, request.checksum)))[span.offset :][:size]
+
+    async def open(self, located: LocatedTiles, columns: Iterable[int]) -> OpenFile:
+        index = Index.decode(*await self._read(located, span_of_index(located.tiles)))
+        coded = [column for column in columns if index.columns[column].coding != Coding.PLAIN]
+        parts = await every(self._read(located, index.span_of_list(column)) for column in coded)
+        lists = {
+            at: unpacked_heads(own, index.columns[at]).labels for at, (own,) in zip(coded, parts, strict=True)
+        }
+        return OpenFile(index, lists, await self.cancelled(located))
+
+    async def cancelled(self, located: LocatedTiles) -> Array:
+        return (await self._store.load(located.cancelled, Cancelled)).rows() if located.cancelled else NO_ROWS
+
+    async def portion(
+        self, located: LocatedTiles, file: OpenFile, columns: Sequence[int], low: int, high: int
+    ) -> Portion:
+        tiles, sections = file.index.tiles_between(low, high), [HEADS, *columns]
+        parts = [await self._read(located, file.index.span(section, tiles)) for section in sections]
+        return Portion(file, tiles, dict(zip(sections, parts, strict=True)))
+
+    async def _read(self, located: LocatedTiles, span: Span) -> list[Array]:
+        if not any(span.sizes):
+            return [np.empty(0, np.uint8)] * len(span.sizes)
+        file, request = located.file, GetParts(located.file.name, located.file.checksum, span)
+        fetch = Fetch(
+            self._peers, self._host.me.address, file, request, lambda data: self._matches(span, data)
+        )
+        return span.split(await fetch.run(insist=True))
+
+    async def _matches(self, span: Span, data: Array) -> bool:
+        if len(data) < INLINE_BYTES:
+            return span.matches(data)
+        return await self._host.threads.quick(lambda: span.matches(data))
+
+
+def span_of_index(tiles: TileFile) -> Span:
+    return Span(tiles.file.stored.size - tiles.index_bytes, (tiles.index_bytes,), (tiles.index_checksum,))
+
+
+def rows_between(files: Iterable[TileFile], low: int, high: int) -> float:
+    """An estimate, since hashes are uniform."""
+    return sum(
+        own.rows * max(0, min(high, own.high) - max(low, own.low)) / (own.high - own.low) for own in files
+    )

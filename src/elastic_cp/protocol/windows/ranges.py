@@ -1,0 +1,60 @@
+"""Where a dataset's files are, and which node should take each of some equal ranges of its hashes."""
+
+import dataclasses
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from elastic_cp.protocol.core import homes
+from elastic_cp.protocol.core.datasets import TileFile
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.stored import Named
+from elastic_cp.protocol.epochs.view import Hindrance, View, some
+from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.storage.messages import Located
+from elastic_cp.protocol.windows.parts import LocatedTiles, rows_between
+from elastic_cp.tensor.stored.rows import HASHES, bounds
+
+
+async def find(view: View, files: Iterable[Named]) -> None:
+    """Enters their live holders in the view's inventory."""
+    members = view.cluster.members
+    if names := [each.name for each in files if each.name not in view.inventory.holders]:
+        found = await Inventory.for_files(view.down, members.alive(), names, 2 * members.patience_s)
+        holders = view.inventory.holders | {name: found.of(name) for name in names}
+        view.inventory = dataclasses.replace(view.inventory, holders=holders)
+
+
+def locate(view: View, file: Named) -> Located:
+    if not view.inventory.of(file.name):
+        raise Hindrance(
+            f"no live node has a copy of a dataset's file, last held by {some(file.stored.holders)}"
+        )
+    return view.inventory.source(file.name, file.stored)
+
+
+def locate_tiles(view: View, tiles: TileFile) -> LocatedTiles:
+    return LocatedTiles(
+        tiles, locate(view, tiles.file), locate(view, tiles.cancelled) if tiles.cancelled else None
+    )
+
+
+def by_range(files: Iterable[TileFile], count: int) -> list[list[TileFile]]:
+    found: list[list[TileFile]] = [[] for _ in range(count)]
+    for file in files:
+        for own in found[file.low * count // HASHES : (file.high - 1) * count // HASHES + 1]:
+            own.append(file)
+    return found
+
+
+def holders(view: View, files: Sequence[TileFile], count: int) -> dict[int, list[Member]]:
+    """For each range, the nodes that have nearly as much of it as any. Its home, if that is one."""
+    found, order = {}, homes.in_order(view.workers, view.cluster.members.known())
+    for index, own in enumerate(by_range(files, count)):
+        held = Counter[Member]()
+        for file in own:
+            rows = round(rows_between([file], *bounds(index, count)))
+            held.update(dict.fromkeys(view.inventory.of(file.file.name), rows))
+        best = [node for node, rows in held.items() if rows >= homes.MOSTLY * max(held.values())]
+        home = order[index * len(order) // count]
+        found[index] = [home] if home in best or not best or view.spec.change else best
+    return found

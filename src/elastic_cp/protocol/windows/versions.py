@@ -1,0 +1,103 @@
+"""Fixes the version of a dataset that a job reads, and the files of its window."""
+
+from collections.abc import Sequence
+from datetime import date
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.core.datasets import PREFIX, DatasetRecord, Pin, TileFile, VersionRead, named_by
+from elastic_cp.protocol.core.records import Inputs, Source, Upload
+from elastic_cp.protocol.epochs.view import Superseded, View
+from elastic_cp.protocol.listing.inputs import fix, fixed_inputs
+from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.tensor.calendar import date_of, day_of
+from elastic_cp.tensor.source import InputFile, InputOptions, Schema
+from elastic_cp.tensor.stored import schemas
+from elastic_cp.tensor.stored.batches import count_pieces
+from elastic_cp.tensor.stored.columns import Holding
+
+
+def existing(name: str, dataset: DatasetRecord | None) -> tuple[DatasetRecord, VersionRead]:
+    if dataset is None or dataset.schema is None:
+        raise InputError(f"there is no dataset {name}; `dataset list` names those of the cluster")
+    own = {field: getattr(dataset, field) for field in VersionRead.__struct_fields__}
+    return dataset, VersionRead(**own)
+
+
+def window_of(name: str, found: DatasetRecord | None, given: InputOptions) -> tuple[Inputs, InputOptions]:
+    """With the options completed from the dataset's. Pass the inputs through `readable`."""
+    dataset, read = existing(name, found)
+    options = schemas.options_of_job(name, given, read.options, read.schema)
+    schema = schemas.for_job(name, read.schema, options)
+    margin = options.day_starts_s != read.options.day_starts_s
+    first, last = day_of(options.since or date.min) - margin, day_of(options.until or date.max) + margin
+    by_week = _dated_column(schema) in (None, _dated_column(read.schema))
+    sources = tuple(
+        Source(
+            InputFile(
+                path=f"{PREFIX}{name}/{own.file.name.partition('/')[2]}",
+                size=own.file.stored.size,
+                mtime_ns=0,
+                fingerprint=f"{own.file.stored.checksum:016x}",
+                pieces=count_pieces(own.rows),
+                rows=own.rows,
+            ),
+            tiles=own,
+        )
+        for own in dataset.tile_files
+        if not by_week or (own.first_day <= last and first <= own.last_day)
+    )
+    if not sources:
+        days = sorted(dataset.rows_by_day)
+        has = f"its dates are {date_of(days[0])} to {date_of(days[-1])}" if days else "it is empty"
+        raise InputError(f"{PREFIX}{name}: there are no entries to fit; {has}")
+    return Inputs(sources, schema, dataset=read), options
+
+
+def readable(inputs: Inputs, inventory: Inventory) -> Inputs:
+    """The holders of a dataset's files can read them as they would uploads. The ledger is spared that."""
+    read = inputs.dataset
+    assert read is not None
+    holding = Holding(read.name, read.schema, read.long_mode, read.options.day_starts_s)
+
+    def completed(source: Source, tiles: TileFile) -> Source:
+        file, listed = tiles.file, tiles.cancelled
+        holders = tuple(node.id for node in inventory.of(file.name)) or file.stored.holders
+        upload = Upload(source.file, file.name, replace(file.stored, holders=holders))
+        cancelled = inventory.source(listed.name, listed.stored).addresses if listed else ()
+        return replace(source, upload=upload, holding=holding, cancelled_at=cancelled)
+
+    return replace(inputs, sources=tuple(completed(own, own.tiles) for own in inputs.sources if own.tiles))
+
+
+async def job_inputs(view: View) -> Inputs:
+    """Of a job that fits, be they files or a dataset."""
+    if (name := named_by(view.spec.inputs)) is None:
+        return await fixed_inputs(view)
+    writer, registry = view.writer, view.cluster.registry
+    if (inputs := await registry.inputs(writer.record)) is None:
+        pin = Pin(name, existing(name, await registry.dataset(name))[0].version)
+        await writer.write(lambda record: replace(record, pin=pin))
+        found, options = window_of(name, await registry.dataset(name), view.spec.options)
+        await complete_options(view, options)
+        inputs = await fix(view, found.sources, found.schema, found.dataset)
+    if not inputs.sources:  # The job has been deleted.
+        raise Superseded
+    await ranges.find(view, (file for own in tile_files(inputs.sources) for file in own.named()))
+    return readable(inputs, view.inventory)
+
+
+async def complete_options(view: View, options: InputOptions) -> None:
+    if options != view.spec.options:
+        view.spec = replace(view.spec, options=options)
+        await view.writer.write(lambda record: replace(record, spec=view.spec))
+
+
+def tile_files(sources: Sequence[Source]) -> list[TileFile]:
+    return [own.tiles for own in sources if own.tiles]
+
+
+def _dated_column(schema: Schema) -> str | None:
+    return schema.dated_mode.source.lower() if schema.dated_mode else None

@@ -1,0 +1,139 @@
+/* The loops behind tensor/stored/. A packed column holds each number less the least, in as few bits as the greatest
+ * needs, the first in the lowest bits. That is at most 56, or else 64. PADDING bytes follow it. */
+#include "rows.h"
+
+#define LEFT_OUT UINT32_MAX
+
+/* Mirrored in stored/columns.py. */
+typedef struct {
+    const uint8_t *data;
+    int64_t first, bits;
+    uint64_t least;
+} Packed;
+
+INLINE uint64_t number_at(Packed column, int64_t row) {
+    uint64_t bit = (column.first + row) * column.bits;
+    return (load(column.data + bit / 8, 8) >> bit % 8 & low_bits(column.bits)) + column.least;
+}
+
+/* Of the given rows, or else of the first `count`. */
+VECTORISED Status stored_unpack(const Packed *packed, const int64_t *rows, int64_t count, uint64_t *restrict numbers) {
+    Packed column = *packed;
+    for (int64_t i = 0; i < count; i++) numbers[i] = number_at(column, rows ? rows[i] : i);
+    return OK;
+}
+
+VECTORISED Status stored_pack(const uint64_t *numbers, int64_t count, uint64_t least, int64_t bits,
+                              uint8_t *restrict out) {
+    uint64_t word = 0, used = 0;
+    for (int64_t i = 0; i < count; i++) {
+        word |= (numbers[i] - least) << used;
+        memcpy(out, &word, 8);
+        used += bits;
+        out += used / 8;
+        word = used == 64 ? 0 : word >> (used & -8);
+        used %= 8;
+    }
+    return OK;
+}
+
+VECTORISED Status stored_range(const int64_t *numbers, int64_t count, Range *found) {
+    Range range = {INT64_MAX, INT64_MIN};
+    for (int64_t i = 0; i < count; i++)
+        range = (Range){smaller(range.least, numbers[i]), larger(range.greatest, numbers[i])};
+    *found = range;
+    return OK;
+}
+
+/* Numbers codes in the order of their first use. `numbers` has -1 for those that have none yet. */
+Status stored_renumber(const int64_t *codes, int64_t count, int32_t *numbers, int64_t *used, int64_t *restrict out) {
+    for (int64_t i = 0; i < count; i++) {
+        if (numbers[codes[i]] < 0) numbers[codes[i]] = (*used)++;
+        out[i] = numbers[codes[i]];
+    }
+    return OK;
+}
+
+/* Finds where each row of a tile goes. `next` has each slice's first free place. */
+VECTORISED Status stored_place(const uint32_t *slices, const uint32_t *lengths, int64_t labels, int64_t rows,
+                               uint32_t *next, uint32_t *places) {
+    place_rows(slices, lengths, labels, rows, next, places);
+    return OK;
+}
+
+/* Puts one field of a tile's records at their places. Values become of `value_type`. */
+VECTORISED Status stored_field(const Ranges *ranges, const uint8_t *records, int64_t rows, int64_t field,
+                               int64_t value_type, const uint32_t *places, uint64_t *restrict out) {
+    Packing packing = packing_for(ranges);
+    Place place = packing.places[field];
+    bool widens = field == VALUE && ranges->value_type != value_type;
+    records += packing.offsets[place.word];
+    for (int64_t i = 0; i < rows; i++) {
+        uint64_t number = (load(records + i * packing.stride, 8) >> place.shift & place.mask) + place.base;
+        if (widens) widen_values(&number, 1, ranges->value_type, value_type);
+        out[places[i]] = number;
+    }
+    return OK;
+}
+
+/* Lists each row that equals an earlier one of its slice in all `columns`, with the first such row.
+ * `marks` has room for eight times the longest slice. */
+Status stored_find_equals(const uint32_t *lengths, int64_t slices, const uint64_t *const *columns, int64_t width,
+                          uint32_t *marks, int64_t (*pairs)[2], int64_t *found) {
+    for (int64_t slice = 0, start = 0; slice < slices; start += lengths[slice++]) {
+        uint64_t mask = ((uint64_t)4 << bits_for(lengths[slice])) - 1;
+        memset(marks, 0, (mask + 1) * sizeof *marks);
+        for (int64_t row = start; row < start + lengths[slice]; row++) {
+            uint64_t at = 0, differs = 1;
+            for (int c = 0; c < width; c++) at = fold(at ^ columns[c][row]);
+            for (; marks[at & mask]; at++) {
+                differs = 0;
+                for (int c = 0; c < width; c++) differs |= columns[c][row] ^ columns[c][start + marks[at & mask] - 1];
+                if (!differs) break;
+            }
+            if (differs) {
+                marks[at & mask] = row - start + 1;
+                continue;
+            }
+            pairs[*found][0] = row;
+            pairs[(*found)++][1] = start + marks[at & mask] - 1;
+        }
+    }
+    return OK;
+}
+
+/* Mirrored in stored/window.py. */
+typedef struct {
+    Packed column;
+    const uint32_t *codes; /* for each number its new one, or LEFT_OUT; or NULL */
+    int64_t field;         /* or -1 for a column that only leaves rows out */
+} Source;
+
+/* Makes a tile's records of those rows that `is_kept` marks and no source leaves out, and marks only them. */
+VECTORISED Status stored_records(const Source *sources, int64_t source_count, int64_t rows, const Ranges *ranges,
+                                 uint8_t *restrict is_kept, uint8_t *records, int64_t *kept_rows) {
+    Packing packing = packing_for(ranges);
+    Words words;
+    for (int64_t start = 0; start < rows; start += STRIP, is_kept += STRIP) {
+        int count = smaller(STRIP, rows - start), kept = 0;
+        clear_words(&packing, count, words);
+        for (const Source *source = sources; source < sources + source_count; source++) {
+            uint64_t numbers[STRIP];
+            Packed column = source->column;
+            const uint32_t *codes = source->codes;
+            if (codes) {
+                for (int i = 0; i < count; i++) numbers[i] = codes[number_at(column, start + i)];
+                for (int i = 0; i < count; i++) is_kept[i] &= numbers[i] != LEFT_OUT;
+            } else {
+                for (int i = 0; i < count; i++) numbers[i] = number_at(column, start + i);
+            }
+            if (source->field >= 0) put_fields(packing.places[source->field], words, count, numbers);
+        }
+        for (int i = 0; i < count; i++) kept += is_kept[i];
+        for (int w = 0; kept < count && w < packing.words; w++)
+            for (int i = 0, at = 0; i < count; at += is_kept[i++]) words[w][at] = words[w][i];
+        store_words(&packing, words, kept, records + *kept_rows * packing.stride);
+        *kept_rows += kept;
+    }
+    return OK;
+}

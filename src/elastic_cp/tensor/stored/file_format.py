@@ -1,0 +1,135 @@
+"""A file of tiles. docs/design.md describes the format.
+
+It begins with `ECPT` and the format's number. Then come sections, and last the index. The first section has
+each tile's heads: its labels in the order of their hashes, and the number of rows of each. Each column then
+has a section, with a packed part for each tile, so that a reader takes only the columns that it needs. The
+last section has a part for each column, with its list of labels. Every part has a checksum.
+"""
+
+import functools
+import struct
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import xxhash
+
+from elastic_cp.errors import ElasticError
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.labels import Labels, offsets_of
+from elastic_cp.tensor.stored.columns import Column
+
+FORMAT = 1
+HEADER = struct.pack("<4sI", b"ECPT", FORMAT)
+HEADS = -1
+"""The sections of the columns have their numbers."""
+
+TILE = np.dtype([(name, "<i8") for name in ("first_hash", "last_hash", "rows", "value_type")])
+PART = np.dtype([("size", "<i8"), ("checksum", "<u8"), ("least", "<i8"), ("greatest", "<i8")])
+_LABELS = struct.Struct("<QQ")
+"""Their number, and the size before compression."""
+
+
+class Span(msgspec.Struct, frozen=True, array_like=True):
+    """Neighbouring parts."""
+
+    offset: int
+    sizes: tuple[int, ...]
+    checksums: tuple[int, ...]
+
+    def split(self, data: Array) -> list[Array]:
+        return np.split(data, np.cumsum(self.sizes[:-1]))
+
+    def matches(self, data: Array) -> bool:
+        return len(data) == sum(self.sizes) and tuple(map(checksum, self.split(data))) == self.checksums
+
+
+class Index(msgspec.Struct, frozen=True, dict=True):
+    format: int
+    long_column: Column
+    columns: tuple[Column, ...]
+    tile_table: bytes
+    part_table: bytes
+    """In the order of the file."""
+
+    @staticmethod
+    def decode(data: Array) -> "Index":
+        if (number := msgspec.msgpack.decode(data.data, type=_Numbered).format) != FORMAT:
+            raise ElasticError(f"a dataset's file has format {number}; this release reads format {FORMAT}")
+        return msgspec.msgpack.decode(data.data, type=Index)
+
+    @functools.cached_property
+    def tiles(self) -> Array:
+        return np.frombuffer(self.tile_table, TILE)
+
+    @functools.cached_property
+    def first_rows(self) -> Array:
+        return offsets_of(self.tiles["rows"])
+
+    def parts(self, section: int) -> Array:
+        return self._parts[(section + 1) * len(self.tiles) :][: len(self.tiles)]
+
+    @functools.cached_property
+    def ranges(self) -> list[tuple[int, int]]:
+        """Each column's least and greatest number."""
+        sections = map(self.parts, range(len(self.columns)))
+        return [(int(parts["least"].min()), int(parts["greatest"].max())) for parts in sections]
+
+    def tiles_between(self, low: int, high: int) -> range:
+        first = int(np.searchsorted(self.tiles["last_hash"], low))
+        return range(first, int(np.searchsorted(self.tiles["first_hash"], high)))
+
+    def rows_between(self, low: int, high: int) -> int:
+        """At most."""
+        tiles = self.tiles_between(low, high)
+        return int(self.tiles["rows"][tiles.start : tiles.stop].sum())
+
+    def span(self, section: int, tiles: range) -> Span:
+        first = (section + 1) * len(self.tiles) + tiles.start
+        own, offset = self._parts[first : first + len(tiles)], int(self._parts["size"][:first].sum())
+        return Span(len(HEADER) + offset, tuple(own["size"].tolist()), tuple(own["checksum"].tolist()))
+
+    def span_of_list(self, column: int) -> Span:
+        return self.span(len(self.columns), range(column, column + 1))
+
+    @functools.cached_property
+    def _parts(self) -> Array:
+        return np.frombuffer(self.part_table, PART)
+
+
+class _Numbered(msgspec.Struct):
+    format: int
+
+
+class Heads(NamedTuple):
+    labels: Labels
+    lengths: Array
+    """uint32. Empty in a column's list."""
+
+    def pack(self) -> Array:
+        labels = self.labels
+        own = (
+            [labels.values]
+            if labels.text is None
+            else [np.diff(labels.values).astype(np.uint32), labels.text]
+        )
+        plain = b"".join(each.tobytes() for each in (*own, self.lengths))
+        packed = _LABELS.pack(len(labels), len(plain)) + pa.Codec("zstd", 1).compress(plain, asbytes=True)
+        return np.frombuffer(packed, np.uint8)
+
+    @staticmethod
+    def unpack(part: Array, *, is_text: bool) -> "Heads":
+        count, size = _LABELS.unpack_from(part.data)
+        plain = np.frombuffer(
+            pa.Codec("zstd").decompress(part.data[_LABELS.size :], size, asbytes=True), np.uint8
+        )
+        if not is_text:
+            return Heads(Labels(plain[: 8 * count].view(np.int64)), plain[8 * count :].view(np.uint32))
+        offsets = offsets_of(plain[: 4 * count].view(np.uint32))
+        end = 4 * count + int(offsets[-1])
+        return Heads(Labels(offsets, plain[4 * count : end]), plain[end:].copy().view(np.uint32))
+
+
+def checksum(part: Array) -> int:
+    return xxhash.xxh3_64_intdigest(part.data)

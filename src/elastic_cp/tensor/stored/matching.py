@@ -1,0 +1,128 @@
+"""Holds an add's rows against each other, and against the rows that a dataset has.
+
+With a key, the last row of each counts: by its file's name, and then by line. No two live rows of a dataset
+share a key, so a new row meets at most one, and the loser of the two is cancelled or never stored.
+Without a key no row is removed, and the equal ones are counted.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.repeats.counts import Equals
+from elastic_cp.tensor.scatter.row_format import Coding
+from elastic_cp.tensor.stored.columns import FILE, Column, at, each, looked_up
+from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile
+from elastic_cp.tensor.stored.rows import Rows
+
+ORIGIN = -1
+"""A last column, which is not stored. It tells a new row's piece and line, or a stored row's file and row."""
+_STORED = 1 << 62
+_ROW_BITS = 40
+_TRIAL_ROWS = 64
+
+
+def compared_columns(columns: Sequence[Column], *, has_key: bool) -> list[int]:
+    roles = ("key",) if has_key else ("label", "quarter", "second")
+    return [index for index, column in enumerate(columns) if column.role in roles]
+
+
+def stored_origins(file: int, rows: Array) -> Array:
+    return rows | (_STORED | file << _ROW_BITS)
+
+
+class Matcher:
+    def __init__(self, columns: Sequence[Column], file_of_piece: Array, ranks: Array | None) -> None:
+        """`ranks` has each input file's place by name, if there is a key."""
+        self.compared = compared_columns(columns, has_key=ranks is not None)
+        self.superseded = self.equal_rows = 0
+        self.equal_to_stored = np.zeros(len(file_of_piece), np.int64)
+        """By each file's first piece."""
+        self._columns, self._file_of_piece, self._ranks = columns, file_of_piece, ranks
+        self._with_equals = np.zeros(len(file_of_piece), np.int64)
+        self._shares = np.zeros(len(file_of_piece), np.bool_)
+        self._cancelled: dict[int, list[Array]] = defaultdict(list)
+
+    def equals(self) -> Equals:
+        return Equals.by_piece(self.equal_rows, self._with_equals, self._shares)
+
+    def cancelled(self, file: int) -> Array:
+        return np.sort(np.concatenate([NO_ROWS, *self._cancelled[file]]))
+
+    def settled(self, new: Rows) -> Rows:
+        """Takes rows as they travel, with their pieces in the column of files, and their lines last."""
+        pieces, columns = new.columns[FILE], list(new.columns)
+        columns[FILE] = looked_up(self._file_of_piece, pieces)
+        columns[ORIGIN] = pieces << _ROW_BITS | new.columns[ORIGIN]
+        new = new._replace(columns=columns)
+        if self._ranks is not None:
+            return new.only(_all_but(self._losers(new), new.size))
+        later, firsts = new.equals(self.compared)
+        own, theirs, once = (each(at(pieces, rows), len(rows)) for rows in (later, firsts, np.unique(firsts)))
+        self.equal_rows += len(later)
+        np.add.at(self._with_equals, np.concatenate([own, once]), 1)
+        self._shares[own[own != theirs]] = self._shares[theirs[own != theirs]] = True
+        return new
+
+    def candidates(self, new: Rows, files: Sequence[OpenFile]) -> Rows:
+        """The rows that may have a stored row's key. Where keys rise with time, those are few."""
+        return new.only(self._are_in_range(new, files, slice(None)))
+
+    def may_meet(self, candidates: Sequence[Rows], file: OpenFile) -> bool:
+        tried = ((own, rows) for rows in (slice(_TRIAL_ROWS), slice(None)) for own in candidates if own.size)
+        return any(np.any(self._are_in_range(own, [file], rows)) for own, rows in tried)
+
+    def meet(self, new: Rows, met: Rows) -> tuple[Rows, Rows]:
+        """`met` has some of the new rows with stored ones. Returns the new that count, and the cancelled."""
+        origins = each(met.columns[ORIGIN], met.size)
+        if self._ranks is None:
+            later, firsts = met.equals(self.compared)
+            shared = origins[later][(origins[later] < _STORED) & (origins[firsts] >= _STORED)]
+            np.add.at(self.equal_to_stored, shared >> _ROW_BITS, 1)
+            return new, met.only(False)
+        losers = self._losers(met)
+        is_stored = origins[losers] >= _STORED
+        files, rows = np.divmod(origins[losers[is_stored]] - _STORED, 1 << _ROW_BITS)
+        for file in np.unique(files).tolist():
+            self._cancelled[file].append(rows[files == file])
+        return without(new, origins[losers[~is_stored]]), met.only(~_all_but(losers[is_stored], met.size))
+
+    def _are_in_range(self, new: Rows, files: Sequence[OpenFile], rows: slice) -> Array | bool:
+        are_inside: Array | bool = True
+        for column in self.compared:
+            if self._ranks is not None and self._columns[column].coding == Coding.PLAIN:
+                ends, own = (
+                    [end for file in files for end in file.index.ranges[column]],
+                    at(new.columns[column], rows),
+                )
+                are_inside = are_inside & (min(ends) <= own) & (own <= max(ends))
+        return are_inside
+
+    def _losers(self, rows: Rows) -> Array:
+        assert self._ranks is not None
+        later, firsts = rows.equals(self.compared)
+        heads = np.unique(firsts)
+        rivals, groups = np.concatenate([later, heads]), np.concatenate([firsts, heads])
+        files, origins = (each(at(rows.columns[index], rivals), len(rivals)) for index in (FILE, ORIGIN))
+        order = np.lexsort((origins, self._ranks[files], groups))
+        self.superseded += len(later)
+        return np.asarray(rivals[order[:-1][np.diff(groups[order]) == 0]])
+
+
+def without(rows: Rows, origins: Array) -> Rows:
+    return rows.only(np.isin(rows.columns[ORIGIN], origins, invert=True)) if len(origins) else rows
+
+
+def rows_of_labels(labels: Labels, lengths: Array, hashes: Array) -> Array:
+    """For each row, whether its label has one of these rising hashes."""
+    own = labels.hashes()
+    return np.repeat(hashes.take(np.searchsorted(hashes, own), mode="clip") == own, lengths)
+
+
+def _all_but(rows: Array, size: int) -> Array:
+    truths = np.ones(size, np.bool_)
+    truths[rows] = False
+    return truths

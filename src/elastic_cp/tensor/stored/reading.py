@@ -1,0 +1,101 @@
+"""The parts of a file that have been read, and the rows that they hold for any range of hashes."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.labels import Labels, offsets_of
+from elastic_cp.tensor.scatter.row_format import Coding
+from elastic_cp.tensor.stored.columns import Column, Numbers, described, unpack
+from elastic_cp.tensor.stored.file_format import HEADS, Heads, Index
+from elastic_cp.tensor.stored.rows import prefixes
+
+NO_ROWS = np.empty(0, np.int64)
+
+
+@dataclass(frozen=True)
+class OpenFile:
+    index: Index
+    lists: dict[int, Labels]
+    """Of the coded columns that are to be read."""
+    cancelled: Array
+    """Rising."""
+
+
+class Cut(NamedTuple):
+    """Neighbouring labels of one tile, with their rows."""
+
+    labels: Labels
+    lengths: Array
+    size: int
+    first_row: int
+    """Within the file."""
+    value_type: int
+    packed: Mapping[int, tuple[int, int, int, int]]
+    """By column. Valid while its portion is kept."""
+    is_live: Array | None
+    """For each row, unless none is cancelled."""
+
+    def numbers(self, column: int, rows: Array | None = None) -> Numbers:
+        return unpack(self.packed[column], self.size if rows is None else rows)
+
+
+class Portion:
+    """Some sections of neighbouring tiles."""
+
+    def __init__(self, file: OpenFile, tiles: range, sections: Mapping[int, Sequence[Array]]) -> None:
+        self._file, self._tiles, self._sections = file, tiles, sections
+        self._entries = file.index.tiles[tiles.start : tiles.stop].tolist()
+        self.rows: int = sum(rows for _, _, rows, _ in self._entries)
+        self._parts = {at: file.index.parts(at)[tiles.start : tiles.stop].tolist() for at in sections}
+        self._unpacked: tuple[int, Heads, Array, Array] | None = None
+
+    def cuts(self, low: int, high: int) -> Iterator[Cut]:
+        for tile, (first_hash, last_hash, _, value_type) in enumerate(self._entries):
+            if last_hash < low or first_hash >= high:
+                continue
+            _, heads, hashes, starts = self._heads(tile)
+            first, end = hashes.searchsorted((low, high)).tolist()
+            if not (size := int(starts[end]) - (start := int(starts[first]))):
+                continue
+            packed = {
+                column: described(parts[tile], start, *self._parts[column][tile][2:])
+                for column, parts in self._sections.items()
+                if column != HEADS
+            }
+            first_row = int(self._file.index.first_rows[self._tiles[tile]]) + start
+            own = heads.labels.slice(first, end), heads.lengths[first:end]
+            yield Cut(*own, size, first_row, value_type, packed, self._live(first_row, size))
+
+    def _heads(self, tile: int) -> tuple[int, Heads, Array, Array]:
+        if self._unpacked is None or self._unpacked[0] != tile:
+            heads = unpacked_heads(self._sections[HEADS][tile], self._file.index.long_column)
+            self._unpacked = tile, heads, prefixes(heads.labels), offsets_of(heads.lengths)
+        return self._unpacked
+
+    def _live(self, first_row: int, size: int) -> Array | None:
+        first, end = self._file.cancelled.searchsorted((first_row, first_row + size)).tolist()
+        if first == end:
+            return None
+        is_live = np.ones(size, np.bool_)
+        is_live[self._file.cancelled[first:end] - first_row] = False
+        return is_live
+
+
+def unpacked_heads(part: Array, column: Column) -> Heads:
+    return Heads.unpack(part, is_text=column.coding == Coding.TEXTS)
+
+
+def common_codes(lists: Sequence[Labels]) -> tuple[Labels, list[Array]]:
+    """The labels of one or more lists, and for each list the codes of its own among them (uint32)."""
+    labels, codes = Labels.concatenate(lists).encode()
+    return labels, np.split(codes, np.cumsum([len(own) for own in lists[:-1]], dtype=np.int64))
+
+
+def steps(low: int, high: int, rows: float, rows_a_step: int) -> list[tuple[int, int]]:
+    """Cuts a range of hashes into equal ones."""
+    count = max(1, min(round(rows / rows_a_step), high - low))
+    return [(low + (high - low) * at // count, low + (high - low) * (at + 1) // count) for at in range(count)]

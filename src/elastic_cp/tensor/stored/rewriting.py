@@ -1,0 +1,290 @@
+"""Makes the new files of one range of hashes: from an add's rows, and from the files that a change replaces.
+
+Each file has rows of one week, from Monday on, so that a window reads and a drop deletes whole files.
+"""
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.repeats.counts import Equals
+from elastic_cp.tensor.scatter.row_format import Coding, RowFormat
+from elastic_cp.tensor.stored import matching
+from elastic_cp.tensor.stored.columns import (
+    FILE,
+    VOID,
+    Column,
+    Numbers,
+    columns_of,
+    each,
+    fields_of,
+    looked_up,
+)
+from elastic_cp.tensor.stored.erasures import Erased
+from elastic_cp.tensor.stored.matching import ORIGIN, Matcher
+from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion, common_codes, steps
+from elastic_cp.tensor.stored.rows import Rows, holding
+from elastic_cp.tensor.stored.writing import FileWriter, Written
+from elastic_cp.tensor.tiles.tile import Tile
+
+QUARTERS_A_DAY = 96
+FILE_BYTES = 128 << 20
+"""A file that has grown to this is ended."""
+STEP_ROWS = 1 << 17
+"""Stored rows that are unpacked at a time."""
+
+
+def week_of(day: Numbers) -> Numbers:
+    return (day + 3) // 7  # 1970 began on a Thursday.
+
+
+class Plan(msgspec.Struct, frozen=True, eq=False):
+    """What all ranges of a change have in common."""
+
+    form: RowFormat
+    file_of_piece: np.ndarray
+    """The dataset's number for the file of each of the add's pieces."""
+    ranks: np.ndarray | None
+    """With a key: each of its files' place by name."""
+    first_day: int | None
+    """Earlier rows are dropped."""
+    erased: dict[str, bytes]
+    """Digests, by column."""
+    salt: bytes
+
+    @property
+    def long_column(self) -> Column:
+        coding = Coding.TEXTS if self.form.has_text_ids else Coding.INTEGERS
+        return Column("label", coding, self.form.schema.modes[self.form.grid.slice_mode].name)
+
+    @property
+    def dated(self) -> int | None:
+        """The column that tells a row's day."""
+        mode = self.form.schema.dated_mode
+        return columns_of(self.form).index(Column("quarter", Coding.INTEGERS, mode.name)) if mode else None
+
+    @property
+    def matched_columns(self) -> list[int]:
+        """What is read of a file that is only held against the new rows."""
+        compared = matching.compared_columns(columns_of(self.form), has_key=self.ranks is not None)
+        return sorted({*compared, VOID, FILE, self.dated or VOID})
+
+    def days_to_match(self, new: "NewRows") -> Array | None:
+        """On which stored rows can equal new ones. A key can recur on any."""
+        if self.ranks is not None or self.dated is None:
+            return None
+        return np.unique(new.labels_of(fields_of(self.form)[self.dated]).values // QUARTERS_A_DAY)
+
+
+class Counts(msgspec.Struct, frozen=True, eq=False):
+    rows_by_day: dict[int, int]
+    """What each has gained or lost, if it is not dropped."""
+    superseded: int
+    erased: int
+    equals: Equals
+    equal_to_stored: dict[int, int]
+    """Without a key: the new rows that equal a stored one, by their file's first piece."""
+    timed: list[str]
+    """The columns of times in which it has met a time of day."""
+
+
+class NewRows(NamedTuple):
+    labels_of: Callable[[int], Labels]
+    buckets: Iterator[tuple[int, list[Tile]]]
+
+
+class Ended(NamedTuple):
+    written: Written
+    low: int
+    high: int
+    first_day: int
+    last_day: int
+
+
+class Rewriter:
+    """Takes ranges that follow each other: each first by `files_needed`, and then by `advance`."""
+
+    def __init__(
+        self,
+        plan: Plan,
+        new: NewRows | None,
+        files: Sequence[OpenFile],
+        replaced: int,
+        low: int,
+        held_bytes: int,
+    ) -> None:
+        """The first so many `files` are replaced. The unfinished files take about `held_bytes` at most."""
+        self._plan, self._files, self._replaced, self._most_bytes = plan, files, replaced, held_bytes
+        self._columns, self._fields, self._dated = columns_of(plan.form), fields_of(plan.form), plan.dated
+        self._matcher = Matcher(self._columns, plan.file_of_piece, plan.ranks)
+        self._matched = plan.matched_columns
+        self._lists: dict[int, Labels] = {}
+        self._codes: list[dict[int, Array]] = [{} for _ in files]
+        for index, column in enumerate(self._columns):
+            if column.coding != Coding.PLAIN:  # The new rows' labels come first, so their codes stay.
+                own = new.labels_of(self._fields[index]) if new else column.no_labels()
+                stored = (file.lists.get(index, column.no_labels()) for file in files)
+                self._lists[index], (_, *codes) = common_codes([own, *stored])
+                for tables, table in zip(self._codes, codes, strict=True):
+                    tables[index] = table.astype(np.int64)
+        self._days = (
+            self._lists[self._dated].values // QUARTERS_A_DAY if self._dated else np.zeros(1, np.int64)
+        )
+        self._gains = np.zeros(len(self._days), np.int64)
+        erased = {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
+        self._erased_ids = erased.get(plan.long_column.name)
+        self._is_allowed = {
+            index: ~erased[column.name].among(self._lists[index])
+            for index, column in enumerate(self._columns)
+            if column.role == "label" and column.name in erased
+        }
+        self._erased_rows = 0
+        self._buckets = new.buckets if new else iter(())
+        self._waiting: deque[Rows] = deque()
+        """New rows, a bucket at a time."""
+        self._writers: dict[int, FileWriter] = {}
+        self._begun: dict[int, int] = defaultdict(lambda: low)
+        """By week, the hash at which its next file's range begins."""
+
+    def files_needed(self, high: int) -> list[int]:
+        while not (self._waiting and self._waiting[-1].end >= high) and (bucket := next(self._buckets, None)):
+            self._waiting.append(
+                self._with_dates(self._matcher.settled(Rows.of_tiles(bucket[1], self._fields)))
+            )
+        others = self._files[self._replaced :]
+        candidates = [self._matcher.candidates(rows, others) for rows in self._waiting] if others else []
+        met = (
+            at for at, file in enumerate(others, self._replaced) if self._matcher.may_meet(candidates, file)
+        )
+        return [*range(self._replaced), *met]
+
+    def advance(self, portions: Mapping[int, Portion], low: int, high: int) -> list[Ended]:
+        """Returns the files that have ended."""
+        for start, stop in steps(low, high, sum(own.rows for own in portions.values()), STEP_ROWS):
+            while start < stop:
+                new = self._waiting[0] if self._waiting else None
+                end = min(stop, new.end) if new else stop
+                self._step(new and new.between(start, end), portions, start, end)
+                if new and end == new.end:
+                    self._waiting.popleft()
+                start = end
+        is_full = sum(writer.held_bytes for writer in self._writers.values()) >= self._most_bytes
+        ended = [week for week, writer in self._writers.items() if is_full or writer.held_bytes >= FILE_BYTES]
+        return [self._end(week, high) for week in ended]
+
+    def finish(self, high: int) -> list[Ended]:
+        return [self._end(week, high) for week in sorted(self._writers)]
+
+    def cancelled(self) -> dict[int, Array]:
+        """The rows that were superseded, by file, for those that are not replaced."""
+        found = {file: self._matcher.cancelled(file) for file in range(self._replaced, len(self._files))}
+        return {file: rows for file, rows in found.items() if len(rows)}
+
+    def counts(self) -> Counts:
+        by_day, matcher = Counter[int](), self._matcher
+        for code in np.flatnonzero(self._gains).tolist():
+            by_day[int(self._days[code])] += int(self._gains[code])
+        shared = {piece: count for piece, count in enumerate(matcher.equal_to_stored.tolist()) if count}
+        quarters = (
+            (own.name, self._lists[at]) for at, own in enumerate(self._columns) if own.role == "quarter"
+        )
+        timed = [name for name, own in quarters if (own.values % QUARTERS_A_DAY).any()]
+        return Counts(dict(by_day), matcher.superseded, self._erased_rows, matcher.equals(), shared, timed)
+
+    def _end(self, week: int, high: int) -> Ended:
+        written, low = self._writers.pop(week).finish(), self._begun[week]
+        days = written.lists[self._dated].values // QUARTERS_A_DAY if self._dated else self._days
+        self._begun[week] = high
+        return Ended(written, low, high, int(days.min()), int(days.max()))
+
+    def _with_dates(self, rows: Rows) -> Rows:
+        """A void row has no time. It takes the add's middle one, so that it is dropped with the rest."""
+        if not (self._dated and np.any(rows.columns[VOID])):
+            return rows
+        middle, columns = np.argsort(self._days)[len(self._days) // 2], list(rows.columns)
+        columns[self._dated] = np.where(each(columns[VOID], rows.size), middle, columns[self._dated])
+        return rows._replace(columns=columns)
+
+    def _step(self, new: Rows | None, portions: Mapping[int, Portion], low: int, high: int) -> None:
+        parts, gone = [], np.empty(0, np.int64)
+        if new and new.size:
+            if portions and (candidates := self._matcher.candidates(new, self._files)).size:
+                hashes = candidates.labels.hashes()
+                stored = [
+                    self._rows(
+                        file, cut, self._matched, matching.rows_of_labels(cut.labels, cut.lengths, hashes)
+                    )
+                    for file, portion in portions.items()
+                    for cut in portion.cuts(low, high)
+                ]
+                new, cancelled = self._matcher.meet(
+                    new, Rows.union([*stored, _bare(candidates, self._matched)])
+                )
+                self._count(cancelled, -1)
+                gone = each(cancelled.columns[ORIGIN], cancelled.size)
+            self._count(new, 1)
+            parts.append(new)
+        for file in range(self._replaced):
+            whole = (
+                self._rows(file, cut, range(len(self._columns)), None)
+                for cut in portions[file].cuts(low, high)
+            )
+            parts += (matching.without(own, gone) for own in whole)
+        if parts:
+            self._write(
+                self._sifted(Rows.union([own._replace(columns=own.columns[:ORIGIN]) for own in parts]))
+            )
+
+    def _rows(self, file: int, cut: Cut, wanted: Sequence[int], is_wanted: Array | None) -> Rows:
+        if cut.is_live is not None:
+            is_wanted = cut.is_live if is_wanted is None else is_wanted & cut.is_live
+        rows = None if is_wanted is None else np.flatnonzero(is_wanted)
+        labels, lengths = (
+            (cut.labels, cut.lengths) if rows is None else holding(cut.labels, cut.lengths, rows)
+        )
+        columns: list[Numbers] = [0] * len(self._columns)
+        for index in wanted:
+            numbers, codes = cut.numbers(index, rows), self._codes[file].get(index)
+            columns[index] = numbers if codes is None else looked_up(codes, numbers)
+        origins = matching.stored_origins(
+            file, cut.first_row + (np.arange(cut.size) if rows is None else rows)
+        )
+        return Rows(labels, lengths, len(origins), [*columns, origins], cut.value_type)
+
+    def _sifted(self, rows: Rows) -> Rows:
+        def erased(is_kept: Array | int) -> Rows:
+            self._erased_rows += self._count(rows.only(np.logical_not(is_kept)), -1)
+            return rows.only(is_kept)
+
+        if self._dated and (first := self._plan.first_day) is not None and (self._days < first).any():
+            rows = rows.only(looked_up(self._days >= first, rows.columns[self._dated]))
+        if self._erased_ids and (is_erased := self._erased_ids.among(rows.labels)).any():
+            rows = erased(np.repeat(~is_erased, rows.lengths))
+        for index, is_allowed in self._is_allowed.items():
+            rows = erased(looked_up(is_allowed, rows.columns[index]))
+        return rows
+
+    def _count(self, rows: Rows, sign: int) -> int:
+        """Books rows to their days, and returns their number. Void ones do not count."""
+        counted = rows.only(np.logical_not(rows.columns[VOID]))
+        codes = each(counted.columns[self._dated] if self._dated else 0, counted.size)
+        self._gains += sign * np.bincount(codes, minlength=len(self._gains))
+        return counted.size
+
+    def _write(self, rows: Rows) -> None:
+        weeks, by_code = np.unique(week_of(self._days), return_inverse=True)
+        own = looked_up(by_code, rows.columns[self._dated]) if self._dated and len(weeks) > 1 else 0
+        for index in np.flatnonzero(np.bincount(each(own, min(1, rows.size)))).tolist():
+            if (week := int(weeks[index])) not in self._writers:
+                self._writers[week] = FileWriter(self._plan.long_column, self._columns, self._lists)
+            self._writers[week].add(rows.only(own == index))
+
+
+def _bare(rows: Rows, wanted: Sequence[int]) -> Rows:
+    columns = [own if index in wanted else 0 for index, own in enumerate(rows.columns[:ORIGIN])]
+    return rows._replace(columns=[*columns, rows.columns[ORIGIN]])

@@ -1,0 +1,123 @@
+"""The rows of a range of hashes while they are changed: unpacked, with those of each label together."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from elastic_cp.libraries import address
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.labels import Labels, offsets_of
+from elastic_cp.tensor.stored.columns import VALUE, Numbers, at, widened
+from elastic_cp.tensor.tiles.tile import Tile
+
+HASHES = 1 << 32
+"""Ranges are of the hashes' upper 32 bits."""
+_PLACES_AT_ONCE = 16
+
+
+def bounds(index: int, count: int) -> tuple[int, int]:
+    """Where one of `count` equal ranges begins and ends, as `labels.ranges_of` cuts them."""
+    return -(-index * HASHES // count), -(-(index + 1) * HASHES // count)
+
+
+def prefixes(labels: Labels) -> Array:
+    return np.asarray(labels.hashes() >> 32).view(np.int64)
+
+
+class Rows(NamedTuple):
+    labels: Labels
+    """Each once, in the order of their hashes."""
+    lengths: Array
+    """uint32: the rows of each, at least one."""
+    size: int
+    columns: list[Numbers]
+    value_type: int
+
+    @staticmethod
+    def of_tiles(tiles: Sequence[Tile], fields: Sequence[int]) -> "Rows":
+        labels, lengths, places = _merged([(tile.labels, tile.lengths, tile.rows) for tile in tiles])
+        size, value_type = sum(tile.rows for tile in tiles), max(int(tile.ranges[1]) for tile in tiles)
+
+        def column(field: int) -> Numbers:
+            ends = {end for tile in tiles for end in tile.ranges[2 + 2 * field : 4 + 2 * field].tolist()}
+            if len(ends) == 1:
+                return int(ends.pop())
+            numbers = np.empty(size, np.int64)
+            for tile, own in zip(tiles, places, strict=True):
+                call("stored_field", tile.ranges, tile.records, tile.rows, field, value_type, own, numbers)
+            return numbers
+
+        return Rows(labels, lengths, size, list(map(column, fields)), value_type)
+
+    @staticmethod
+    def union(parts: Sequence["Rows"]) -> "Rows":
+        """Of one or more. A label's rows stay in the order of the parts."""
+        if len(parts := [part for part in parts if part.size] or parts[:1]) == 1:
+            return parts[0]
+        labels, lengths, places = _merged([(part.labels, part.lengths, part.size) for part in parts])
+        size, value_type = sum(part.size for part in parts), max(part.value_type for part in parts)
+
+        def column(index: int) -> Numbers:
+            given = [
+                widened(part.columns[index], part.value_type, value_type)
+                if index == VALUE
+                else part.columns[index]
+                for part in parts
+            ]
+            if all(isinstance(own, int) for own in given) and len(set(given)) == 1:
+                return given[0]
+            numbers = np.empty(size, np.int64)
+            for own, where in zip(given, wide, strict=True):
+                numbers[where] = own
+            return numbers
+
+        wide = [own.astype(np.intp) for own in places]
+        return Rows(labels, lengths, size, list(map(column, range(len(parts[0].columns)))), value_type)
+
+    @property
+    def end(self) -> int:
+        """Of the range of its hashes."""
+        return int(prefixes(self.labels.slice(len(self.labels) - 1, len(self.labels)))[0]) + 1
+
+    def between(self, low: int, high: int) -> "Rows":
+        first, end = np.searchsorted(prefixes(self.labels), (low, high)).tolist()
+        start, size = int(self.lengths[:first].sum()), int(self.lengths[first:end].sum())
+        columns = [at(own, slice(start, start + size)) for own in self.columns]
+        return Rows(self.labels.slice(first, end), self.lengths[first:end], size, columns, self.value_type)
+
+    def only(self, wanted: Array | int) -> "Rows":
+        """Takes a truth for each row, or one for all."""
+        if np.all(wanted):
+            return self
+        rows = np.flatnonzero(wanted)
+        labels, lengths = holding(self.labels, self.lengths, rows)
+        return Rows(labels, lengths, len(rows), [at(own, rows) for own in self.columns], self.value_type)
+
+    def equals(self, compared: Sequence[int]) -> tuple[Array, Array]:
+        """The rows that equal an earlier row of their label in these columns, and for each the first such."""
+        varying = [own for index in compared if not isinstance(own := self.columns[index], int)]
+        marks = np.empty(8 * int(self.lengths.max(initial=1)), np.uint32)
+        pairs, found = np.empty((self.size, 2), np.int64), np.zeros(1, np.int64)
+        columns = np.array(list(map(address, varying)), np.int64), len(varying)
+        call("stored_find_equals", self.lengths, len(self.lengths), *columns, marks, pairs, found)
+        return pairs[: found[0], 0], pairs[: found[0], 1]
+
+
+def holding(labels: Labels, lengths: Array, rows: Array) -> tuple[Labels, Array]:
+    """The labels that have some of these rising rows, and how many each has."""
+    own = np.diff(np.searchsorted(rows, offsets_of(lengths))).astype(np.uint32)
+    return (labels, own) if own.all() else (labels.take(np.flatnonzero(own)), own[own > 0])
+
+
+def _merged(parts: Sequence[tuple[Labels, Array, int]]) -> tuple[Labels, Array, list[Array]]:
+    """The labels of all parts, the rows of each, and where each part's rows go."""
+    labels, slices = Labels.concatenate([own for own, _, _ in parts]).in_hash_order()
+    lengths = np.bincount(slices, np.concatenate([own for _, own, _ in parts])).astype(np.uint32)
+    free, places, start = offsets_of(lengths).astype(np.uint32), [], 0
+    for _, own, size in parts:
+        room = np.empty(size + _PLACES_AT_ONCE, np.uint32)
+        call("stored_place", slices[start : (start := start + len(own))], own, len(own), size, free, room)
+        places.append(room[:size])
+    return labels, lengths, places

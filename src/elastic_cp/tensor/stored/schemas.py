@@ -1,0 +1,179 @@
+"""A dataset's columns and options: what later adds must keep to, and what a job may ask of them."""
+
+from collections.abc import Collection, Iterator, Sequence
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import asdict, replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.arrays import as_arrow, text_array
+from elastic_cp.tensor.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS
+from elastic_cp.tensor.input.columns.agreement import merge_schemas
+from elastic_cp.tensor.input.columns.choice import choose_schema
+from elastic_cp.tensor.input.formats.table import Chunk, Table
+from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema
+
+_OF_ONE_ADD = ("allow_overlap", "multiline", "trust_quotes", "drop_incomplete", "reader_edition")
+"""They only let through what would be refused, so any add may begin to give them."""
+_OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "key", "first_index")
+"""They decided what the stored rows are."""
+_OF_THE_FILES = ("date_order", "time_format", "missing", "thousands", "columns", *_OF_ONE_ADD)
+_OF_ONE_JOB = ("modes", "leave_out", "where", "keeps_times")
+_GATHERED = ("closed",)
+_SOME_TIME_S = 1_700_000_001
+
+
+def options_of_add(name: str, given: InputOptions, stored: InputOptions | None) -> InputOptions:
+    if given.since or given.until:
+        raise InputError("an add takes all the rows of its files; --since and --until are for the fit")
+    given = replace(given, modes=given.modes and tuple(_by_column(given.modes).values()), keeps_times=True)
+    if stored is None:
+        return given
+    if given.modes and _by_column(given.modes).keys() == _by_column(stored.modes or ()).keys():
+        given = replace(given, modes=stored.modes)
+    _refuse_differences(name, given, stored, set(given.__struct_fields__) - {*_OF_ONE_ADD, *_GATHERED})
+    return _completed(given, stored)
+
+
+def options_of_job(name: str, given: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
+    """With which the dataset's files would give the same tensor."""
+    _refuse_differences(name, given, replace(stored, value=columns.value), _OF_THE_ROWS)
+    modes = given.modes or tuple(map(_usual_mode, columns.modes))
+    own = {field: getattr(given, field) for field in _OF_ONE_JOB} | {"modes": modes}
+    theirs = {field: getattr(stored, field) for field in _OF_THE_FILES}
+    options = replace(_completed(given, stored), **own, **theirs)
+    return replace(options, value=None if options.count_rows else columns.value, found_date_order=False)
+
+
+def as_stored(schema: Schema) -> Schema:
+    """Each mode is named for its column."""
+
+    def column(mode: Mode) -> Mode:
+        if mode.time_part and not mode.undated:
+            mode = replace(mode, time_part="date", kind="text", label_type="date32", declared=None)
+        return replace(mode, name=mode.source, column=None)
+
+    return Schema(modes=tuple(map(column, schema.modes)), value=schema.value, key=schema.key)
+
+
+def options_to_keep(options: InputOptions, columns: Schema) -> InputOptions:
+    """They name the modes, so that a column which later files bring along does not become one."""
+    return replace(options, modes=options.modes or tuple(mode.source for mode in columns.modes))
+
+
+def adds_facts(options: InputOptions, stored: InputOptions) -> bool:
+    """Whether an add is a change even without a new file."""
+    return any(getattr(options, field) != getattr(stored, field) for field in _GATHERED)
+
+
+def for_adding(found: Schema, columns: Schema) -> Schema:
+    """How to read new files, so that their labels are of the kinds that are stored."""
+
+    def read_as(stored: Mode, own: Mode) -> Mode:
+        if bool(own.time_part) != bool(stored.time_part):
+            return replace(stored, whole_days=False)
+        if own.time_part:
+            days = stored.has_service_days
+            own = replace(own, date_order=own.date_order or stored.date_order, has_service_days=days)
+        elif (own.kind, own.as_hex) != (stored.kind, stored.as_hex) or stored.label_type == "string":
+            own = replace(own, kind=stored.kind, as_hex=stored.as_hex, label_type=stored.label_type)
+        elif own.label_type != stored.label_type and own.kind == "integer":
+            own = replace(own, label_type="int64")
+        apart = own.keeps_zeros_apart or stored.keeps_zeros_apart
+        return replace(own, column=stored.source, undated=stored.undated, keeps_zeros_apart=apart)
+
+    by_source = {mode.source.lower(): mode for mode in found.modes}
+    modes = tuple(read_as(stored, by_source[stored.source.lower()]) for stored in columns.modes)
+    return replace(found, modes=modes, key=tuple(map(read_as, columns.key, found.key)), value=columns.value)
+
+
+def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
+    """The modes are chosen as for a file with these columns."""
+    sample = _Sample(f"dataset:{name}", columns)
+    asked = InputOptions(
+        **{field: getattr(options, field) for field in (*_OF_ONE_JOB, "reader_edition")},
+        count_rows=True,
+    )
+    found = choose_schema(sample, asked)
+    assert found is not None
+    file = InputFile(path=sample.path, size=0, mtime_ns=0, fingerprint="", pieces=1, rows=1)
+    found = merge_schemas([(file, found)], asked)
+
+    def of_the_dataset(mode: Mode) -> Mode:
+        stored = columns.mode_called(mode.source)
+        if stored is None or bool(stored.time_part) != bool(mode.time_part):
+            have = ",".join(map(_usual_mode, columns.modes))
+            raise InputError(
+                f"{sample.path}: {mode.source!r} cannot be read so; its modes are like --modes {have}"
+            )
+        if stored.whole_days and mode.time_part in CLOCK_PARTS:
+            raise InputError(f"{sample.path}: column {stored.source!r} has only dates, and no times of day")
+        if stored.undated and mode.time_part not in PARTS_OF_A_DAY:
+            raise InputError(f"{sample.path}: column {stored.source!r} has only times of day, and no dates")
+        if not mode.time_part:
+            return replace(stored, name=mode.name, column=mode.column)
+        has_service_days = bool(options.day_starts_s) and not (stored.whole_days or stored.undated)
+        return replace(mode, clock_column=None, has_service_days=has_service_days)
+
+    if (options.since or options.until) and not columns.dated_mode:
+        raise InputError(f"{sample.path}: --since and --until need a column of dates or timestamps")
+    modes, filters = (tuple(map(of_the_dataset, own)) for own in (found.modes, found.filters))
+    return Schema(modes=modes, filters=filters, value=options.value)
+
+
+class _Sample(Table):
+    """One row that could be the dataset's."""
+
+    def __init__(self, path: str, columns: Schema) -> None:
+        super().__init__(path)
+        time = as_arrow(np.array([_SOME_TIME_S])).view(pa.timestamp("s"))
+        self._cells = {
+            mode.clock_column: time.cast(pa.time32("s")) for mode in columns.modes if mode.clock_column
+        }
+        for mode in columns.modes:
+            kind = pa.date32() if mode.whole_days else pa.time32("s") if mode.undated else time.type
+            self._cells[mode.source] = time.cast(kind) if mode.time_part else text_array(["label"])
+        self.types, self.rows, self.pieces = {name: own.type for name, own in self._cells.items()}, 1, 1
+
+    def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:
+        yield Chunk({name: self._cells[name] for name in names}, lambda _: "its columns")
+
+
+def _usual_mode(column: Mode) -> str:
+    part = "hour" if column.undated else "date" if column.whole_days else "hour-of-week"
+    return f"{'+'.join(column.sources)}:{part}" if column.time_part else column.source
+
+
+def _by_column(modes: Sequence[str]) -> dict[str, str]:
+    """One mode for each, since a time is stored whole."""
+
+    def column(mode: str) -> str:
+        name, _, part = mode.rpartition(":")
+        return (name if name and part in TIME_PARTS else mode).strip().lower()
+
+    return {column(mode): mode for mode in modes}
+
+
+def _stated(options: InputOptions) -> dict[str, object]:
+    unstated = asdict(InputOptions.for_new_job({}))
+    return {field: value for field, value in asdict(options).items() if value != unstated[field]}
+
+
+def _refuse_differences(
+    name: str, given: InputOptions, stored: InputOptions, fields: Collection[str]
+) -> None:
+    for field, value in _stated(given).items():
+        if field in fields and str(value).lower() != str(theirs := getattr(stored, field)).lower():
+            flag = f"--{field.replace('_', '-')}"
+            is_plain = isinstance(theirs, tuple) and field not in ("leave_out", "where")
+            shown = ",".join(map(str, theirs)) if is_plain else theirs if isinstance(theirs, str) else "..."
+            raise InputError(
+                f"dataset {name} was begun {f'with {flag} {shown}' if theirs else f'without {flag}'}, "
+                f"which holds for all its rows; omit {flag}, or add the files to a new dataset"
+            )
+
+
+def _completed(given: InputOptions, stored: InputOptions) -> InputOptions:
+    closed = tuple(sorted({*(given.closed or ()), *(stored.closed or ())})) or None
+    return replace(stored, **_stated(given) | {"closed": closed})

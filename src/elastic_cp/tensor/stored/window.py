@@ -1,0 +1,198 @@
+"""Chooses a job's rows from a dataset's tiles, and opens a block from them."""
+
+import functools
+import operator
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.libraries import address
+from elastic_cp.model.block import Array
+from elastic_cp.model.losses import loss_named
+from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.bindings import PADDING_BYTES, RANGES_WORDS, call
+from elastic_cp.tensor.hours import QUARTER_S
+from elastic_cp.tensor.input.columns import selection
+from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days
+from elastic_cp.tensor.labels import Labels, offsets_of
+from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.source import InputOptions, Mode, Schema, Seen
+from elastic_cp.tensor.stored.columns import (
+    VALUE,
+    VOID,
+    Column,
+    Holding,
+    as_values,
+    columns_of,
+    each,
+    stored_form,
+)
+from elastic_cp.tensor.stored.reading import Cut, OpenFile, common_codes
+from elastic_cp.tensor.tiles.tile import Tile
+
+LEFT_OUT = 2**32 - 1
+_NO_FIELD = -1
+_VALUE_RANGES = {4: (0, 2**32 - 1), 8: (-(2**63), 2**63 - 1)}
+
+
+class Question(msgspec.Struct, frozen=True, dict=True):
+    """What a job asks of a dataset."""
+
+    dataset: Holding
+    schema: Schema
+    options: InputOptions
+    loss: str
+
+    @property
+    def stored(self) -> Schema:
+        return self.dataset.schema
+
+    @functools.cached_property
+    def columns(self) -> tuple[Column, ...]:
+        return columns_of(stored_form(self.stored, self.dataset.long_mode))
+
+    @functools.cached_property
+    def sifted(self) -> set[int | None]:
+        """The columns by which rows may be left out."""
+        dated = (
+            (self.schema.dated_mode or self.stored.dated_mode)
+            if self.options.since or self.options.until
+            else None
+        )
+        listed = (self.schema.mode_called(name) for name, _ in self.options.leave_out)
+        return {self.column_of(mode) for mode in (*self.schema.filters, *listed, dated) if mode}
+
+    @functools.cached_property
+    def read_columns(self) -> list[int]:
+        wanted = {
+            VOID,
+            VALUE if self.schema.value else VOID,
+            *self.sifted,
+            *map(self.column_of, self.schema.modes),
+        }
+        return sorted(column for column in wanted if column is not None)
+
+    def column_of(self, mode: Mode) -> int | None:
+        """That of its labels or quarters. None for the long column."""
+        coded = ((at, own) for at, own in enumerate(self.columns) if own.role in ("label", "quarter"))
+        return next((at for at, own in coded if own.name.lower() == mode.source.lower()), None)
+
+
+class Window:
+    """Gives the labels of some files common codes, and leaves out the rows that are not wanted."""
+
+    def __init__(self, question: Question, files: Sequence[OpenFile]) -> None:
+        self.seen, self.kept, self.dropped = Seen(), 0, 0
+        self.lists: dict[int, Labels] = {}
+        """By column. Quarters are on the job's calendar."""
+        self._question = question
+        self._codes: list[dict[int, Array]] = [{} for _ in files]
+        for index in question.read_columns:
+            if (column := question.columns[index]).role in ("label", "quarter"):
+                labels, (_, *codes) = common_codes(
+                    [column.no_labels(), *(file.lists[index] for file in files)]
+                )
+                self.lists[index] = labels = self._on_its_calendar(column, labels)
+                is_kept = self._wanted(column.name, labels) if index in question.sifted else None
+                for tables, own in zip(self._codes, codes, strict=True):
+                    tables[index] = (
+                        own if is_kept is None else np.where(is_kept[own], own, np.uint32(LEFT_OUT))
+                    )
+
+    def tile(self, file: int, cut: Cut, fields: Sequence[int | None]) -> Tile | None:
+        """`fields` has the column of each field of the body, as `fields_for` gives them."""
+        has_values = self._question.schema.value is not None
+        _, _, bits, least = cut.packed[VALUE] if has_values else (0, 0, 0, 1)
+        value_type = cut.value_type if has_values else 1
+        ends = [_VALUE_RANGES.get(value_type) or (least, least + (1 << bits) - 1)]
+        ends += [(0, 0 if column is None else len(self.lists[column]) - 1) for column in fields[1:]]
+        ranges = np.zeros(RANGES_WORDS, np.int64)
+        ranges[: 2 + 2 * len(ends)] = functools.reduce(operator.add, ends, (len(ends), value_type))
+        stride = sum(-(-(greatest - least).bit_length() // 8) for least, greatest in ends)
+        records = np.empty(cut.size * stride + PADDING_BYTES, np.uint8)
+        is_kept, rows = self._sift(file, cut, fields, ranges, records)
+        if rows == cut.size:
+            return Tile(cut.labels, cut.lengths, rows, ranges, records)
+        lengths = np.add.reduceat(is_kept, offsets_of(cut.lengths)[:-1], dtype=np.uint32)
+        used = np.flatnonzero(lengths)
+        return Tile(cut.labels.take(used), lengths[used], rows, ranges, records) if rows else None
+
+    def rows(self, file: int, cut: Cut) -> Array:
+        """Those that are wanted."""
+        nothing = np.zeros(RANGES_WORDS, np.int64), np.empty(PADDING_BYTES, np.uint8)
+        return np.flatnonzero(self._sift(file, cut, (), *nothing)[0])
+
+    def _sift(
+        self, file: int, cut: Cut, fields: Sequence[int | None], ranges: Array, records: Array
+    ) -> tuple[Array, int]:
+        question, codes, found = self._question, self._codes[file], np.zeros(1, np.int64)
+        is_kept = np.ones(cut.size, np.bool_) if cut.is_live is None else cut.is_live
+        if cut.packed[VOID][2:] != (0, 0):
+            is_kept &= each(cut.numbers(VOID), cut.size) == 0
+        live = np.count_nonzero(is_kept)
+        if None in question.sifted:
+            is_kept &= np.repeat(
+                self._wanted(question.stored.modes[question.dataset.long_mode].name, cut.labels), cut.lengths
+            )
+        sources = [
+            (*packed, address(codes.get(column)), fields.index(column) if column in fields else _NO_FIELD)
+            for column, packed in cut.packed.items()
+            if column in fields or column in question.sifted
+        ]
+        call(
+            "stored_records",
+            np.array(sources, np.int64),
+            len(sources),
+            cut.size,
+            ranges,
+            is_kept,
+            records,
+            found,
+        )
+        self.kept += int(found[0])
+        self.dropped += int(live - found[0])
+        if question.schema.value and found[0]:
+            values = as_values(each(cut.numbers(VALUE), cut.size)[is_kept], cut.value_type)
+            if bad := loss_named(question.loss).first_bad(values):
+                raise InputError(
+                    f"dataset:{question.dataset.name}, column {question.schema.value!r}: {bad[1]}"
+                )
+        return is_kept, int(found[0])
+
+    def _on_its_calendar(self, column: Column, labels: Labels) -> Labels:
+        mode = self._question.stored.mode_called(column.name)
+        if column.role != "quarter" or mode is None or mode.undated or mode.whole_days:
+            return labels
+        seconds = labels.values * QUARTER_S
+        if mode.has_service_days:
+            seconds += (seconds % DAY_S < self._question.dataset.day_starts_s) * DAY_S
+        return Labels(on_service_days(seconds, self._question.options) // QUARTER_S)
+
+    def _wanted(self, name: str, labels: Labels) -> Array:
+        question, options = self._question, self._question.options
+        mode = replace(next(own for own in question.stored.modes if own.name == name), clock_column=None)
+        cells = as_arrow(labels.values * QUARTER_S) if mode.time_part else labels.to_arrow()
+        is_kept, seen = selection.kept(mode, cells, question.schema, options)
+        dated = question.schema.dated_mode
+        if (
+            options.where
+            and options.since
+            and options.until
+            and dated
+            and dated.source.lower() == name.lower()
+        ):
+            seconds = labels.values * QUARTER_S
+            seen |= Seen(days=selection.served_days(seconds[selection.within_period(seconds, options)]))
+        self.seen |= seen
+        return is_kept
+
+
+def fields_for(question: Question, form: RowFormat) -> list[int | None]:
+    modes = form.schema.modes
+    return [
+        VALUE,
+        *(None if own.mode is None else question.column_of(modes[own.mode]) for own in form.body[1:]),
+    ]

@@ -1,0 +1,87 @@
+"""Makes one file of tiles, from rows that come in the order of their hashes."""
+
+import itertools
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.bindings import call, fresh_bytes
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.stored.columns import Column, Numbers, each, pack
+from elastic_cp.tensor.stored.file_format import FORMAT, HEADER, PART, TILE, Heads, Index, checksum
+from elastic_cp.tensor.stored.rows import Rows, prefixes
+
+TILE_ROWS = 1 << 15
+"""What a tile has at least, unless it is its file's last."""
+
+
+class _Part(NamedTuple):
+    data: Array
+    entry: tuple[int, int, int, int]
+
+    @staticmethod
+    def of(data: Array, least: int = 0, greatest: int = 0) -> "_Part":
+        return _Part(data, (len(data), checksum(data), least, greatest))
+
+
+class Written(NamedTuple):
+    data: Array
+    index_bytes: int
+    index_checksum: int
+    rows: int
+    lists: dict[int, Labels]
+
+
+class FileWriter:
+    def __init__(self, long_column: Column, columns: Sequence[Column], lists: Mapping[int, Labels]) -> None:
+        """`lists` has the labels by code of each coded column. The file keeps only those that it uses."""
+        self.held_bytes = 0
+        self._long_column, self._columns, self._lists = long_column, tuple(columns), lists
+        self._numbers = {at: np.full(len(own), -1, np.int32) for at, own in lists.items()}
+        self._used = np.zeros((len(columns), 1), np.int64)
+        self._waiting: list[Rows] = []
+        self._tiles: list[tuple[int, int, int, int]] = []
+        self._sections: list[list[_Part]] = [[] for _ in range(1 + len(columns))]
+
+    def add(self, rows: Rows) -> None:
+        self._waiting.append(rows)
+        if sum(own.size for own in self._waiting) >= TILE_ROWS:
+            self._make_tile()
+
+    def finish(self) -> Written:
+        if self._waiting:
+            self._make_tile()
+        lists = {at: self._used_labels(at) for at in self._lists}
+        none = np.empty(0, np.uint8)
+        packed = (Heads(lists[at], none).pack() if at in lists else none for at in range(len(self._columns)))
+        parts = [*itertools.chain(*self._sections), *map(_Part.of, packed)]
+        tiles, entries = np.array(self._tiles, TILE), np.array([part.entry for part in parts], PART)
+        index = Index(FORMAT, self._long_column, self._columns, tiles.tobytes(), entries.tobytes())
+        header, end = (np.frombuffer(own, np.uint8) for own in (HEADER, msgspec.msgpack.encode(index)))
+        pieces = [header, *(part.data for part in parts), end]
+        data = np.concatenate(pieces, out=fresh_bytes(sum(map(len, pieces))))
+        return Written(data, len(end), checksum(end), int(tiles["rows"].sum()), lists)
+
+    def _make_tile(self) -> None:
+        rows, self._waiting = Rows.union(self._waiting), []
+        hashes = prefixes(rows.labels.take(np.array([0, len(rows.labels) - 1])))
+        self._tiles.append((int(hashes[0]), int(hashes[1]), rows.size, rows.value_type))
+        parts = [_Part.of(Heads(rows.labels, rows.lengths).pack())]
+        parts += (_Part.of(*pack(self._renumbered(at, own))) for at, own in enumerate(rows.columns))
+        for section, part in zip(self._sections, parts, strict=True):
+            section.append(part)
+            self.held_bytes += len(part.data)
+
+    def _renumbered(self, column: int, numbers: Numbers) -> Numbers:
+        if column not in self._lists:
+            return numbers
+        own = np.empty_like(codes := each(numbers, 1))
+        call("stored_renumber", codes, len(codes), self._numbers[column], self._used[column], own)
+        return int(own[0]) if isinstance(numbers, int) else own
+
+    def _used_labels(self, column: int) -> Labels:
+        used = np.flatnonzero(self._numbers[column] >= 0)
+        return self._lists[column].take(used[np.argsort(self._numbers[column][used])])

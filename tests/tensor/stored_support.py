@@ -1,0 +1,181 @@
+"""A dataset in memory: the nodes' and the coordinator's code for its files, without a network or a ledger."""
+
+import asyncio
+from collections import Counter
+from types import SimpleNamespace
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.protocol.changes import adding, writing
+from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.changes.rewriter import Rewriting
+from elastic_cp.protocol.core import codec, packing
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.ports import Epoch, Member
+from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.load.opener import OpenWindow, open_block
+from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows.parts import GetParts, Parts, span_of_index
+from elastic_cp.protocol.windows.versions import readable, tile_files, window_of
+from elastic_cp.resources import thread_pool
+from elastic_cp.tensor.blocks.builder import BlockBuilder
+from elastic_cp.tensor.blocks.draft import Draft
+from elastic_cp.tensor.input import reading
+from elastic_cp.tensor.input.files import local_files
+from elastic_cp.tensor.scatter.chunks import split
+from elastic_cp.tensor.scatter.placed import of_piece
+from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
+from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.stored import erasures, schemas
+from elastic_cp.tensor.stored.batches import batches
+from elastic_cp.tensor.stored.columns import range_grid, stored_form
+from elastic_cp.tensor.stored.rewriting import Plan
+from elastic_cp.tensor.stored.window import Question
+
+EPOCH, SALT = Epoch("job", 1), bytes(range(16))
+ME = Member(
+    id="n", incarnation="1", address="a:1", machine="m", host="m", pid=1, data_dir="", memory_bytes=1 << 30
+)
+
+
+async def _at_once(work):
+    return work()
+
+
+class HeldDataset:
+    """It stands in for a node's session, store and disk, and for the coordinator's view."""
+
+    def __init__(self, **options):
+        self.files, self.added, self.erased, self.first_day = {}, [], {}, None
+        options = schemas.options_of_add("taps", InputOptions.for_new_job(options), None)
+        self.record = DatasetRecord(name="taps", id="dataset-0", options=options)
+        threads = SimpleNamespace(compute=_at_once, quick=_at_once)
+        self.host = SimpleNamespace(me=ME, disk=self, threads=threads)
+        self.threads, self.epoch, self.scope, self.silence_s = threads, EPOCH, None, 3.0
+        self.store = self.peers = self.cluster = self
+        self.opened = SimpleNamespace(keepers=(), copies=2)
+        self._parts, self._handlers = Parts(self.host, self, self), {}
+
+    def add(self, paths, count):
+        """In so many ranges. Returns what each said."""
+        files, options = (
+            sorted(local_files(list(map(str, paths))), key=lambda file: file.path),
+            self.record.options,
+        )
+        with thread_pool(1) as pool:
+            schema = reading.read_schemas(files, options, pool)
+        schema = schemas.for_adding(schema, self.record.schema) if self.record.exists else schema
+        pieces = [(at, piece) for at, file in enumerate(files) for piece in range(file.pieces)]
+        form = stored_form(schema, 0, count, len(pieces), sum(file.rows for file in files))
+        builders = [BlockBuilder(form, block) for block in range(count)]
+        for number, (at, piece) in enumerate(pieces):
+            read = reading.read_piece(files[at], piece, schema, options, lambda _: None)
+            for block, chunk in split(of_piece(read, number, piece), form).items():
+                builders[block].add(chunk)
+        numbers = np.array([len(self.added) + at for at, _ in pieces])
+        self.added += (Added(file, "") for file in files)
+        self.record = replace(self.record, schema=schemas.as_stored(schema))
+        drafts = {block: Draft(builder, 0) for block, builder in enumerate(builders)}
+        return self._change(count, drafts, numbers, form.rows)
+
+    def drop(self, day, count):
+        self.first_day = max(day, self.first_day or day)
+        return self._change(count)
+
+    def erase(self, column, labels, count):
+        self.erased[column] = erasures.joined(self.erased.get(column, b""), erasures.digests(labels, SALT))
+        return self._change(count, erases=True)
+
+    def opened_cells(self, count, **options):
+        inputs, question = self._ask(options)
+        long_mode = [mode.name for mode in inputs.schema.modes].index(self.record.schema.modes[0].name)
+        form = RowFormat(
+            inputs.schema, range_grid(len(inputs.schema.modes), long_mode, count), Settling.ADD_EQUALS, 1, 0
+        )
+        cells = {}
+        for block, own in enumerate(ranges.by_range(tile_files(inputs.sources), count)):
+            request = OpenWindow(
+                EPOCH, block, form, question, tuple(ranges.locate_tiles(self, file) for file in own)
+            )
+            opened, _ = asyncio.run(open_block(self, self._parts, _sent(request)))
+            block, labels = opened.block, [each.to_list() for each in opened.labels]
+            rows = list(block.indices.T)
+            rows.insert(long_mode, np.repeat(np.arange(block.sizes[long_mode]), np.diff(block.starts)))
+            named = zip(
+                *([names[row] for row in own] for names, own in zip(labels, rows, strict=True)), strict=True
+            )
+            own = dict(zip(named, block.values.tolist(), strict=True))
+            assert len(own) == len(block.values)
+            assert cells.keys().isdisjoint(own)
+            cells |= own
+        return cells
+
+    def read_cells(self, **options):
+        (inputs, question), cells = self._ask(options), Counter()
+        for source in inputs.sources:
+            data, located = self.files[source.name], ranges.locate_tiles(self, source.tiles)
+            cancelled, end = asyncio.run(self._parts.cancelled(located)), span_of_index(source.tiles)
+            for piece in range(source.file.pieces):
+
+                def read(span, data=data):
+                    return data[span.offset :][: sum(span.sizes)]
+
+                for batch in batches(read, end, cancelled, question, piece):
+                    for *cell, value in zip(
+                        *(own.to_pylist() for own in batch.labels), batch.values.tolist(), strict=True
+                    ):
+                        cells[tuple(cell)] += value
+        return {cell: value for cell, value in cells.items() if value}
+
+    @property
+    def inventory(self):
+        return Inventory({name: [ME] for name in self.files})
+
+    async def read(self, name, offset, size):
+        return self.files[name][offset : offset + size].tobytes()
+
+    async def load(self, file, kind):
+        return packing.unpack(self.files[file.name], kind)
+
+    async def save(self, name, value):
+        return await self.save_bytes(name, packing.pack(value))
+
+    async def save_bytes(self, name, data, *_):
+        assert name not in self.files
+        self.files[name] = data
+        return Stored(packing.checksum(data), len(data), (ME.id,))
+
+    async def call(self, _, request):
+        return await (self._handlers | {GetParts: self._parts.get})[type(request)](_sent(request))
+
+    insist = call
+
+    async def calls(self, calls):
+        return [await self.call(*call) for call in calls]
+
+    def _ask(self, options):
+        inputs, options = window_of("taps", self.record, InputOptions.for_new_job(options))
+        inputs = readable(inputs, self.inventory)
+        return inputs, Question(inputs.sources[0].holding, inputs.schema, options, "gaussian")
+
+    def _change(self, count, drafts=None, numbers=(), rows=0, erases=False):
+        record, self.blocks = self.record.claimed(EPOCH), [ME] * count
+        node = Rewriting(self, self._parts, SimpleNamespace(by_block=drafts))
+        self._handlers = {m.FindErased: node.find_erased, m.Rewrite: node.rewrite}
+        self._handlers |= {m.GetCancelled: node.get_cancelled, m.SaveCancelled: node.save_cancelled}
+        form, ranks = stored_form(record.schema, 0, count, len(numbers), rows), adding.ranks(self.added)
+        numbers = np.array(numbers, np.int64)
+        plan = Plan(form, numbers, ranks if record.schema.key else None, self.first_day, self.erased, SALT)
+        files, replies = asyncio.run(writing.write(self, record, plan, erases=erases, matches=bool(drafts)))
+        self.record = replace(
+            record, tile_files=tuple(files), rows_by_day=writing.rows_by_day(record, plan, replies)
+        )
+        self.files = {file.name: self.files[file.name] for file in self.record.current_files()}
+        return replies
+
+
+def _sent(request):
+    return codec.loads(b"".join(map(bytes, codec.buffers(request))), type(request))
