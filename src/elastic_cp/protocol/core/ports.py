@@ -184,3 +184,5 @@ class Host:
     """What the cluster file says of the data folders on disks."""
     mounts: Callable[[], Mapping[str, str]] = dict
     """As `mounts.table` gives them."""
+    speed: Callable[[float], float | None] = lambda _: None
+    """Keeps a thread busy for so many seconds. Then tells the node's speed at work since it last did."""

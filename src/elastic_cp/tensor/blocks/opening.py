@@ -142,7 +142,7 @@ class BlockOpener(_Opener):
                 self._extend(at, NO_TEXTS if form.has_text_ids else Labels(np.empty(0, np.int64)))
                 continue
             native.mode_fields[at] = field = form.field_of(mode)
-            labels, rows_by_code = _in_hash_order(_folded(labels_of(field), mode))
+            labels, rows_by_code = _folded(labels_of(field), mode).in_hash_order()
             self._rows_by_code.append(rows_by_code)
             native.rows_by_code[at], native.sizes[at] = address(rows_by_code), len(labels)
             self._extend(at, labels)
@@ -163,7 +163,7 @@ class BlockOpener(_Opener):
         native.dated_ones, native.dated_rows, native.dated_amounts = map(address, self._dated)
 
     def open(self, tiles: Sequence[Tile]) -> None:
-        labels, slices = _in_hash_order(Labels.concatenate([tile.labels for tile in tiles]))
+        labels, slices = Labels.concatenate([tile.labels for tile in tiles]).in_hash_order()
         self._extend(self._slice_mode, labels)
         self._ends.append(np.zeros(len(labels), np.int64))
         self._native.slice_ends = address(self._ends[-1])
@@ -211,12 +211,3 @@ def _folded(by_code: Labels, mode: Mode) -> Labels:
     if mode.time_part is None:
         return by_code
     return Labels.from_arrow(time_labels(by_code.values * QUARTER_S, mode.time_part))
-
-
-def _in_hash_order(labels: Labels) -> tuple[Labels, Array]:
-    """The distinct labels in the order of a layer's rows, and each given label's row."""
-    distinct, codes = labels.encode()
-    order = distinct.hash_order()
-    rows = np.empty(len(order), np.uint32)
-    rows[order] = np.arange(len(order), dtype=np.uint32)
-    return distinct.take(order), rows.take(codes)
