@@ -14,6 +14,8 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from elastic_cp.errors import InputError
+
 MEMORY_FILE_SYSTEMS = ("tmpfs", "ramfs", "rootfs")
 DISK_FILE_SYSTEMS = (
     *("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "bcachefs", "jfs", "reiserfs", "nilfs2"),
@@ -23,6 +25,11 @@ DISK_FILE_SYSTEMS = (
 """Those of one host. Shared ones are too many to list, so every other counts as shared."""
 ROWS_A_NODE = 300_000
 """With fewer, another node costs more in start-up and exchanges than it saves."""
+LAUNCHER_BYTES = 150_000_000
+"""The command that starts the nodes, and their parent."""
+BYTES_A_NODE = 350_000_000
+"""With less, a node's buffers leave no room for a large job. So by default fewer nodes are started."""
+LEAST_BYTES = 300_000_000
 _OWN_CGROUPS = Path("/proc/self/cgroup")
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _MEMORY_LIMITS = (("", "memory.max"), ("", "memory.high"), ("memory", "memory.limit_in_bytes"))
@@ -49,16 +56,54 @@ def thread_pool(threads: int | None = None) -> Iterator[ThreadPoolExecutor]:
         pool.shutdown(cancel_futures=True)
 
 
+def parse_memory(memory: int | str | None) -> int | None:
+    """Bytes, or a size such as `8GB`, `1.5 GiB` or `500M`."""
+    if memory is None:
+        return None
+    found = re.fullmatch(r"(\d{1,18}(?:\.\d+)?) ?(?:([kmgt])(i?))?b?", str(memory).strip().lower())
+    if not found:
+        raise InputError(f"--memory must be a size such as 8GB or 500MB, not {memory!r}")
+    number, prefix, is_binary = found.groups()
+    count = int(float(number) * (1024 if is_binary else 1000) ** " kmgt".index(prefix or " "))
+    if count < LEAST_BYTES:
+        raise InputError(
+            f"--memory must be at least {LEAST_BYTES // 10**6}MB, and {memory} is {count:,} bytes"
+        )
+    return count
+
+
+def usual_nodes(memory: int | None = None) -> int:
+    """One a core, as far as the memory goes."""
+    return max(1, min(cores(), (_memory_together(memory) - LAUNCHER_BYTES) // BYTES_A_NODE))
+
+
+def node_bytes(nodes: int, memory: int | None = None) -> int:
+    """What each of a host's nodes may use, if all its processes may use `memory`."""
+    return min(max(1, (_memory_together(memory) - LAUNCHER_BYTES) // nodes), memory_bytes())
+
+
 def memory_bytes(processes: int = 1) -> int:
-    """What each of so many processes may use.
+    """What each of so many processes may use. `ulimit -v` and `-d` hold for each by itself."""
+    return min([_memory_together() // processes, *_ulimits(resource.RLIMIT_AS, resource.RLIMIT_DATA)])
+
+
+def _memory_together(given: int | None = None) -> int:
+    """The least of the limits on all processes.
 
     Past `memory.high` the kernel throttles a job. Linux does not enforce `ulimit -m`, but Slurm sets it to
-    a whole job's memory. `ulimit -v` and `-d` hold for each process by itself.
+    a whole job's memory.
     """
     installed = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     of_groups = (limit for where in _MEMORY_LIMITS for (limit,) in _cgroup_limits(*where))
-    together = min([installed, *of_groups, *_inherited_memory_limits(), *_ulimits(resource.RLIMIT_RSS)])
-    return min([together // processes, *_ulimits(resource.RLIMIT_AS, resource.RLIMIT_DATA)])
+    return min(
+        [
+            installed,
+            given or installed,
+            *of_groups,
+            *_inherited_memory_limits(),
+            *_ulimits(resource.RLIMIT_RSS),
+        ]
+    )
 
 
 def release_memory() -> None:

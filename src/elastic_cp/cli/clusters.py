@@ -15,9 +15,14 @@ from elastic_cp.cli.output import answer
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import DEFAULT_NODE_PORT, ClusterConfig
 from elastic_cp.errors import InputError
+from elastic_cp.resources import parse_memory
 
 app = typer.Typer(no_args_is_help=True, help="Start, stop and look after clusters.")
 
+Memory = Annotated[
+    str | None,
+    Option(metavar="SIZE", help="The most that all processes use, such as 8GB. The rest goes to the disk."),
+]
 Folder = Annotated[Path, Argument(metavar="DIR")]
 NodeOrMachine = Annotated[str, Argument(metavar="NAME", help="A node's id or a machine's name.")]
 DataFolders = Annotated[
@@ -61,9 +66,10 @@ def _with_machines(folders: list[str] | None, on: list[str] | None) -> dict[Path
 def up(
     folder: Folder,
     nodes: Annotated[int | None, Option(help="Default: as before, or one a core.")] = None,
+    memory: Memory = None,
 ) -> None:
     """Start a local cluster, or its dead nodes, and return when it is ready. Its jobs resume."""
-    with elastic_cp.Cluster.up(folder, nodes) as cluster:
+    with elastic_cp.Cluster.up(folder, nodes, memory=memory) as cluster:
         alive = sum(node.alive for node in cluster.nodes())
     answer(f"{folder}: {alive} nodes are up, all on this host; use it with --cluster {folder}")
 
@@ -189,6 +195,7 @@ def node(
     cluster: p.ClusterPath,
     data_dir: Annotated[Path, Option(help="Where this machine's nodes keep their files.")],
     nodes: Annotated[int | None, Option(help="Default: one a core.")] = None,
+    memory: Memory = None,
     machine: Annotated[str | None, Option(help="What fails together. Default: the host name.")] = None,
     zone: Annotated[str | None, Option(help="What fails together above the machine, such as a rack.")] = None,
     address: Annotated[
@@ -203,7 +210,14 @@ def node(
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     options = MachineOptions(
-        nodes=nodes, machine=machine, zone=zone, address=address, listen=listen, port=port, etcd=etcd
+        nodes=nodes,
+        memory=parse_memory(memory),
+        machine=machine,
+        zone=zone,
+        address=address,
+        listen=listen,
+        port=port,
+        etcd=etcd,
     )
     run_machine(ClusterConfig.load(cluster), data_dir, options)
 

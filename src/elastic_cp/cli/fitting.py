@@ -8,6 +8,7 @@ from typer import Exit, Option
 
 import elastic_cp
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.clusters import Memory
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, say
 from elastic_cp.cli.watching import advising, announce, showing_stalls, watching
 from elastic_cp.client.results.staging import check_destination
@@ -29,6 +30,7 @@ def fit(
     nodes: Annotated[
         int | None, Option(help="Of the local cluster. Default: suited to the input and the machine.")
     ] = None,
+    memory: Memory = None,
     cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
     warm_start: p.WarmStart = None,
     overwrite: p.Overwrite = False,
@@ -47,6 +49,7 @@ def fit(
             p.ranks(rank),
             out,
             nodes=nodes,
+            memory=memory,
             cluster=connected,
             warm_start=warm_start,
             overwrite=overwrite,

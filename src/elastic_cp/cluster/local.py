@@ -36,10 +36,12 @@ SPARE = "spare"
 """The node that keeps the second copies when only one node works."""
 
 
-def up(folder: Path, nodes: int | None = None, *, entry: Sequence[str] = DEFAULT_ENTRY) -> None:
+def up(
+    folder: Path, nodes: int | None = None, *, memory: int | None = None, entry: Sequence[str] = DEFAULT_ENTRY
+) -> None:
     """Starts whichever nodes are not running, detached, and returns when they listen.
 
-    `nodes` defaults to as many as before, or for a new cluster to one a core.
+    `nodes` defaults to as many as before, or for a new cluster to one a core. `memory` is kept likewise.
     """
     folder = Path(folder).absolute()
     _check_count(nodes)
@@ -49,14 +51,16 @@ def up(folder: Path, nodes: int | None = None, *, entry: Sequence[str] = DEFAULT
         raise InputError(f"cannot make the folder {folder}: {error.strerror}") from error
     with _exclusively(folder):
         if (folder / LOCAL_FILE_NAME).exists():
-            count = _grow(folder, nodes)
+            count, memory = _change(folder, nodes, memory)
         else:
             _check_on_this_host(folder)
-            count = nodes or resources.cores()
-            _create(folder, count)
+            count = nodes or resources.usual_nodes(memory)
+            _create(folder, count, memory)
         _kill(pid for pid, is_removed in lock_holders.find(folder).items() if is_removed)
         sqlite_ledger.keep_room(_load(folder).sqlite_path)
-        missing = [node for node in _plan_nodes(folder, count) if not disk.occupant(Path(node.data_dir))]
+        missing = [
+            node for node in _plan_nodes(folder, count, memory) if not disk.occupant(Path(node.data_dir))
+        ]
         if missing:
             launch = _launch(folder, Plan(cluster_file=str(folder), nodes=missing), entry)
             try:
@@ -113,7 +117,11 @@ class Starting:
 
 @contextlib.contextmanager
 def starting(
-    nodes: int, parent_dir: Path | None = None, *, entry: Sequence[str] = DEFAULT_ENTRY
+    nodes: int,
+    parent_dir: Path | None = None,
+    *,
+    memory: int | None = None,
+    entry: Sequence[str] = DEFAULT_ENTRY,
 ) -> Iterator[Starting]:
     """Like `temporary`, but does not wait for the nodes."""
     _check_count(nodes)
@@ -124,7 +132,7 @@ def starting(
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(shutil.rmtree, folder, ignore_errors=True)
         _create(folder, nodes)
-        plans = _plan_nodes(folder, nodes)
+        plans = _plan_nodes(folder, nodes, memory)
         plan = Plan(
             cluster_file=str(folder),
             nodes=plans,
@@ -183,7 +191,7 @@ def _exclusively(folder: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
-def _create(folder: Path, nodes: int) -> None:
+def _create(folder: Path, nodes: int, memory: int | None = None) -> None:
     keys = Keys.beside(folder / LOCAL_FILE_NAME)
     was_interrupted = keys.folder.exists() and not keys.authority.exists()
     if any(folder.iterdir()) and not was_interrupted:
@@ -191,24 +199,29 @@ def _create(folder: Path, nodes: int) -> None:
     folder.chmod(0o700)
     files.make_folder(keys.folder)
     files.write_durably(keys.secret, secrets.token_bytes(KEY_BYTES))
-    file = ClusterFile(format=FORMAT, local_nodes=nodes)
+    file = ClusterFile(format=FORMAT, local_nodes=nodes, local_memory=memory)
     config = ClusterConfig(folder / LOCAL_FILE_NAME, file, keys.secret.read_bytes())
     sqlite_ledger.create(config.sqlite_path)
     file.write(config.path)
 
 
-def _grow(folder: Path, nodes: int | None) -> int:
+def _change(folder: Path, nodes: int | None, memory: int | None) -> tuple[int, int | None]:
     config = _load(folder)
     before = config.file.local_nodes
-    if nodes is None or nodes == before:
-        return before
+    nodes, memory = nodes or before, memory or config.file.local_memory
+    if (nodes, memory) == (before, config.file.local_memory):
+        return nodes, memory
     if nodes < before:
         raise InputError(f"{folder} has {before} nodes, which may hold saved versions; it cannot shrink")
-    ClusterFile(format=FORMAT, local_nodes=nodes).write(config.path)
-    return nodes
+    if memory and running(folder):
+        raise InputError(
+            f"running nodes keep their share of --memory; first run: elastic-cp cluster down {folder}"
+        )
+    ClusterFile(format=FORMAT, local_nodes=nodes, local_memory=memory).write(config.path)
+    return nodes, memory
 
 
-def _plan_nodes(folder: Path, count: int) -> list[NodePlan]:
+def _plan_nodes(folder: Path, count: int, memory: int | None = None) -> list[NodePlan]:
     ids = [f"node-{number}" for number in range(count)]
     if count == 1 or (folder / "nodes" / SPARE).exists():
         ids.append(SPARE)
@@ -218,6 +231,7 @@ def _plan_nodes(folder: Path, count: int) -> list[NodePlan]:
             machine=f"local-{id.removeprefix('node-')}",
             data_dir=str(folder / "nodes" / id),
             nodes_on_host=count,
+            memory=memory,
             works=id != SPARE,
         )
         for id in ids

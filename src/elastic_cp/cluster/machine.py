@@ -43,7 +43,9 @@ log = logging.getLogger(__name__)
 @dataclass(frozen=True, kw_only=True)
 class MachineOptions:
     nodes: int | None = None
-    """Default: one a core. A ledger host may run none."""
+    """Default: one a core, as far as the memory goes. A ledger host may run none."""
+    memory: int | str | None = None
+    """The most that the machine's processes use, in bytes or as `8GB`. Default: what its limits allow."""
     machine: str | None = None
     """Default: the host name."""
     zone: str | None = None
@@ -238,7 +240,8 @@ def _plan_nodes(
     listen: str,
     ledger_host: LedgerHost | None,
 ) -> list[NodePlan]:
-    count = resources.cores() if options.nodes is None else options.nodes
+    memory = resources.parse_memory(options.memory)
+    count = resources.usual_nodes(memory) if options.nodes is None else options.nodes
     first_port = config.file.node_port if options.port is None else options.port
     folders = [path for path in data_dir.glob("nodes/*") if path.name.isdecimal()]
     keeping = sorted(
@@ -256,6 +259,7 @@ def _plan_nodes(
             zone=options.zone or "",
             data_dir=str(data_dir / "nodes" / str(slot)),
             nodes_on_host=count or len(keeping),
+            memory=memory,
             works=slot < count,
             on_ledger_host=ledger_host is not None,
             listen=listen,

@@ -12,14 +12,24 @@ from elastic_cp.model.scoring import zeros
 from elastic_cp.model.search import grouping, samples
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
 from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.source import Mode
 from elastic_cp.tensor.survey import Survey
 
 NODE_BYTES = 25e6
 """A process with the libraries' own buffers."""
 CLIENT_BYTES = 150e6
 ROWS_IN_FLIGHT = 4_000_000
+LEAST_SPLIT_ROWS = 500_000
 LANE_BYTES = 128 << 20
 """A block makes tiles of its lanes when they hold this much."""
+SHARE_FOR_LANES = 0.1
+"""Or this part of its node's memory."""
+LANE_ROW_BYTES = 15
+READ_ROW_BYTES = 75
+"""Of raw taps, for a node that does not know their labels yet."""
+SHARE_FOR_STREAMING = 0.3
+"""Of a node's memory: the pages and shards that are on their way, and what the allocator keeps."""
+KEY_BYTES = {"integer": 5, "text": 10}
 SHARE_FOR_READING = 0.15
 """Of a host's memory. It matters where a host runs many more nodes than it has cores."""
 LABEL_BYTES = 96
@@ -53,6 +63,8 @@ class Extent(msgspec.Struct, frozen=True, array_like=True):
     """Labels in each mode."""
     label_bytes: tuple[float, ...]
     """The mean length of each mode's labels. 0 for integers."""
+    key_bytes: int = 0
+    """What a key adds to a row until the block is opened."""
 
 
 class Memory(msgspec.Struct, frozen=True, array_like=True):
@@ -68,14 +80,43 @@ class Memory(msgspec.Struct, frozen=True, array_like=True):
     """Training, and beside it the measuring of a version."""
     afresh: int = 0
     """Beside either of those, on one node."""
+    tiles_mb: int = 0
+    """The part of `building` that can be spilled."""
+    rows_mb: int = 0
+    """That of `fitting`."""
+
+    def least(self) -> "Memory":
+        """With all spilled that can be."""
+        building, fitting = self.building - self.tiles_mb * 10**6, self.fitting - self.rows_mb * 10**6
+        reading = self.reading * LEAST_SPLIT_ROWS * 2 // ROWS_IN_FLIGHT
+        return Memory(reading, building, 0, self.searching, fitting, self.afresh)
 
 
-def average_extent(survey: Survey, sizes: Sequence[int], rows: int, grid: Grid) -> Extent:
+def split_rows(budget: float) -> int:
+    """How many rows a node with this much memory reads before it sends them."""
+    return int(min(max(budget / 500, LEAST_SPLIT_ROWS), ROWS_IN_FLIGHT / 2))
+
+
+def lanes_bytes(rows: int, budget: float = math.inf) -> float:
+    """With the tiles that are being made of them."""
+    return min(rows * LANE_ROW_BYTES, 2.5 * min(LANE_BYTES, SHARE_FOR_LANES * budget))
+
+
+def pages_rows(settings: Settings) -> bool:
+    """Whether the private slices' rows can be spilled."""
+    return settings.is_poisson
+
+
+def average_extent(
+    survey: Survey, sizes: Sequence[int], rows: int, grid: Grid, key: Sequence[Mode] = ()
+) -> Extent:
     """Takes every row for an entry, since a sample says little about repeats."""
     each = math.ceil(rows / grid.blocks)
     layers = tuple(math.ceil(size / count) for size, count in zip(sizes, grid.counts, strict=True))
     lengths = tuple(mode.sample.labels.mean_bytes() for mode in survey.modes)
-    return Extent(each, each, survey.value_bytes, layers, lengths)
+    # The widest of several columns is taken for the slice mode's. A row's number in its piece takes 3 bytes.
+    widths = sorted(KEY_BYTES.get(column.kind, 0) for column in key)
+    return Extent(each, each, survey.value_bytes, layers, lengths, sum(widths[:-1] or widths) + 3 * bool(key))
 
 
 def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
@@ -85,15 +126,22 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
     row_bytes = 4 + sum(12 + 2.6 * length for _, length, _ in modes)
     holding_out, afresh = _predicting_bytes(extent, grid, settings)
     labels = sum(layer * (LABEL_BYTES + 4 * length) for layer, length, _ in modes)
+    slices, length, parts = modes[grid.slice_mode]
+    rounds = extent.rows * LANE_ROW_BYTES // LANE_BYTES
+    tiles = extent.rows * (entry_bytes + 3 + extent.key_bytes)
+    tiles += int(min(rounds * slices, extent.rows / 2) * (12 + length)) if length else 0
+    can_spill = pages_rows(settings) and parts == grid.blocks
     return Memory(
         reading=int(min(extent.rows, ROWS_IN_FLIGHT) * row_bytes),
-        building=int(extent.rows * (entry_bytes + 3) + labels),
+        building=int(tiles + labels),
         kept=extent.entries * entry_bytes,
         searching=_searching_bytes(extent, grid, settings, entry_bytes),
         fitting=_training_bytes(extent, grid, settings)
         + _scoring_bytes(extent, grid, settings)
         + holding_out,
         afresh=afresh,
+        tiles_mb=tiles // 10**6,
+        rows_mb=int(slices * 4 * settings.rank * POISSON_COPIES[0] / 1e6) * can_spill,
     )
 
 
@@ -165,11 +213,17 @@ def host_bytes(nodes: Sequence[Sequence[Memory]], has_bytes: int) -> int:
     blocks, firsts = [each for node in nodes for each in node], [node[0] for node in nodes if node]
     buffers = [each.reading for each in firsts]
     reading = min(sum(buffers), max([SHARE_FOR_READING * has_bytes, *buffers]))
-    searching = sum(sorted(each.searching for each in firsts)[-MOST_SEARCHERS:])
     loading = reading + sum(each.building for each in blocks)
+    return max(int(NODE_BYTES * len(nodes) + loading), fitting_bytes(nodes))
+
+
+def fitting_bytes(nodes: Sequence[Sequence[Memory]]) -> int:
+    """The same once the blocks are loaded."""
+    blocks = [each for node in nodes for each in node]
+    searching = sum(sorted(node[0].searching for node in nodes if node)[-MOST_SEARCHERS:])
     working = sum(each.kept for each in blocks) + max(searching, sum(each.fitting for each in blocks))
     working += max((each.afresh for each in blocks), default=0)
-    return int(NODE_BYTES * len(nodes) + max(loading, working))
+    return int(NODE_BYTES * len(nodes) + working)
 
 
 def version_bytes(shape: Sequence[int], rank: int) -> int:

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import getpass
 import os
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, Unpack
 
@@ -14,7 +14,9 @@ from elastic_cp.client import scratch
 from elastic_cp.client.api import public
 from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge
+from elastic_cp.client.api.datasets import Dataset
 from elastic_cp.client.api.fixed_result import FixedResult
+from elastic_cp.client.api.fixing import modes_to_fix
 from elastic_cp.client.api.job import Job, look_at_unended, status_of
 from elastic_cp.client.api.own_files import Comparison
 from elastic_cp.client.api.result import Result
@@ -26,14 +28,18 @@ from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.errors import InputError, require_local
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.access import forgetting
+from elastic_cp.protocol.access import datasets, forgetting
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.access.patience import Patience
+from elastic_cp.protocol.core.dataset_states import DatasetState
+from elastic_cp.protocol.core.datasets import named_by
 from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.registry import OnStall
 from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.resources import parse_memory
+from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.files import check_present, local_files
 from elastic_cp.tensor.margins import Clock, Margin
@@ -80,10 +86,10 @@ class Cluster:
         )
 
     @classmethod
-    def up(cls, folder: Location, nodes: int | None = None) -> Self:
+    def up(cls, folder: Location, nodes: int | None = None, *, memory: int | str | None = None) -> Self:
         """Starts a local cluster, or those of its nodes that are dead. It runs until `down`."""
         require_local(folder)
-        local.up(Path(folder), nodes)
+        local.up(Path(folder), nodes, memory=parse_memory(memory))
         cluster = cls(folder)
         cluster.wait_for_nodes()
         return cluster
@@ -127,7 +133,6 @@ class Cluster:
         Files are sent to the cluster if its nodes cannot see them, or if `upload` says so.
         A ledger that is away gets `stall_timeout`, or 30 s.
         """
-        control = self._control if stall_timeout is None else self._control.with_stall_timeout(stall_timeout)
         earlier = warm_start if isinstance(warm_start, Result | None) else Result(warm_start)
         if earlier:
             rank, options = earlier.rank if rank is None else rank, warm.continued(earlier, options)
@@ -135,7 +140,7 @@ class Cluster:
         if smaller_ranks and earlier:
             raise InputError("a warm start keeps the earlier result's rank, so it cannot try several")
         values = checked(largest, options)
-        settings = msgspec.convert(values, Settings)
+        settings = msgspec.convert(values | {"fix": modes_to_fix(earlier, values)}, Settings)
         loss_named(settings.loss)
         assigned = earlier.assigned if isinstance(earlier, FixedResult) else None
         named = values.get("public") or ()
@@ -158,15 +163,38 @@ class Cluster:
                 owners=values.get("owners"),
                 time_limit_s=values.get("time_limit"),
                 name=values.get("name"),
-                submitter=_user(),
                 notes=notes | (warm.notes_on(earlier) if earlier else {}),
             )
-            if not self.config.is_local:
-                self._run(control.until_assembled())
-            uploads = self._uploads(control, paths, True if paths_in(data) is None else upload)
-            if uploads:
-                manifests.check_here(paths, uploads, reading)
-            return self._job(self._run(control.submit(spec, uploads, rows)))
+            return self._send(spec, paths_in(data) is None or upload, stall_timeout, rows)
+
+    def _send(
+        self,
+        spec: Spec,
+        upload: bool | None,
+        stall_timeout: float | None,
+        rows: tuple[Sequence[str], Mapping[str, EarlierRows]] | None = None,
+    ) -> Job:
+        control = self._control if stall_timeout is None else self._control.with_stall_timeout(stall_timeout)
+        if not self.config.is_local:
+            self._run(control.until_assembled())
+        if name := named_by(spec.inputs):
+            self._run(datasets.dataset_record(control, name))  # So that a typo is refused now.
+        if uploads := [] if name else self._uploads(control, list(spec.inputs), upload):
+            manifests.check_here(spec.inputs, uploads, spec.options)
+        spec = msgspec.structs.replace(spec, submitter=_user())
+        return self._job(self._run(control.submit(spec, uploads, rows)))
+
+    def dataset(self, name: str) -> Dataset:
+        """It need not exist before its first `add`."""
+        return Dataset(name, self._control, self._bridge, self._send)
+
+    def datasets(self) -> list[DatasetState]:
+        """In the order of their names."""
+        return self._run(datasets.dataset_states(self._control))
+
+    def keep_dataset_files(self, *, undo: bool = False) -> None:
+        """Until it is undone no dataset's file leaves a disk, so that running machines can be backed up."""
+        self._run(datasets.keep_files(self._control, undo=undo))
 
     def job(self, id: str, *, stall_timeout: float | None = None) -> Job:
         """Raises InputError if there is no such job. A ledger that is away gets `stall_timeout`, or 30 s."""

@@ -2,19 +2,28 @@
 
 import contextlib
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack
 
 from elastic_cp import objects
 from elastic_cp.client.api import sizing
-from elastic_cp.client.options import Location, Options, Ranks, checked_ranks, paths_in, settled
+from elastic_cp.client.options import (
+    Location,
+    Options,
+    Ranks,
+    checked_ranks,
+    cluster_of_dataset,
+    paths_in,
+    settled,
+)
 from elastic_cp.client.results.held import HeldFolder
 from elastic_cp.client.results.staging import check_destination, nearest_folder
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.status import OnStatus
 from elastic_cp.cluster import local
 from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError
-from elastic_cp.resources import work_folder
+from elastic_cp.resources import parse_memory, work_folder
 
 if TYPE_CHECKING:
     from elastic_cp.client.api.cluster import Cluster
@@ -29,7 +38,9 @@ def fit(
     *,
     cluster: "Cluster | Location | None" = None,
     nodes: int | None = None,
+    memory: int | str | None = None,
     warm_start: "Result | Location | None" = None,
+    omit: Sequence[str] = (),
     overwrite: bool = False,
     upload: bool | None = None,
     stall_timeout: float = STALL_TIMEOUT_S,
@@ -40,7 +51,8 @@ def fit(
     """Fits `data` and returns the result, which says whether it converged.
 
     Of several ranks, each is fitted, and the result is the one that predicts best. A warm start gives the
-    rank, the modes and the loss, unless they are given.
+    rank, the modes and the loss, unless they are given. `memory`, in bytes or as `8GB`, is the most that the
+    fit's own processes use; what does not fit goes to the disk. The result lacks the modes in `omit`.
 
     `data` is a file, folder or glob, or a list of them; a pandas, Polars or Arrow table, or a dict of
     columns; `Coordinates`, or a tuple of its fields; or a NumPy, SciPy or pyttb tensor. Without `out`, the
@@ -48,11 +60,13 @@ def fit(
     """
     began = time.monotonic()
     ranks = None if rank is None and warm_start is not None else checked_ranks(rank)
-    options = settled(options)
+    options, cluster = settled(options), cluster or cluster_of_dataset(data)
     if cluster is not None and (nodes is not None or work_dir is not None):
         raise InputError(
             "--nodes and --work-dir are for a fit's own cluster, so they cannot go with --cluster"
         )
+    if (memory := parse_memory(memory)) and cluster is not None:
+        raise InputError("--memory cannot go with --cluster; give it to `cluster up` or `node`")
 
     with contextlib.ExitStack() as stack, contextlib.ExitStack() as unless_returned:
         stack.enter_context(objects.patience(stall_timeout))
@@ -72,8 +86,8 @@ def fit(
                 from elastic_cp.client.tables import as_paths
 
                 paths = stack.enter_context(as_paths(data, work))
-            count = sizing.nodes_for(paths, options.get("grid")) if nodes is None else nodes
-            starting = stack.enter_context(local.starting(count, work))
+            count = sizing.nodes_for(paths, options.get("grid"), memory) if nodes is None else nodes
+            starting = stack.enter_context(local.starting(count, work, memory=memory))
             cluster, data, upload = starting.folder, paths, bool(upload)
 
         # Imported only now, so that the nodes start meanwhile.
@@ -91,7 +105,12 @@ def fit(
         )
         try:
             result = job.finish(
-                out, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
+                out,
+                omit=omit,
+                overwrite=overwrite,
+                stall_timeout=stall_timeout,
+                began=began,
+                on_status=on_status,
             )
         except (ElasticError, OSError) as error:
             if not job.has_succeeded:

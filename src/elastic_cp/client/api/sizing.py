@@ -12,8 +12,8 @@ _BYTES_A_ROW = {".parquet": 3, ".pq": 3, ".gz": 6}
 _BYTES_A_TEXT_ROW = 20
 
 
-def nodes_for(patterns: Sequence[str], grid: Sequence[int] | None) -> int:
-    cores = resources.cores()
+def nodes_for(patterns: Sequence[str], grid: Sequence[int] | None, memory: int | None = None) -> int:
+    cores = resources.usual_nodes(memory)
     if grid:
         return min(cores, math.prod(grid))
     rows = 0

@@ -23,6 +23,8 @@ class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
     data_dir: str
     nodes_on_host: int
     """They share its memory and its disk."""
+    memory: int | None = None
+    """The most bytes that the host's processes may use, if the user has said."""
     works: bool = True
     on_ledger_host: bool = False
     lacks_disk: str = ""

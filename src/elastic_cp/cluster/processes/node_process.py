@@ -22,6 +22,8 @@ from elastic_cp.cluster.processes.launch import NodePlan
 from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.cluster.storage import disk
+from elastic_cp.cluster.storage.spills import SpillFolder
+from elastic_cp.model.paging.pool import Pools
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import both
@@ -56,7 +58,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
         zone=plan.zone,
         pid=os.getpid(),
         data_dir=plan.data_dir,
-        memory_bytes=resources.memory_bytes(plan.nodes_on_host),
+        memory_bytes=resources.node_bytes(plan.nodes_on_host, plan.memory),
         works=plan.works,
         on_ledger_host=plan.on_ledger_host,
         killed_for_memory=plan.killed_for_memory,
@@ -102,4 +104,5 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         disk_bytes=shutil.disk_usage(me.data_dir).total,
         declared=config.file.declaration(),
         mounts=mounts.table,
+        pools=Pools(SpillFolder(Path(me.data_dir, "scratch")), me.memory_bytes, plan.nodes_on_host),
     )

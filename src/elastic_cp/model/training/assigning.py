@@ -9,6 +9,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
+from elastic_cp.model.paging.paged import mapped
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.dividing import divided
 from elastic_cp.model.training.momentum import Momentum
@@ -47,7 +48,8 @@ class AssigningReplica:
     ) -> tuple[list[Proposal | None], Report]:
         block = self._block
         shared = [rows for mode, rows in enumerate(factors) if mode != block.slice_mode]
-        counts = divided(block, shared, stopped, _column_sum(self._problem))
+        zeros = mapped(factors[block.slice_mode], lambda rows: np.zeros(rows.shape, np.float32))
+        counts = divided(block, shared, stopped, _column_sum(self._problem), zeros)
         # An export moves each column's sum into the weights.
         sums = np.prod([rows.sum(axis=0, dtype=np.float64) for rows in shared], axis=0)
         counts *= (1 / np.maximum(sums, 1e-35)).astype(np.float32)

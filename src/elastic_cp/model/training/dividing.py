@@ -26,11 +26,18 @@ _MIXER = np.uint64(0x9E3779B97F4A7C15)
 
 
 def divided(
-    block: Block, shared: Sequence[Array], stopped: Callable[[], bool], column_sum: float = 1.0
+    block: Block,
+    shared: Sequence[Array],
+    stopped: Callable[[], bool],
+    column_sum: float = 1.0,
+    zeros: Array | None = None,
 ) -> Array:
-    """By Poisson likelihood. `shared` has positive rows, and that sum over all labels, here or not."""
+    """By Poisson likelihood. `shared` has positive rows, and that sum over all labels, here or not.
+
+    `zeros` takes the result in place of a new array.
+    """
     rank, lengths = shared[0].shape[1], np.diff(block.starts)
-    counts = np.zeros((len(lengths), rank), np.float32)
+    counts = np.zeros((len(lengths), rank), np.float32) if zeros is None else zeros
     # Only the ratios within a row matter, and at this scale no product underflows.
     largest = np.float32(2 ** (LARGEST_PRODUCT_BITS // len(shared)))
     chances = [rows / rows.max(axis=1, keepdims=True) * largest for rows in shared]

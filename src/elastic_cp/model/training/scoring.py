@@ -7,8 +7,9 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Score
-from elastic_cp.model.kernel import Inner, Kernel, column_sums
+from elastic_cp.model.kernel import Inner, column_sums
 from elastic_cp.model.losses import Loss, loss_of
+from elastic_cp.model.paging.kernel import kernel_for
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import CHUNK, AllCells, beyond_absent
 from elastic_cp.model.solvers.cells import Cells, padded
@@ -48,10 +49,14 @@ def poisson_score(problem: Problem, block: Block, factors: Sequence[Array]) -> S
     sparse = 2 * problem.totals.nnz < math.prod(problem.shape)
     if sparse and block.values.dtype == np.uint8 and problem.epsilon >= LEAST_KERNEL_EPSILON:
         shared = [rows for mode, rows in enumerate(factors) if mode != block.slice_mode]
-        kernel = Kernel(block, factors[0].shape[1], threads=problem.threads)
+        kernel = kernel_for(block, factors[0].shape[1], threads=problem.threads)
         return Score(mass - kernel.log_likelihood(factors[block.slice_mode], shared, problem.epsilon))
-    loss, factors = loss_of(problem), [padded(rows) for rows in factors]
+    loss, factors = loss_of(problem), _with_shared_padded(block, factors)
     return Score(mass + math.fsum(beyond_absent(loss, x, m) for _, _, x, m in predictions(block, factors)))
+
+
+def _with_shared_padded(block: Block, factors: Sequence[Array]) -> list[Array]:
+    return [rows if mode == block.slice_mode else padded(rows) for mode, rows in enumerate(factors)]
 
 
 def predictions(block: Block, factors: Sequence[Array]) -> Iterator[tuple[slice, Cells, Array, Array]]:
@@ -61,7 +66,7 @@ def predictions(block: Block, factors: Sequence[Array]) -> Iterator[tuple[slice,
         last = slices_holding(block, first, CHUNK)
         cells, run = Cells.of_slices(block, first, last), slice(first, last)
         x = block.values[block.starts[first] : block.starts[last]].astype(np.float64)
-        yield run, cells, x, cells.predict(factors[block.slice_mode][run], others, exactly=True)
+        yield run, cells, x, cells.predict(padded(factors[block.slice_mode][run]), others, exactly=True)
         first = last
 
 
@@ -71,7 +76,7 @@ def poisson_null_losses(
     """Of the leading slices under the outer product of the margins, as `Kernel.gauge` gives them."""
     own = margins[block.slice_mode][:slices, None]
     shared = [margin[:, None] / total for mode, margin in enumerate(margins) if mode != block.slice_mode]
-    kernel = Kernel(block, 1, unit)
+    kernel = kernel_for(block, 1, unit)
     kernel.set_slices(own, np.prod([column.sum(axis=0) for column in shared], axis=0))
     kernel.set_inner(Inner(0))
     kernel.set_shared(shared)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import secrets
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 from functools import partial
@@ -151,7 +151,8 @@ async def keep_connected(control: Control) -> None:
 def _manifest(record: JobRecord, version: int | None) -> Manifest:
     kept = {manifest.version: manifest for manifest in record.manifests}
     if not kept:
-        raise InputError(f"job {record.id} has no saved version; it is {record.state}")
+        why = "changes a dataset, and fits nothing" if record.spec and record.spec.change else None
+        raise InputError(f"job {record.id} has no saved version; it {why or f'is {record.state}'}")
     if version is not None and version not in kept:
         raise InputError(f"job {record.id} keeps version {some(list(kept))}, and not version {version}")
     return kept[max(kept) if version is None else version]
@@ -199,6 +200,7 @@ class _Rendering:
         """One try for each shard at each of its holders. The short modes do not queue behind the long one."""
         parts, destination = self._parts, self._destination
         turns = {is_long: asyncio.Semaphore(SHARDS_AT_ONCE) for is_long in (False, True)}
+        alone: dict[Member, asyncio.Lock] = defaultdict(asyncio.Lock)
         given: Counter[Member] = Counter()
         roll_call = RollCall(self._alive)
 
@@ -208,7 +210,8 @@ class _Rendering:
                 holder = min(holders, key=lambda node: given[node])
                 holders.remove(holder)
                 given[holder] += 1
-                async with turns[parts.is_long(shard)]:
+                own_turn = alone[holder] if parts.is_cut_for_memory(shard) else contextlib.nullcontext()
+                async with own_turn, turns[parts.is_long(shard)]:
                     if (files := await parts.fetch(shard, holder, inventory, roll_call)) is None:
                         continue
                     for path, data in files.items():

@@ -49,6 +49,12 @@ class Parts:
     def is_long(self, shard: int) -> bool:
         return self._layout.sharding.modes_of(shard) == (self._layout.grid.slice_mode,)
 
+    def is_cut_for_memory(self, shard: int) -> bool:
+        """Whether a node may have room for only one such shard at a time."""
+        layout, mode = self._layout, self._layout.grid.slice_mode
+        is_cut = layout.problem.has_private_slices and layout.sharding.per_layer[mode] > 1
+        return is_cut and mode in layout.sharding.modes_of(shard)
+
     async def as_recorded(self) -> Inventory:
         """The holders that made the files durable. Asking who has them now would wait for every node."""
         alive = {member.id: member for member in await self._control.alive()}

@@ -12,6 +12,7 @@ from typing import Any, ClassVar, Generic, Protocol, TypeVar
 import msgspec
 
 from elastic_cp.errors import ElasticError
+from elastic_cp.model.paging.pool import Pools
 from elastic_cp.protocol.core.folders import Declaration
 
 T = TypeVar("T")
@@ -186,3 +187,5 @@ class Host:
     """As `mounts.table` gives them."""
     speed: Callable[[float], float | None] = lambda _: None
     """Keeps a thread busy for so many seconds. Then tells the node's speed at work since it last did."""
+    pools: Pools = field(default_factory=Pools)
+    """Where jobs keep what may not fit in memory."""

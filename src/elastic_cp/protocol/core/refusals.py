@@ -3,6 +3,7 @@
 import logging
 
 from elastic_cp.errors import InputError
+from elastic_cp.model.paging.pool import SpillError
 from elastic_cp.protocol.core.ports import Refused
 
 log = logging.getLogger(__name__)
@@ -13,6 +14,8 @@ def refusal_of(error: BaseException, method: str) -> Refused:
         return Refused(error.code, encodable(str(error)))
     if isinstance(error, InputError):
         return Refused("input", encodable(str(error)))
+    if isinstance(error, SpillError):  # The next epoch brings back or recomputes what was spilled.
+        return Refused("missing", encodable(str(error)))
     log.error("%s failed", method, exc_info=error)
     return Refused("internal", encodable(f"{method} failed: {type(error).__name__}: {error}"))
 

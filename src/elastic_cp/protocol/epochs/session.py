@@ -1,21 +1,29 @@
 """What the roles of one node share during one epoch of one job."""
 
+import functools
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TypeVar
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.paging.paged import is_lost, paged, part, rows_a_page
+from elastic_cp.model.paging.pool import Pool
+from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Epoch, Host, Threads
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import Scope
+from elastic_cp.protocol.epochs import budgeting
 from elastic_cp.protocol.epochs.messages import AsOf, Open
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.tensor.grid import Grid
 
 T = TypeVar("T")
 
@@ -53,7 +61,7 @@ class KeptRows:
 
     def of_shard(self, shard: int) -> dict[int, Array]:
         return {
-            mode: self.factors[mode][each.start : each.stop]
+            mode: part(self.factors[mode], each.start, each.stop)
             for mode, spans in enumerate(self.spans)
             for each in spans
             if each.shard == shard
@@ -72,6 +80,51 @@ class Session:
     kept: dict[int, KeptRows]
     """By block, and taken over with it."""
     scope: Scope = field(default_factory=Scope)
+
+    def __post_init__(self) -> None:
+        """What the disk has not given back is not taken over."""
+        self.blocks = {
+            index: held
+            for index, held in self.blocks.items()
+            if not is_lost(held.block.indices, held.block.values)
+        }
+        self.kept = {
+            index: rows
+            for index, rows in self.kept.items()
+            if index in self.blocks and not is_lost(*rows.factors)
+        }
+
+    @functools.cached_property
+    def pool(self) -> Pool:
+        return self.host.pools.of(self.epoch.job)
+
+    def pool_for_loading(self, grid: Grid, rows: int) -> Pool:
+        """`rows` are those of all the blocks."""
+        host = self.host
+        self.pool.room = budgeting.room_for_loading(self.pool, host.pools.nodes, host.cores, grid, rows)
+        return self.pool
+
+    async def make_room_for(self, problem: Problem) -> None:
+        """Spills as much of the blocks as the fit needs."""
+        pool, blocks = self.pool, [held.block for held in self.blocks.values()]
+        room = budgeting.room_for_fitting(pool, self.host.pools.nodes, problem, blocks)
+
+        def in_pages(block: Block) -> Block:
+            rows = rows_a_page(pool, block.indices)
+            return replace(block, indices=paged(pool, block.indices), values=paged(pool, block.values, rows))
+
+        async def spill() -> None:
+            pool.room = 0  # A plain block is in memory while it is cut up.
+            for index, held in list(self.blocks.items()):
+                block = await self.threads.compute(functools.partial(in_pages, held.block))
+                self.blocks[index] = replace(held, block=block)
+            pool.room = room
+            await self.threads.compute(pool.make_room)
+
+        if room == math.inf:
+            pool.room = room
+        else:
+            await self.scope.once(("room", *self.blocks), spill)
 
     @property
     def epoch(self) -> Epoch:

@@ -119,6 +119,7 @@ class Labeller:
         return built
 
     async def measure_baseline(self, request: m.MeasureBaseline) -> list[Baseline]:
+        await self._session.make_room_for(request.problem)
         measure, blocks = self._session.numerics.baseline, list(self._session.blocks.items())
         return await self._session.threads.compute(
             lambda: [measure(request.problem, index, held.block, held.margins) for index, held in blocks]

@@ -5,13 +5,16 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 
+from msgspec.structs import replace
+
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import KEPT_VERSIONS, Layout, Manifest
 from elastic_cp.protocol.epochs.messages import Opened
 from elastic_cp.protocol.epochs.view import Hindrance, View
 from elastic_cp.tensor import needs
+from elastic_cp.tensor.grid import Grid, Sharding
 
 VERSIONS_AT_ONCE = KEPT_VERSIONS + 2
 """With the best, and the one that is being written."""
@@ -20,6 +23,12 @@ POISSON_SHARE, POISSON_NUMBERS_A_ROW = 0.5, 5
 a new job is judged by the lesser of these."""
 SQUEEZED_SHARE = 0.5
 """Of a block's bytes in memory, what its stored copy takes."""
+LEAST_TILE_SHARE = 0.4
+"""Of the estimate for tiles. Sorted integers take about this much, and raw taps all of it or more."""
+SHARDS_A_BUDGET = 32
+"""A shard of private rows that may be spilled is this part of its node's memory."""
+BUNDLE_BYTES = 200e6
+"""Of a host's memory, for each bundle of input that it reads or sends at once."""
 
 
 def host_memory(view: View) -> Counter[str]:
@@ -29,20 +38,80 @@ def host_memory(view: View) -> Counter[str]:
     return memory
 
 
-def memory_shortage(view: View, by_block: Sequence[needs.Memory], twins: Sequence[Member] = ()) -> str | None:
-    """Why the placed blocks do not fit in their hosts' memory, if they do not. Else it is reserved."""
+def bundles_at_once(view: View) -> dict[str, int]:
+    return {host: int(has / BUNDLE_BYTES) for host, has in host_memory(view).items()}
+
+
+def _by_host(
+    view: View, by_block: Sequence[needs.Memory], twins: Sequence[Member] = ()
+) -> dict[str, list[list[needs.Memory]]]:
+    """For each of a host's nodes, what its blocks need."""
     by_host: dict[str, dict[str, list[needs.Memory]]] = defaultdict(dict)
     for node in view.members:
         by_host[node.host][node.id] = []
     for node, memory in zip([*view.blocks, *twins], [*by_block, *by_block], strict=False):
         by_host[node.host][node.id].append(memory)
-    reserved = {}
+    return {host: list(nodes.values()) for host, nodes in by_host.items()}
+
+
+def memory_shortage(view: View, by_block: Sequence[needs.Memory], twins: Sequence[Member] = ()) -> str | None:
+    """Why the hosts' memory cannot hold what the placed blocks cannot spill, if so. Else it is reserved.
+
+    Nothing is spilled for the sake of twins.
+    """
+    by_host, reserved = _by_host(view, by_block, twins), {}
     for host, has in host_memory(view).items():
-        reserved[host] = wanted = needs.host_bytes(list(by_host[host].values()), has)
-        if wanted > has:
-            return f"it needs {_amount(wanted)} of memory on {host}, which has {_amount(has, math.floor)}"
+        wanted = least = needs.host_bytes(by_host[host], has)
+        if wanted > has and not twins:
+            least = needs.host_bytes([[each.least() for each in node] for node in by_host[host]], has)
+        if least > has:
+            return f"it needs {_amount(least)} of memory on {host}, which has {_amount(has, math.floor)}"
+        reserved[host] = min(wanted, has)
     view.reserve(reserved)
     return None
+
+
+def cut_for_spilling(
+    view: View, grid: Grid, sharding: Sharding, layer_rows: Sequence[int], rows: int
+) -> Sharding:
+    """Where the job may not fit, private rows get many small shards, which are saved and exported in turn.
+
+    `rows` are the input's.
+    """
+    mode, settings, each = grid.slice_mode, view.spec.settings, rows // grid.blocks
+    is_shared_out = grid.blocks == 1 and (sharding.count > 1 or len(view.workers) > 1)
+    if grid.counts[mode] < grid.blocks or is_shared_out or not needs.pages_rows(settings):
+        return sharding
+    extent = needs.Extent(each, each, 4, tuple(layer_rows), (0,) * len(layer_rows))
+    by_host = _by_host(view, [needs.block_memory(extent, grid, settings)] * grid.blocks)
+    if all(needs.fitting_bytes(by_host[host]) <= has for host, has in host_memory(view).items()):
+        return sharding
+    shard_bytes = min(node.memory_bytes for node in view.blocks) / SHARDS_A_BUDGET
+    most = bounds.most_blocks(len(view.writer.record.ranks)) // grid.blocks
+    count = max(1, min(math.ceil(4 * settings.rank * layer_rows[mode] / shard_bytes), most))
+    per_layer = (
+        count if parts == grid.blocks else own
+        for parts, own in zip(grid.counts, sharding.per_layer, strict=True)
+    )
+    return replace(sharding, per_layer=tuple(per_layer))
+
+
+def _require_room_for_spills(view: View, by_block: Sequence[needs.Memory], is_loaded: bool) -> None:
+    disks = {node.host: opened for node, opened in view.opened.items()}
+    is_begun = is_loaded or any(opened.drafts or opened.key_drafts for opened in view.opened.values())
+    memory = host_memory(view)
+    for host, nodes in _by_host(view, by_block).items():
+        blocks, free = [each for node in nodes for each in node], disks[host].free_bytes
+        fitting = sum(each.kept * is_loaded + each.rows_mb * 1e6 / 2 for each in blocks)
+        wanted = (
+            int(max(fitting, LEAST_TILE_SHARE * 1e6 * sum(each.tiles_mb for each in blocks))) - memory[host]
+        )
+        has = _amount(memory[host], math.floor)
+        need = f"beside {has} of memory it needs at least {_amount(wanted)} of disk on {host}"
+        if wanted > (size := max(disks[host].disk_bytes, free)):
+            _refuse(view, f"{need}, which holds {_amount(size, math.floor)}")
+        if wanted > free and not is_begun:
+            raise Hindrance(f"{need}, which does not have that much free")
 
 
 def check_room(
@@ -55,6 +124,7 @@ def check_room(
     """
     if reason := memory_shortage(view, by_block):
         _refuse(view, reason)
+    _require_room_for_spills(view, by_block, entries is not None)
 
     def version_bytes(rank: int) -> int:
         if not view.spec.settings.is_poisson:

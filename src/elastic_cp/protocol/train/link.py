@@ -6,12 +6,12 @@ that names it. A block has one exchange under way at a time, and repeats it unde
 
 from collections.abc import Callable
 
-import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Plan, Proposal, Report
+from elastic_cp.model.paging import paged
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.tasks import every
@@ -46,8 +46,9 @@ class Link:
         session, work = self._session, self.work
         if work.refit:
             mode = work.problem.slice_mode
-            refitted = m.Refitted(session.epoch, self._spans[mode][0].shard, {mode: factors[mode]})
-            await session.peers.call(session.host.me.address, refitted)
+            for shard, start, stop in map(astuple, self._spans[mode]):
+                refitted = m.Refitted(session.epoch, shard, {mode: paged.part(factors[mode], start, stop)})
+                await session.peers.call(session.host.me.address, refitted)
         if (kept := session.kept.get(work.block)) and kept.snapshot == work.snapshot:
             momentum.take_over(kept.momentum)
         self._momentum = momentum
@@ -117,7 +118,7 @@ class Link:
         replies = await every(peers.insist(addresses[shard], request_for(shard)) for shard in addresses)
         rows = dict(zip(addresses, replies, strict=True))
         layers = [[rows[each.shard][mode] for each in spans] for mode, spans in enumerate(self._spans)]
-        return [pieces[0] if len(pieces) == 1 else np.concatenate(pieces) for pieces in layers]
+        return list(map(paged.joined, layers))
 
     def _cut(self, proposals: list[Proposal | None]) -> dict[int, Part]:
         """One part for every shard that the block touches, so that all of them count the exchange."""
@@ -126,7 +127,7 @@ class Link:
             for each in spans:
                 part = parts.setdefault(each.shard, {})
                 if proposal is not None and each.stop > each.start:
-                    part[mode] = replace(proposal, rows=proposal.rows[each.start : each.stop])
+                    part[mode] = replace(proposal, rows=paged.part(proposal.rows, each.start, each.stop))
         return parts
 
     def _bytes(self, proposals: list[Proposal | None]) -> int:

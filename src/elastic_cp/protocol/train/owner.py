@@ -14,7 +14,8 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Proposal
-from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.model.paging.paged import is_paged
+from elastic_cp.protocol.core.ports import Refused, Threads
 from elastic_cp.protocol.core.tasks import Scope
 
 Rows: TypeAlias = dict[int, Array]
@@ -35,6 +36,12 @@ def by_mode(parts: Iterable[Part]) -> Proposals:
 
 def size_of(proposals: Proposals) -> int:
     return sum(proposal.rows.nbytes for each in proposals.values() for proposal in each)
+
+
+async def in_memory(rows: Rows, threads: Threads) -> Rows:
+    if not any(map(is_paged, rows.values())):
+        return rows
+    return await threads.quick(lambda: {mode: np.asarray(each) for mode, each in rows.items()})
 
 
 class Shard(msgspec.Struct, frozen=True):

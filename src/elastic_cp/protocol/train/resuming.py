@@ -76,10 +76,10 @@ async def newest(view: View, layout: Layout) -> Start:
             if (each.position.epoch, each.position.sequence) == (epoch, snapshot.sequences[each.block])
         }
         near = {each.block: each for _, group in sorted(by_step.items()) for each in group} | exact
-        private = {sharding.blocks_of(s)[0]: s for s in range(sharding.count) if sharding.is_private(s)}
-        unfitted = frozenset(private.keys() - exact.keys())
+        private = {s: sharding.blocks_of(s)[0] for s in range(sharding.count) if sharding.is_private(s)}
+        unfitted = frozenset(set(private.values()) - exact.keys())
         if not unfitted or layout.problem.has_private_slices:  # No other mode's rows can be refitted.
-            sources |= {shard: near[block] for block, shard in private.items() if block in near}
+            sources |= {shard: near[block] for shard, block in private.items() if block in near}
             return Start(snapshot, sources, unfitted)
     return from_the_ledger(record, layout)
 

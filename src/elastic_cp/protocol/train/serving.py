@@ -1,6 +1,7 @@
 """A node's shards in one epoch: restoring them, applying steps to them, and saving them."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 from collections import defaultdict
@@ -11,18 +12,25 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Rule
+from elastic_cp.model.paging.paged import is_paged, paged
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.training.fixing import held_rows
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.epochs.budgeting import LEAST_ROOM
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train.owner import Owner, Proposals, Rows, Shard, by_mode, size_of
+from elastic_cp.protocol.train.owner import Owner, Proposals, Rows, Shard, by_mode, in_memory, size_of
 from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.tensor.dictionary import Dictionary, joined
 from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows, is_respelled
 from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.needs import pages_rows
+
+PAGED_SHARDS_AT_ONCE = 2
+"""That are in memory while they are restored or saved."""
 
 
 class _Restored(msgspec.Struct):
@@ -40,6 +48,8 @@ class Serving:
         self._step = 0
         self._stepped = session.scope.signal()
         self._applying = asyncio.Lock()
+        self._paged: set[int] = set()
+        self._turns = asyncio.Semaphore(PAGED_SHARDS_AT_ONCE)
 
     async def serve(self, request: m.Serve) -> None:
         earlier: dict[str, EarlierRows] | None = None
@@ -58,8 +68,14 @@ class Serving:
 
         async def restore(shard: int, order: m.ShardOrder) -> Owner:
             sequences = dict(zip(request.sharding.blocks_of(shard), order.sequences, strict=True))
-            return Owner(Shard(await rows_of(shard, order), sequences), self._session.scope)
+            session, mode = self._session, request.problem.slice_mode
+            async with self._turn(shard):
+                rows = await rows_of(shard, order)
+                if shard in self._paged:
+                    rows[mode] = await session.threads.compute(lambda: paged(session.pool, rows[mode]))
+            return Owner(Shard(rows, sequences), session.scope)
 
+        self._choose_paged(request)
         owners = await every(restore(shard, order) for shard, order in request.shards.items())
         relays = {
             shard: {block: relay for relay, blocks in order.relays.items() for block in blocks}
@@ -110,17 +126,40 @@ class Serving:
     async def save(self, request: m.SaveShards) -> m.SavedShards:
         async def save_one(index: int, owner: Owner) -> m.SavedShards:
             shard = await owner.pinned(request.step)
-            storing = self._session.scope.spawn(self._session.save(f"{request.folder}/{index}", shard))
-            norms = await self._session.threads.compute(
-                lambda: {mode: _norms(rows) for mode, rows in shard.rows.items()}
-            )
-            return m.SavedShards({index: await storing}, norms)
+            async with self._turn(index):
+                shard = replace(shard, rows=await in_memory(shard.rows, self._session.threads))
+                storing = self._session.scope.spawn(self._session.save(f"{request.folder}/{index}", shard))
+                norms = await self._session.threads.compute(
+                    lambda: {mode: _norms(rows) for mode, rows in shard.rows.items()}
+                )
+                return m.SavedShards({index: await storing}, norms)
 
         return request.add(await every(itertools.starmap(save_one, self._state().owners.items())))
 
     async def weigh(self, request: m.WeighShards) -> int:
         shards = [await owner.pinned(request.step) for owner in self._state().owners.values()]
-        return await self._session.threads.compute(lambda: sum(len(packing.pack(each)) for each in shards))
+        threads, total = self._session.threads, 0
+        for shard in shards:
+            plain = replace(shard, rows=await in_memory(shard.rows, threads))
+            total += len(await threads.compute(functools.partial(packing.pack, plain)))
+        return total
+
+    def _choose_paged(self, request: m.Serve) -> None:
+        """Private slices' rows, if they were cut into shards for that, or their block is paged."""
+        session, problem, sharding = self._session, request.problem, request.sharding
+        if not (problem.has_private_slices and pages_rows(problem.settings)):
+            return
+        mode, pool = problem.slice_mode, session.pool
+        for block in {sharding.blocks_of(s)[0] for s in request.shards if mode in sharding.modes_of(s)}:
+            shards, held = sharding.layer_shards(block, mode), session.blocks.get(block)
+            is_tight = len(shards) > 1 or (held is not None and is_paged(held.block.indices))
+            if is_tight and request.shards.keys() >= set(shards):
+                self._paged.update(shards)
+                if held is None:
+                    pool.room = min(pool.room, LEAST_ROOM * pool.budget)
+
+    def _turn(self, shard: int) -> contextlib.AbstractAsyncContextManager[None]:
+        return self._turns if shard in self._paged else contextlib.nullcontext()
 
     def _state(self) -> _Restored:
         if self._restored is None:
@@ -161,7 +200,7 @@ class Serving:
     async def _matched(
         self, request: m.Serve, labels: dict[int, Labels], earlier: dict[str, EarlierRows]
     ) -> Rows:
-        """A shard's earlier rows. Whether a respelled label gets one depends on the other shards' labels."""
+        """A shard's earlier rows. A fixed mode's, and a respelled label's, depend on the other shards."""
         session, problem = self._session, request.problem
         names = {mode: request.schema.modes[mode].name for mode in labels if mode != problem.slice_mode}
 
@@ -173,12 +212,15 @@ class Serving:
                 mode: rows(mode, labels[mode])
                 for mode, name in names.items()
                 if not (request.dictionaries and name in earlier)
-                or not is_respelled(labels[mode], earlier[name].labels)
+                or not (mode in problem.fixed or is_respelled(labels[mode], earlier[name].labels))
             }
 
         def among(shards: list[Dictionary]) -> Rows:
-            whole = joined(shards, list(names.keys() - found.keys())).labels
-            return {mode: rows(mode, each)[labels[mode].positions_in(each)] for mode, each in whole.items()}
+            whole = joined(shards, list(names.keys() - found.keys()))
+            matched = {mode: rows(mode, each) for mode, each in whole.labels.items()}
+            for mode in matched.keys() & problem.fixed:
+                matched[mode] = held_rows(problem, matched[mode], whole.margins[mode])
+            return {mode: own[labels[mode].positions_in(whole.labels[mode])] for mode, own in matched.items()}
 
         found = await session.threads.compute(alone)
         if len(found) < len(names):

@@ -1,7 +1,10 @@
 """A node's blocks in one epoch: training on them, exchanging with the center, and scoring versions."""
 
+import numpy as np
+
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
+from elastic_cp.model.paging.paged import flushed, is_paged
 from elastic_cp.model.prediction.figure import HeldOut
 from elastic_cp.model.prediction.held_out import validated_blocks
 from elastic_cp.model.problem import Problem
@@ -11,7 +14,7 @@ from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.link import Link
-from elastic_cp.protocol.train.owner import Rows
+from elastic_cp.protocol.train.owner import Rows, in_memory
 
 
 class Working:
@@ -29,6 +32,9 @@ class Working:
         link = self._links[block] = Link(session, request)
         self._started.notify()
         replica, factors = await both(self._replica(request.problem, block), link.first_rows())
+        mode = request.problem.slice_mode
+        if is_paged(factors[mode]) and not is_paged(session.blocks[block].block.indices):
+            factors[mode] = await session.threads.compute(lambda: np.asarray(factors[mode]))
         if request.refit:
             factors = await self._refit(request, replica, factors)
         await link.start_from(factors, replica.momentum)
@@ -37,9 +43,15 @@ class Working:
             def stopped() -> bool:
                 return session.scope.closed or (block, link.sequence + 1) in self._hurried
 
+            def run() -> tuple[list[Proposal | None], Report]:
+                proposals, report = replica.train(plan, factors, stopped)
+                if own := proposals[mode]:
+                    flushed(own.rows)
+                return proposals, report
+
             if plan.passes:
                 with span("train", block=block):
-                    period = await session.threads.compute(lambda: replica.train(plan, factors, stopped))
+                    period = await session.threads.compute(run)
                 if not stopped():
                     return period
             return [None] * len(factors), Report()
@@ -63,7 +75,8 @@ class Working:
         return await self._session.threads.compute(lambda: replica.score(factors))
 
     async def recall(self, request: m.Recall) -> Rows:
-        return self._session.kept[request.block].of_shard(request.shard)
+        rows = self._session.kept[request.block].of_shard(request.shard)
+        return await in_memory(rows, self._session.threads)
 
     async def recall_snapshot(self, request: m.RecallSnapshot) -> bytes:
         return self._session.kept[request.block].snapshot
@@ -72,8 +85,10 @@ class Working:
         session, mode = self._session, work.problem.slice_mode
         with span("refit", block=work.block):
             rows = await session.threads.compute(
-                lambda: session.numerics.refit_private(
-                    work.problem, replica, factors, lambda: session.scope.closed
+                lambda: flushed(
+                    session.numerics.refit_private(
+                        work.problem, replica, factors, lambda: session.scope.closed
+                    )
                 )
             )
         return [*factors[:mode], rows, *factors[mode + 1 :]]
@@ -90,9 +105,10 @@ class Working:
 
     async def _replica(self, problem: Problem, index: int) -> Replica:
         session = self._session
-        held = session.blocks[index]
 
         async def make() -> Replica:
+            await session.make_room_for(problem)
+            held = session.blocks[index]
             with span("make the replica", block=index):
                 return await session.threads.compute(
                     lambda: session.numerics.make_replica(problem, index, held.block, held.margins)

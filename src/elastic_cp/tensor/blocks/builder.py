@@ -10,18 +10,21 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.paging.paged import pieces_of
+from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Totals
 from elastic_cp.tensor.blocks.opening import BlockOpener, KeyOpener, Opened, Tally
 from elastic_cp.tensor.blocks.renumbering import renumbered
 from elastic_cp.tensor.dictionary import Dictionary, Offer
 from elastic_cp.tensor.grid import Sharding
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.needs import LANE_BYTES, Extent
+from elastic_cp.tensor.needs import LANE_BYTES, SHARE_FOR_LANES, Extent
 from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.tiles.lanes import Lanes
 from elastic_cp.tensor.tiles.tile import Tile
+from elastic_cp.tensor.tiles.waiting import WaitingTiles
 
 
 class Built(msgspec.Struct, frozen=True, eq=False):
@@ -34,13 +37,14 @@ class Built(msgspec.Struct, frozen=True, eq=False):
 class BlockBuilder:
     """Takes chunks in any order and from any thread. The result does not depend on their order."""
 
-    def __init__(self, form: RowFormat, block: int, binary: bool = False) -> None:
+    def __init__(self, form: RowFormat, block: int, binary: bool = False, pool: Pool | None = None) -> None:
         self._form, self._modes = form, form.schema.modes
         self._block = block
         self._binary = binary
         self._lock = threading.Lock()
         self._lanes = Lanes(form)
-        self._tiles: list[list[Tile]] = [[] for _ in range(self._lanes.buckets)]
+        self._pool = pool or Pool()
+        self._tiles = WaitingTiles(self._lanes.buckets, self._pool)
         self._opened: Opened | None = None
         self._superseded: Superseded | None = None
         self._is_sealed = self._is_finished = False
@@ -50,9 +54,8 @@ class BlockBuilder:
         with self._lock:
             if self._is_sealed:
                 raise RuntimeError("the block is already sorted")
-            if self._lanes.held_bytes >= LANE_BYTES:
-                for tiles, tile in zip(self._tiles, self._lanes.empty(), strict=True):
-                    tiles += filter(None, [tile])
+            if self._lanes.held_bytes >= min(LANE_BYTES, SHARE_FOR_LANES * self._pool.budget):
+                self._tiles.add(self._lanes.empty())
             self._lanes.add(chunks)
 
     def sort(self) -> Extent:
@@ -130,10 +133,10 @@ class BlockBuilder:
     def _open(self) -> Opened:
         if self._opened is None:
             self._seal()
-            opener = BlockOpener(self._form, self._lanes.labels, self._lanes.rows, self._binary)
+            opener = BlockOpener(self._form, self._lanes.labels, self._lanes.rows, self._binary, self._pool)
             for _, tiles in self._buckets():
                 opener.open(tiles)
-            self._opened = opener.finish()
+            self._opened, self._claim = opener.finish(), opener.entries.claim
         return self._opened
 
     def _seal(self) -> None:
@@ -143,11 +146,10 @@ class BlockBuilder:
 
     def _buckets(self) -> Iterator[tuple[int, list[Tile]]]:
         """Each bucket's tiles, which are let go as the block grows."""
-        for bucket, tiles in enumerate(self._tiles):
+        for bucket, tiles in enumerate(self._tiles.take()):
             tiles += filter(None, [self._lanes.tile(bucket)])
             if tiles:
                 yield bucket, tiles
-            tiles.clear()
         self._lanes.close()
 
 
@@ -156,7 +158,8 @@ def content_hash(block: Block) -> int:
     shape = [*block.sizes, block.slice_mode, block.indices.itemsize, block.values.itemsize]
     digest = xxhash.xxh3_64()
     for array in (np.array(shape, np.int64), block.starts, block.indices, block.values):
-        digest.update(array.ravel().data)
+        for piece in pieces_of(array):
+            digest.update(piece.ravel().data)
     return digest.intdigest()
 
 

@@ -11,8 +11,10 @@ import numpy as np
 from elastic_cp.errors import InputError
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Totals
-from elastic_cp.tensor.bindings import MOST_FIELDS, call, fresh_bytes
+from elastic_cp.tensor.bindings import MOST_FIELDS, call
+from elastic_cp.tensor.blocks.entries import Entries
 from elastic_cp.tensor.blocks.renumbering import index_type, renumbered
 from elastic_cp.tensor.calendar import DayHours
 from elastic_cp.tensor.hours import QUARTER_S, hours_of_quarters
@@ -23,7 +25,6 @@ from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.row_format import NO_TEXTS, RowFormat, Settling
 from elastic_cp.tensor.source import MOST_MODES, Mode
 from elastic_cp.tensor.tiles.tile import Tile
-from elastic_cp.tensor.values import VALUE_TYPES
 
 _CARRIED, _COMPARED = 1, 2
 _KEYED_USES = {"void": _CARRIED, "piece": _CARRIED, "row": _CARRIED, "key": _COMPARED}
@@ -127,7 +128,14 @@ class KeyOpener(_Opener):
 
 
 class BlockOpener(_Opener):
-    def __init__(self, form: RowFormat, labels_of: Callable[[int], Labels], rows: int, binary: bool) -> None:
+    def __init__(
+        self,
+        form: RowFormat,
+        labels_of: Callable[[int], Labels],
+        rows: int,
+        binary: bool,
+        pool: Pool | None = None,
+    ) -> None:
         """`labels_of` gives a field's labels by code, and `rows` are those of all the tiles."""
         super().__init__(form)
         native, self._rows = self._native, rows
@@ -148,10 +156,8 @@ class BlockOpener(_Opener):
             self._extend(at, labels)
 
         others, kind = len(self._labels) - 1, np.dtype(index_type(native.sizes, self._slice_mode))
-        self._indices = fresh_bytes(rows * others * kind.itemsize).view(kind).reshape(rows, others)
-        self._values = fresh_bytes(rows * max(VALUE_TYPES))
+        self.entries = Entries(pool or Pool(), rows, others, kind)
         native.binary, native.index_bytes = binary, kind.itemsize
-        native.indices, native.values = address(self._indices), address(self._values)
         self._with_equals, self._shares = np.zeros(form.pieces, np.int64), np.zeros(form.pieces, np.bool_)
         native.rows_with_equals, native.shares_rows = address(self._with_equals), address(self._shares)
         self._quarters: Array = np.empty(0, np.int64)
@@ -166,8 +172,13 @@ class BlockOpener(_Opener):
         labels, slices = Labels.concatenate([tile.labels for tile in tiles]).in_hash_order()
         self._extend(self._slice_mode, labels)
         self._ends.append(np.zeros(len(labels), np.int64))
-        self._native.slice_ends = address(self._ends[-1])
+        native, entries = self._native, self.entries
+        entries.expect(sum(tile.rows for tile in tiles))
+        native.indices, native.values = address(entries.indices), address(entries.values)
+        native.slice_ends = address(self._ends[-1])
         self._open(tiles, slices, len(labels))
+        self._ends[-1] += entries.moved
+        native.count = entries.move_on(native.count, native.value_type)
 
     def finish(self) -> Opened:
         native = self._native
@@ -175,11 +186,10 @@ class BlockOpener(_Opener):
             raise InputError("the values are too large: their sum is beyond a 64-bit float")
         labels = list(map(Labels.concatenate, self._labels))
         margins = list(map(np.concatenate, self._margins))
-        values = self._values.view(VALUE_TYPES[native.value_type])[: native.count]
+        self._labels, self._margins = [], []
+        indices, values = self.entries.finish(native.count, native.value_type)
         starts = np.maximum.accumulate(np.concatenate(self._ends))
-        block = Block(
-            tuple(map(len, labels)), self._slice_mode, starts, self._indices[: native.count], values
-        )
+        block = Block(tuple(map(len, labels)), self._slice_mode, starts, indices, values)
 
         # A label may have only superseded or void rows, or be one of the vocabulary that never came.
         rows: list[Array | None] = [None] * len(labels)
@@ -192,7 +202,7 @@ class BlockOpener(_Opener):
                 )
         block = renumbered(block, rows, tuple(map(len, labels)))
 
-        totals = Totals(native.count, native.total, native.absolute, native.squares, native.largest)
+        totals = Totals(len(values), native.total, native.absolute, native.squares, native.largest)
         equals = Equals.by_piece(native.equal_rows, self._with_equals, self._shares)
         ones, others, amounts = self._dated
         hours = hours_of_quarters(self._quarters, ones + others, ones + amounts)

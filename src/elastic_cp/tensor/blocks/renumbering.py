@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.paging.paged import mapped
 from elastic_cp.tensor.labels import offsets_of
 
 _ENTRIES_AT_ONCE = 1 << 18
@@ -25,12 +26,18 @@ def renumbered(block: Block, rows: Sequence[Array | None], sizes: tuple[int, ...
         lengths = np.zeros(sizes[slice_mode], np.int64)
         lengths[slices[slices >= 0]] = np.diff(starts)[slices >= 0]
         starts = offsets_of(lengths)
-    kind = index_type(sizes, slice_mode)
-    indices: Array = block.indices.astype(np.promote_types(kind, block.indices.dtype), copy=False)
-    for column, of_mode in enumerate([*rows[:slice_mode], *rows[slice_mode + 1 :]]):
-        if of_mode is not None:
-            new_index: Array = of_mode.astype(indices.dtype)
+    kind, others = index_type(sizes, slice_mode), [*rows[:slice_mode], *rows[slice_mode + 1 :]]
+    wide = np.promote_types(kind, block.indices.dtype)
+    tables = {column: of_mode.astype(wide) for column, of_mode in enumerate(others) if of_mode is not None}
+
+    def renumber(given: Array) -> Array:
+        indices: Array = given.astype(wide, copy=not given.flags.writeable)
+        for column, new_index in tables.items():
             for start in range(0, len(indices), _ENTRIES_AT_ONCE):
                 some = indices[start : start + _ENTRIES_AT_ONCE, column]
                 some[:] = new_index[some]
-    return Block(sizes, slice_mode, starts, indices.astype(kind, copy=False), block.values)
+        return indices.astype(kind, copy=False)
+
+    is_changed = tables or kind != block.indices.dtype
+    indices = mapped(block.indices, renumber) if is_changed else block.indices
+    return Block(sizes, slice_mode, starts, indices, block.values)

@@ -283,7 +283,9 @@ class _Census:
         rank, shape = settings.rank, [mode.size for mode in modes]
         threads = threads_for(shape, rows, [nodes], settings)
         grid = choose_grid(seen, rows, self._schema, nodes // threads, None, "hash", threads)
-        memory = needs.block_memory(needs.average_extent(seen, shape, rows, grid), grid, settings)
+        memory = needs.block_memory(
+            needs.average_extent(seen, shape, rows, grid, self._schema.key), grid, settings
+        )
         by_node = [[memory] if node < grid.blocks else [] for node in range(nodes)]
         days = self._counts[-1].by_label() if len(self._counts) > len(modes) else {}
         return Inspection(

@@ -1,0 +1,52 @@
+"""How much of a job a node keeps in memory. It takes the other nodes of its host to need the same."""
+
+import math
+from collections.abc import Sequence
+
+from elastic_cp.model.block import Block
+from elastic_cp.model.paging.pool import Pool
+from elastic_cp.model.problem import Problem
+from elastic_cp.tensor import needs
+from elastic_cp.tensor.grid import Grid
+
+LEAST_ROOM = 1 / 16
+"""Of a node's budget, so that a small job never touches the disk."""
+ROOM_WHILE_LOADING = 0.75
+"""Of what reading leaves. The rest is for the labels, which have yet to be counted."""
+
+
+def room_for_loading(pool: Pool, nodes: int, cores: int, grid: Grid, rows: int) -> float:
+    """`nodes` and `cores` are the host's."""
+    if pool.budget == math.inf:
+        return math.inf
+    each = rows // grid.blocks
+    reading = min(each, 2 * needs.split_rows(pool.budget)) * needs.READ_ROW_BYTES * min(1, cores / nodes)
+    left = (pool.budget - needs.NODE_BYTES - reading) * nodes / _busy(nodes, grid)
+    return max(ROOM_WHILE_LOADING * (left - needs.lanes_bytes(each, pool.budget)), LEAST_ROOM * pool.budget)
+
+
+def room_for_fitting(pool: Pool, nodes: int, problem: Problem, blocks: Sequence[Block]) -> float:
+    """For the node's entries and private rows. It is infinite if they all fit."""
+    if pool.budget == math.inf or not blocks:
+        return math.inf
+    grid = Grid(problem.grid, problem.slice_mode, threads=problem.threads)
+    busy, has = _busy(nodes, grid), int(pool.budget * nodes)
+
+    def peak(own: list[needs.Memory]) -> int:
+        return needs.fitting_bytes([own] * busy + [[]] * (nodes - busy))
+
+    own = [needs.block_memory(_extent(block), grid, problem.settings) for block in blocks]
+    if peak(own) <= has:
+        return math.inf
+    left = (1 - needs.SHARE_FOR_STREAMING) * has - peak([each.least() for each in own])
+    return max(left / busy, LEAST_ROOM * pool.budget)
+
+
+def _busy(nodes: int, grid: Grid) -> int:
+    """The most of a host's nodes that have blocks."""
+    return max(1, min(nodes // grid.threads, grid.blocks))
+
+
+def _extent(block: Block) -> needs.Extent:
+    entries = len(block.values)
+    return needs.Extent(entries, entries, block.values.itemsize, block.sizes, (0,) * len(block.sizes))
