@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block, run_of_slices
-from elastic_cp.model.kernel import Kernel
+from elastic_cp.model.kernel import Kernel, _library
 from elastic_cp.model.paging.paged import as_paged
 
 _GLIMPSE = 4096
@@ -73,8 +73,8 @@ class PagedKernel(Kernel):
         return np.concatenate([np.empty(0), *map(gauge, self._windows(slices))])
 
     def _likelihood(self, guard: float) -> float:
-        likelihood = super()._likelihood
-        return sum(likelihood(guard) for _ in self._windows(self._slices))
+        likelihood = _library().poisson_likelihood
+        return math.fsum(likelihood(self._state, guard) for _ in self._windows(self._slices))
 
     def _is_empty(self, slice_index: int) -> bool:
         return bool(self._starts[slice_index] == self._starts[slice_index + 1])
