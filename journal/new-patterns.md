@@ -75,3 +75,19 @@ We did not try asking whether the final fit absorbs it, since a fit of the same 
 | The same with old cards | 8 of 15 | 6 |
 
 The last row is the price: more trips of the same cards at busy stations and hours are much like a part that grows. With a true pattern beside the doubled kind, every component was within 0.3% in ten draws.
+
+## Thin patterns among real trips
+
+A second attempt at the last row of the table above, which failed. The planted cards have 9% of the trips. As a control, as many new cards travel just as the old ones do, which is growth.
+These are the shares of the trips that each estimate gives to the margins:
+
+| Estimate | The next period as it was | With the control | With the thin pattern |
+|---|---|---|---|
+| A free amount for each card, as in the product (four weeks of the year) | 4 to 10% | 5 to 10% | 5 to 11% |
+| One share of all trips, single weeks | 14 to 65% | 15 to 64% | 21 to 69% |
+| One share of whole cards, single weeks | 8 to 72% | 9 to 71% | 16 to 75% |
+| The same, periods of four weeks | 2 to 4% | 3 to 5% | 11 to 13% |
+
+The last three are in `experiments/thin_patterns_as_a_mixture.py`. A share of whole cards does rise by the planted amount. But it rises from a level that the new input cannot tell: the earlier patterns fit their own period's noise and weather,
+so any later period lies partly between them and the margins. A limit of 8% would pass the last row, and invent a pattern in nearly every single week. The level would have to come from ordinary pairs of periods, which a warm start does not have.
+So the rule stays: counts that stand out at no label are growth, unless the margins mend a third of the misfit. Whoever knows the new cards can leave them out, and gets the exact answer.

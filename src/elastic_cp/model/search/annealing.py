@@ -57,7 +57,7 @@ class AnnealingSearcher:
         nulls = self._common.null_losses(validation)
         self._null = float(nulls.sum())
         x = validation.values[validation.values > 0].astype(np.float64)
-        unexplained = (self._null - x @ (1 - np.log(x))) / (x.sum() + 1e-30)
+        self.unexplained = unexplained = float((self._null - x @ (1 - np.log(x))) / (x.sum() + 1e-30))
         self._common.contrast = self.contrast = float(np.clip(unexplained, 1e-9, 1))
         self._plain = _Oven(problem, Grouping(training, margins, None), self.contrast)
         self._scoring_memory = 2 * self._plain.memory

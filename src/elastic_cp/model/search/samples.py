@@ -82,7 +82,7 @@ class Sample(msgspec.Struct, frozen=True, eq=False):
 
 
 def is_searched(problem: Problem) -> bool:
-    return not problem.assigning
+    return not (problem.assigning or problem.fixed)
 
 
 def searches_as_poisson(problem: Problem) -> bool:

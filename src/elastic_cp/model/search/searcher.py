@@ -41,8 +41,8 @@ def make_searcher(problem: Problem, training: Sample, validation: Sample, margin
     general = OvergrowingSearcher if loss_of(problem).signed else RestartingSearcher
     kind = AnnealingSearcher if searches_as_poisson(problem) else general
     searcher: Searcher = kind(problem, training, validation, margins)
-    may_hide = isinstance(searcher, AnnealingSearcher) and searcher.contrast < 1 < problem.settings.rank
-    if may_hide and len(validation.block.values) and (hubs := hubs_in(margins)):
+    hubs = isinstance(searcher, AnnealingSearcher) and hubs_in(problem, validation, searcher.unexplained)
+    if hubs and problem.settings.rank > 1:
         searcher = _BothWays(searcher, AroundHubs(problem, training, validation, margins, hubs).rows)
     if training.lighter is not None:
         lightened = kind(problem, training.lightened(), validation.lightened(), margins)

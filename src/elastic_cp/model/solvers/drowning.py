@@ -6,12 +6,14 @@ come back more slowly than any gauge can show.
 
 import math
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.faint import FAINT
+from elastic_cp.model.training.slice_rows import margins_of, selected
 
 DWARFED = 1e-5
 """Of a block's counts: what its slices that have any would hold if each were the median one."""
@@ -27,6 +29,7 @@ LEAST_REST = 3e-4
 DEVIATIONS = 3.0
 """By which a pattern stands out of the counts' noise."""
 CHUNK = 1 << 20
+PEELED = 1 << 16
 
 
 def hubs_among(margin: Array) -> Array:
@@ -34,15 +37,73 @@ def hubs_among(margin: Array) -> Array:
     if len(margin) < 2 or MOST_HUBS * margin.max() < margin.sum():
         return np.zeros(0, np.int64)
     order = np.argsort(-margin)[: min(int(np.count_nonzero(margin)) // 2, MOST_HUBS) + 1]
-    sizes = margin[order]
-    gaps = sizes[:-1] / sizes[1:] * (np.cumsum(sizes[:-1]) > (1 - SWAMPED) * margin.sum())
-    return order[: gaps.argmax() + 1 if gaps.max(initial=0) > LEAST_GAP else 0]
+    return order[: _above_the_gap(margin[order] / margin.sum())]
+
+
+class Hub(NamedTuple):
+    mode: int
+    """Among the shared modes."""
+    label: int
+    share: float
+    """Of all counts, without those of the hubs before it."""
+
+
+def hubs_of(block: Block) -> list[Hub]:
+    """The hubs of all shared modes together, judged by the leading entries.
+
+    A hub's counts raise every label of the other modes, and may hide a hub there. So the labels that stand
+    out most are taken away one by one, and the hubs end where the next one is smaller by the widest gap.
+    """
+    indices, values = block.indices[:PEELED], block.values[:PEELED].astype(np.float64)
+    peeled: list[Hub] = []
+    total = values.sum()
+    while len(peeled) <= MOST_HUBS and values.any():
+        margins = [np.bincount(labels, values) for labels in indices.T]
+        mode = int(np.argmax([m.max() * math.log(m.max() / m[m > 0].mean()) for m in margins]))
+        peeled.append(Hub(mode, int(margins[mode].argmax()), float(margins[mode].max() / total)))
+        others = indices[:, mode] != peeled[-1].label
+        indices, values = indices.compress(others, axis=0), values[others]
+    return peeled[: _above_the_gap(np.array([each.share for each in peeled]))]
+
+
+def hubs_that_hide(block: Block, contrast: float) -> list[Hub]:
+    """The block's hubs, if the null model leaves under a nat for each count beyond telling them apart."""
+    hubs = hubs_of(block) if contrast < 1 + math.log(MOST_HUBS) else []
+    return hubs if contrast < 1 - sum(hub.share * math.log(hub.share) for hub in hubs) else []
+
+
+def _rest(hubs: Sequence[Hub]) -> float:
+    return max(1 - sum(hub.share for hub in hubs), 1e-12)
+
+
+def beside(hubs: Sequence[Hub], indices: Array) -> Array:
+    """True at the entries that belong to none of the hubs."""
+    others = np.ones(len(indices), bool)
+    for hub in hubs:
+        others &= indices[:, hub.mode] != hub.label
+    return others
+
+
+def _above_the_gap(shares: Array) -> int:
+    gaps = np.minimum.accumulate(shares[:-1]) / shares[1:] * (np.cumsum(shares[:-1]) > 1 - SWAMPED)
+    return int(gaps.argmax()) + 1 if gaps.max(initial=0) > LEAST_GAP else 0
 
 
 def rest_beside_hubs(margin: Array) -> float:
     """The part of these margins that is not their hubs'."""
     hubs = hubs_among(margin)
     return float(np.delete(margin, hubs).sum() / margin.sum()) if len(hubs) else 1.0
+
+
+def floor_lift(block: Block, margins: Sequence[Array], contrast: float) -> float:
+    """Of the kernel's floors, which are parts of a slice's mean entry. Beside hubs, that mean is theirs, and
+    would swamp the row's other entries. `contrast` is the null model's deviance for each count.
+    """
+    rest = min(rest_beside_hubs(each) for mode, each in enumerate(margins) if mode != block.slice_mode)
+    if rest < SWAMPED and contrast < SWAMPED:
+        return rest
+    hubs = hubs_that_hide(block, contrast)
+    return _rest(hubs) if rest == 1 or len({hub.mode for hub in hubs}) > 1 else 1.0
 
 
 def hubs_hide_patterns(block: Block, margins: Sequence[Array], total: float) -> bool:
@@ -72,6 +133,8 @@ def is_drowned(problem: Problem, block: Block, margins: Sequence[Array]) -> bool
     if any(_is_drowned_by_label(problem, block, margins, mode) for mode in shared):
         return True
     median = np.median(own[own > 0])
+    if _is_drowned_by_several_modes(block, own > max(own.sum() / MOST_HUBS, MOST_HUBS * median)):
+        return True
     if median * np.count_nonzero(own) >= DWARFED * own.sum():
         return False
     deviances, light = null_deviances(block, margins, total), own <= median
@@ -86,6 +149,24 @@ def _is_drowned_by_label(problem: Problem, block: Block, margins: Sequence[Array
         return False
     light = _hidden_labels(block, margins, total, mode)
     return bool(light.any()) and not _is_noise(block, margins, total, mode, light)
+
+
+def _is_drowned_by_several_modes(block: Block, giants: Array) -> bool:
+    """Whether these slices and the hubs leave next to no counts, and those are more than noise."""
+    if giants.any():
+        others = selected(block, np.repeat(~giants, np.diff(block.starts)))
+        left = others.values.sum(dtype=np.float64) / block.values.sum(dtype=np.float64)
+    elif block.values[:PEELED].mean(dtype=np.float64) > LEAST_GAP * float(block.values[:PEELED].min()):
+        others, left = block, 1.0
+    else:
+        return False  # So few counts would be a handful of entries.
+    hubs = hubs_of(others)
+    modes = len({hub.mode for hub in hubs}) + bool(giants.any())
+    if modes < 2 or left * _rest(hubs) >= 2 * modes * LEAST_REST:
+        return False
+    rest = selected(others, beside(hubs, others.indices))
+    margins = margins_of(rest)
+    return not _is_noise(rest, margins, float(margins[0].sum()), 0, np.ones(len(margins[0]), bool))
 
 
 def _is_noise(block: Block, margins: Sequence[Array], total: float, mode: int, labels: Array) -> bool:
