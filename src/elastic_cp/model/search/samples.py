@@ -151,7 +151,7 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     may_cut = loss.nonnegative and not cut.whole and 2 * totals.nnz < math.prod(problem.shape)
     heavy, budgets = (usual > HEAVY * mean) & may_cut, cut.part * usual
     if cut.part >= 1 and not heavy.any():
-        return Sample(block, np.ones(len(lengths)), _middles(usual))
+        return Sample(run_of_slices(block, 0, len(lengths)), np.ones(len(lengths)), _middles(usual))
     pieces = np.maximum(PIECE * mean, budgets / VISITS)
     # Only a loss that scales with its values lets a slice count for others.
     rates = np.clip(budgets / pieces, cut.part, np.where(heavy, VISITS, cut.part if loss.log_link else 1))

@@ -20,7 +20,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
 from elastic_cp.model.solvers import faint
-from elastic_cp.model.solvers.drowning import SWAMPED, hubs_hide_patterns, is_drowned, rest_beside_hubs
+from elastic_cp.model.solvers.drowning import floor_lift, hubs_hide_patterns, is_drowned
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.groups import Groups
@@ -236,11 +236,7 @@ class PoissonReplica:
 
     @functools.cached_property
     def _lift(self) -> float:
-        """Of the floors, which are parts of a slice's mean entry. Beside hubs, that mean is
-        theirs, and would swamp the row's other entries. Nor are those negligible.
-        """
-        rest = min(rest_beside_hubs(self._margins[mode]) for mode in self._shared_modes)
-        return rest if rest < SWAMPED and self._contrast < SWAMPED else 1.0
+        return floor_lift(self._block, self._margins, self._contrast)
 
     @functools.cached_property
     def _nulls(self) -> Array:
