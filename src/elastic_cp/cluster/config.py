@@ -22,6 +22,8 @@ LOCAL_FILE_NAME = "cluster.json"
 DEFAULT_LEDGER_PORT = 7380
 LEDGER_PORTS = 3
 """A ledger host uses consecutive ports: for etcd's clients, for etcd's peers, and for founding the ledger."""
+DEFAULT_GRACE_S = 25.0
+"""Within a notice of 30 s."""
 DEFAULT_NODE_PORT = 7400
 KEY_BYTES = 32
 
@@ -39,6 +41,7 @@ class ClusterFile(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
     node_port: int = 0
     """The first of the consecutive ports on which a machine's nodes listen."""
     local_nodes: int = 0
+    local_memory: int | None = None
 
     def declaration(self) -> Declaration:
         """Of the folders on disks."""

@@ -190,10 +190,30 @@ class Allocation:
         users = [job for job, claim in self._line.items() if node.id in claim.used]
         return max(users, key=lambda job: self._line[job].memory.get(node.host, 0), default=None)
 
+    def sources(self, job: str) -> Sequence[Source]:
+        return self._line[job].sources
+
+    def passed_over(self, job: str) -> set[Member]:
+        """Slow machines' workers, if the rest end sooner alone and the job has not stalled on a share."""
+        members = self._members
+        if not members.slow or self._line[job].wants_all:
+            return set()
+        workers = [node for node in members.usable() if node.works]
+        slow = set(filter(members.is_slow, workers))
+        pace = min((members.slow[node.machine] for node in slow), default=1.0)
+        others = [node.machine for node in workers if node not in slow]
+        return slow if len(set(others)) >= 2 and len(others) > pace * len(workers) else set()
+
+    def everyone(self, claim: Claim) -> Share:
+        """All usable nodes, for a job that has no share yet."""
+        usable, passed_over = self._members.usable(), self.passed_over(claim.record.id)
+        return Share(usable, [node for node in usable if node.works and node not in passed_over], usable)
+
     def take(self, claim: Claim) -> Share | None:
         """The nodes for the job's next epoch, unless it must wait. It keeps those that it had."""
         everyone = Share.of_all(self._members.usable())
-        most = len(everyone.workers)
+        passed_over = self.passed_over(claim.record.id)
+        most = len(everyone.workers) - len(passed_over)
         is_large = _is_large(claim, most)
         others = [each for each in self._line.values() if each is not claim]
         if claim.loan and any(each.share and each.is_stalled for each in others):
@@ -212,8 +232,8 @@ class Allocation:
         wanted = _wanted(claim, most, room if company or self._crowds else None)
 
         in_order = placement.by_copyset(everyone.members, self._members.known())
-        ranked = _ranked(claim, in_order, small_jobs, taken, serving)
-        workers = [node for node in ranked if node.works][: max(len(claim.workers), wanted)]
+        ranked = sorted(_ranked(claim, in_order, small_jobs, taken, serving), key=passed_over.__contains__)
+        workers = [node for node in ranked if node.works][: min(most, max(len(claim.workers), wanted))]
         if claim.share is None:
             if is_large:
                 ahead, is_full = large, any(other.share for other in large)
@@ -231,7 +251,11 @@ class Allocation:
             if any(other.share for other in company):
                 self._crowds.append((now(), crowd))
             self._freed.notify()  # The next in line may fit too.
-        claim.share = everyone if len(workers) == most else _around(workers, ranked, claim)
+        claim.share = (
+            everyone
+            if len(workers) == len(everyone.workers)
+            else _around(workers, ranked, claim, passed_over)
+        )
         if refuges := list(filter(self._members.is_usable, claim.refuges)):
             claim.share = claim.share.with_refuges(refuges)
         claim.used.update(node.id for node in claim.share.members)
@@ -332,7 +356,7 @@ def _kept_busy(claim: Claim, most: int, room: int) -> int:
     return min(block_count(claim.record, most, int(claim.rows)), max(SMALLEST_TEAM, busy))
 
 
-def _around(workers: list[Member], ranked: Sequence[Member], claim: Claim) -> Share:
+def _around(workers: list[Member], ranked: Sequence[Member], claim: Claim, slow: set[Member]) -> Share:
     """Adds machines enough to spread three copies, and a reader for each file that only some nodes have."""
     keepers = set(workers)
     for place in (attrgetter("machine"), attrgetter("host")):
@@ -354,6 +378,8 @@ def _around(workers: list[Member], ranked: Sequence[Member], claim: Claim) -> Sh
     for source in claim.sources:
         holders, machines = source.upload.stored.holders if source.upload else (), source.machines or ()
         able = [node for node in ranked if node.id in holders or node.machine in machines]
-        if members.isdisjoint(able):
+        if slow.issuperset(able):
+            members.update(able)
+        elif members.isdisjoint(able):
             members.update(able[:1])
     return Share(*(sorted(nodes, key=attrgetter("id")) for nodes in (members, workers, keepers)))

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import itertools
 import logging
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
@@ -243,6 +244,8 @@ class View:
         self.obstacle: str | None = writer.record.reason
         """What keeps the job from going on although all its nodes answer."""
         self.changed = Signal()
+        self.second_calls = itertools.count()
+        """Numbers the late calls that are made twice, so that nodes take them in turn."""
         self._under_way: dict[object, Sequence[tuple[Member, Request[Any]]]] = {}
 
     async def open(self) -> None:
@@ -284,7 +287,10 @@ class View:
         self.inventory = Inventory.from_listings([*listings, *zip(others, listed, strict=True)])
         if not all(map(self.inventory.of, files)):
             self.inventory = await self.take_inventory()
-        self.inventory = dataclasses.replace(self.inventory, is_usable=self.cluster.members.is_usable)
+        members = self.cluster.members
+        self.inventory = dataclasses.replace(
+            self.inventory, is_usable=lambda node: members.is_usable(node) and not members.is_slow(node)
+        )
 
     async def take_inventory(self) -> Inventory:
         members, files = self.cluster.members, self.writer.record.files()

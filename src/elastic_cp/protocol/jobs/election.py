@@ -193,10 +193,13 @@ class Election:
             await self._witness.report(lost, leader.rollback)
 
     async def _renew(self, leader: Leader, lease: Lease, revision: int) -> str | None:
-        """Returns when another node has the lease; or what the ledger lacks, if it has gone back."""
+        """Returns when another node leads, or should; or what the ledger lacks, if it has gone back."""
         is_counted = False
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
+            if leader.root.should_hand_over() and now() - self._led_until > DEPOSED_S:
+                log.info("giving up the lead, since this machine is slow")
+                return None
             if not is_counted and leader.root.is_in_a_minority():
                 hold_s, is_counted = _hold_s(await self._registry.count_minority(lease.term)), True
                 leader.root.holds_until = now() + hold_s

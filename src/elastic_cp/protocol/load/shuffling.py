@@ -1,6 +1,7 @@
 """The coordinator's side of the shuffle: finding what the blocks still lack, and having it read."""
 
 import asyncio
+import contextlib
 import itertools
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
@@ -11,20 +12,19 @@ from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.epochs.stragglers import twice_if_late
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.load import messages as m
-from elastic_cp.protocol.load.room import host_memory
+from elastic_cp.protocol.load.room import bundles_at_once
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.needs import SHARE_FOR_READING
 from elastic_cp.tensor.scatter.receipts import Owed, Receipts, owed
 from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
 
 BUNDLE_ROWS = 4_000_000
 BUNDLES_IN_FLIGHT = 2
 """A node reads one bundle while it sends another."""
-BUNDLE_MEMORY_BYTES = 300e6
 ROWS_FOR_A_CONNECTION = 2000
 """Between two nodes. Fewer go by way of the mesh, whose connections are open already."""
 MOST_DIRECT_NODES = 256
@@ -134,8 +134,7 @@ async def _complete(
     bundle_rows = min(BUNDLE_ROWS, total_rows / max(1, len(queues_of) * BUNDLES_IN_FLIGHT))
     bundles, read = itertools.count(), 0
     room = {
-        host: asyncio.Semaphore(max(BUNDLES_IN_FLIGHT, int(SHARE_FOR_READING * memory / BUNDLE_MEMORY_BYTES)))
-        for host, memory in host_memory(view).items()
+        host: asyncio.Semaphore(max(BUNDLES_IN_FLIGHT, most)) for host, most in bundles_at_once(view).items()
     }
 
     def next_request(queue: deque[Owed]) -> m.Shuffle:
@@ -144,12 +143,23 @@ async def _complete(
         wanting = taken[0].blocks if len(taken[0].blocks) < len(placed) else None
         return m.Shuffle(view.epoch, next(bundles), orders, wanting, form.is_of_keys)
 
+    async def have_read(node: Member, queue: deque[Owed]) -> int:
+        """Two readers of a bundle cut it into the same chunks, and a block takes each from the first."""
+        request = next_request(queue)
+        sources = [order.source for order in request.orders]
+
+        async def call(reader: Member) -> int:
+            async with contextlib.nullcontext() if reader == node else room[reader.host]:
+                return await view.call(reader, request)
+
+        return await twice_if_late(view, node, sources, call, lambda: not (queue or prepare.compares))
+
     async def feed(node: Member) -> None:
         nonlocal read
         async with room[node.host]:
             for queue in queues_of[node]:
                 while queue:
-                    rows = await view.call(node, next_request(queue))
+                    rows = await have_read(node, queue)
                     read += rows
                     view.writer.done = min(1.0, read / total_rows)
 

@@ -22,6 +22,7 @@ from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.core.tasks import Signal, first
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, LATE_S, TICK_S, Line
+from elastic_cp.protocol.nodes.speeds import Speeds, described
 from elastic_cp.protocol.nodes.twins import Twin, are_twins, is_stand_in, stand_in, stands_for
 
 T = TypeVar("T")
@@ -48,6 +49,8 @@ FLAKY_LOSSES = 3
 FLAKY_WINDOW_S = 120.0
 SET_ASIDE_S = 30.0
 LONGEST_SET_ASIDE_S = 600.0
+LEFT_FOR_GOOD_S = 300.0
+"""A machine that has handed everything over is then forgotten. One that only restarts keeps its place."""
 
 log = logging.getLogger(__name__)
 
@@ -96,6 +99,9 @@ class Membership:
         self.on_lost: Callable[[Member], None] = lambda _: None
         """Called as a live node is given up, before any job has acted on it."""
         self.roster = Roster()
+        self.speeds = Speeds()
+        self.slow: dict[str, float] = {}
+        """As in the roster, which follows it."""
         self.changed = Signal()
         self.generation = 0
         """Rises whenever the nodes that are alive or usable change."""
@@ -133,8 +139,11 @@ class Membership:
                 self._enter(member, False if node in roster.absent else None)
         before, self.roster = self.roster, roster
         self._turn_out_twins()
-        self.drain_serial += before.drained != roster.drained
-        if (before.members.keys(), before.drained) != (roster.members.keys(), roster.drained):
+        if not before.members:
+            self.slow = roster.slow
+        has_other_drains = (before.drained, before.leaving) != (roster.drained, roster.leaving)
+        self.drain_serial += has_other_drains
+        if has_other_drains or before.members.keys() != roster.members.keys():
             self._change()
         for presence in self.nodes.values():
             if before.is_drained(presence.member) and not roster.is_drained(presence.member):
@@ -147,10 +156,40 @@ class Membership:
         members = roster.members | {member.id: member for member in new if member.id not in forgotten}
         homes = {member.home for member in alive}
         members = {
-            node: each for node, each in members.items() if not (is_stand_in(each) and each.home in homes)
+            node: each
+            for node, each in members.items()
+            if not (is_stand_in(each) and each.home in homes) and not self._has_left(each, roster)
         }
-        enrolled = replace(roster, members=members, absent=self.absent())
+        listed = {name for each in members.values() for name in (each.incarnation, each.machine)}
+        running = {each.member.incarnation for each in self.nodes.values() if each.alive is not False}
+        enrolled = replace(
+            roster,
+            members=members,
+            absent=self.absent(),
+            leaving=tuple(filter(running.__contains__, roster.leaving)),
+            left=tuple(filter(listed.__contains__, roster.left)),
+            slow={machine: share for machine, share in self.slow.items() if machine in listed},
+        )
         return roster if enrolled == roster else enrolled
+
+    def _has_left(self, member: Member, roster: Roster) -> bool:
+        """One that the operator has drained is for the operator to forget."""
+        presence = self.nodes.get(member.id)
+        if presence is None or presence.alive is not False or member.incarnation not in roster.left:
+            return False
+        return self.clock - presence.heard_at > LEFT_FOR_GOOD_S and not roster.is_drained(member)
+
+    def set_slow(self, slow: dict[str, float]) -> None:
+        if changes := sorted(slow.keys() ^ self.slow.keys()):
+            for machine in changes:
+                log.info(
+                    "%s", described(machine, slow[machine]) if machine in slow else f"{machine} has recovered"
+                )
+            self.slow = slow
+            self._change()
+
+    def is_slow(self, member: Member) -> bool:
+        return member.machine in self.slow
 
     def hear_all(self, lines: Sequence[Line], before: Sequence[Line]) -> None:
         """A heartbeat's, and those of its sender's last. It drops a node only once that is late."""

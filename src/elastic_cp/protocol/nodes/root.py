@@ -53,6 +53,13 @@ class Root:
             members.is_aside(me) or self._all_stalled() or members.cannot_mend(me)
         )
 
+    def should_hand_over(self) -> bool:
+        """Once the next leader would know that this one's machine is slow, if a quicker node is in line."""
+        members, me = self._members, self._lease.leader
+        if not (members.is_slow(me) and me.machine in members.roster.slow):
+            return False
+        return any(node.address in self._direct and not members.is_slow(node) for node in members.usable())
+
     async def run(self) -> None:
         """Gives up on silent nodes, and probes late ones: a process that is gone need not be waited for."""
         members = self._members
@@ -115,11 +122,15 @@ class Root:
         # A node that was set aside for a cut may hold what the stalled jobs need, and lead better.
         may_hold_more = receiver is not None and self._all_stalled() and members.is_aside_for_cut(receiver)
         is_few = len(members.nodes) <= tree.WIDEST
+        is_in_line = is_few or (receiver is not None and receiver.address in self._direct)
+        is_passed_over = receiver is not None and (
+            members.is_slow(receiver) or receiver.incarnation in members.roster.leaving
+        )
         return Pulse(
             lease=self._lease,
             patience_s=members.patience_s,
             silence_s=members.silence_s,
-            successor=is_few or is_aside or (receiver is not None and receiver.address in self._direct),
+            successor=is_aside or (is_in_line and not is_passed_over),
             fit_to_lead=now() - self.renewal_due_at < members.patience_s
             and not (members.is_aside(me) or may_hold_more),
             catalog="" if receiver in members.twins else self._catalog(),
@@ -136,7 +147,7 @@ class Root:
                 *members.usable(),
                 *(each.member for each in members.nodes.values() if each.alive is None),
             ]
-            grown = tree.grow(members.known(), present)
+            grown = tree.grow(members.known(), [node for node in present if not members.is_slow(node)])
             mesh = None if placement.share_a_host(present) or not members.settled() else members.mesh()
             self.tree, self._places = grown, Places.of(grown, mesh)
             self._direct = set(grown.children(None))

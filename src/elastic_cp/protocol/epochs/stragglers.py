@@ -1,0 +1,101 @@
+"""An epoch's care for slow machines: measuring them, and giving their late calls to others as well."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.peers import Caller, ask
+from elastic_cp.protocol.core.ports import Member, fail_together
+from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.core.tasks import every, first
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.listing.readers import readers
+from elastic_cp.protocol.nodes import speeds
+from elastic_cp.protocol.nodes.heartbeats import TICK_S
+from elastic_cp.protocol.nodes.messages import GetSpeed
+
+T = TypeVar("T")
+
+ASK_EVERY_S, ASK_EVERY_S_A_NODE = 0.5, 0.004
+TRIAL_S = 0.25
+"""Over two of the periods in which a container's share of the processors is dealt out."""
+COMPARED_MACHINES = 3
+LATE_S = 1.0
+
+log = logging.getLogger(__name__)
+
+
+async def keep_measuring(view: View) -> None:
+    """Never returns. Nodes on one computer share its processors, so none is slow by itself."""
+    members = view.cluster.members
+    if fail_together(node.address for node in view.usable):
+        await asyncio.Future()
+    gap_s = max(ASK_EVERY_S, ASK_EVERY_S_A_NODE * len(view.members))
+    while True:
+        await asyncio.sleep(gap_s)
+        members.speeds.note(await _speeds(view.down, view.members, 0.0, 2 * gap_s), members.clock)
+        machines = sorted({node.machine for node in members.usable()})
+        doubted = (m for m in machines if m in members.slow or members.speeds.lags(m, members.clock))
+        due = [machine for machine in doubted if members.speeds.begin_trial(machine, members.clock)]
+        try:
+            if due:
+                await _try(view, due)
+        except asyncio.CancelledError:
+            for machine in due:
+                members.speeds.cancel_trial(machine)
+            raise
+
+
+async def _try(view: View, machines: list[str]) -> None:
+    """All of a machine's nodes at once, as in a job, beside those of a few others."""
+    members = view.cluster.members
+    groups = placement.by_machine([node for node in members.usable() if node.works])
+    others = [nodes for nodes in groups if nodes[0].machine not in (*machines, *members.slow)]
+    compared = others[:: math.ceil(len(others) / COMPARED_MACHINES) or 1]
+    nodes = [node for own in groups for node in own if own in compared or node.machine in machines]
+    found = await _speeds(view.cluster.peers, nodes, TRIAL_S, members.patience_s)
+    usual = {node: found.pop(node) for node in list(found) if node.machine not in machines}
+    if len({node.machine for node in usual}) >= speeds.LEAST_MACHINES - 1:
+        members.set_slow(speeds.judged(members.slow, speeds.shares(found, usual)))
+
+
+async def _speeds(
+    caller: Caller, nodes: Sequence[Member], trial_s: float, timeout_s: float
+) -> dict[Member, float]:
+    request = GetSpeed(trial_s)
+    found = await every(ask(caller, node.address, request, timeout_s) for node in nodes)
+    return {node: speed for node, speed in zip(nodes, found, strict=True) if speed is not None}
+
+
+async def twice_if_late(
+    view: View,
+    node: Member,
+    sources: Sequence[Source],
+    call: Callable[[Member], Awaitable[T]],
+    is_waited_for: Callable[[], bool] = lambda: True,
+) -> T:
+    """Calls the node, and another reader of the sources too if its machine lags. The first answer stands.
+
+    Lateness alone is no ground, since the cause may be a full link, to which a second call would add.
+    """
+    members = view.cluster.members
+
+    def lags(each: Member) -> bool:
+        return members.is_slow(each) or members.speeds.lags(each.machine, members.clock)
+
+    def quick_readers() -> list[Member]:
+        able = set(view.members).intersection(*(readers(view, source) for source in sources))
+        return [each for each in view.members if each in able and not lags(each)]
+
+    async def again() -> T:
+        await asyncio.sleep(LATE_S)
+        while not (is_waited_for() and lags(node) and (others := quick_readers())):
+            await asyncio.sleep(TICK_S)
+        other = others[next(view.second_calls) % len(others)]
+        log.info("job %s: %s lags, so %s does its task too", view.epoch.job, node.id, other.id)
+        return await call(other)
+
+    return await first(call(node), again())

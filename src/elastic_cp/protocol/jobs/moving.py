@@ -1,0 +1,82 @@
+"""When a job leaves a machine that is slow or about to stop, without waiting for its next save.
+
+It then goes on as if the machine were lost, except that its input and its copies can still be read.
+"""
+
+import math
+from collections import Counter
+
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.records import JobRecord, Layout
+from elastic_cp.protocol.core.stored import UNSAVED
+from elastic_cp.protocol.epochs.view import View, some
+from elastic_cp.protocol.nodes.speeds import described
+
+WAITED_SHARE = 0.25
+"""Of what a move costs. So much is first lost by staying, in case the machine recovers or the job ends."""
+FETCHING_SHARE = 0.25
+"""Of a load's time, what it takes to fetch a stored block and refit its rows."""
+NEARLY_READ = 0.75
+
+
+def why_move(view: View, slow_for_s: float) -> str | None:
+    """`slow_for_s` is for how long the view has had `slow_workers`."""
+    members, record, read = view.cluster.members, view.writer.record, _share_read(view)
+    leaving = [node for node in view.workers if node.incarnation in members.roster.leaving]
+    has_others = len({node.machine for node in members.usable() if node.works}) >= 2 if leaving else False
+    if has_others and read < NEARLY_READ and not _have_input(view, leaving):
+        return f"{some(sorted({node.machine for node in leaving}))} is stopping"
+    if not (slow := slow_workers(view)):
+        return None
+    is_stored = is_past_input(record)
+    if not is_stored and read > 1 - NEARLY_READ and _have_input(view, slow):
+        return None  # It would have to read its input again.
+    machine = min(sorted({node.machine for node in slow}), key=members.slow.__getitem__)
+    lost_s = slow_for_s * (1 - members.slow[machine] * _burden(view, slow))
+    cost_s = _reading_s(view) * (FETCHING_SHARE if is_stored else read)
+    return described(machine, members.slow[machine]) if lost_s >= WAITED_SHARE * cost_s else None
+
+
+def slow_workers(view: View) -> list[Member]:
+    """Those that the job's next epoch would do without."""
+    if not view.cluster.members.slow:
+        return []
+    passed_over = view.cluster.allocation.passed_over(view.epoch.job)
+    return [node for node in view.workers if node in passed_over]
+
+
+def is_past_input(record: JobRecord) -> bool:
+    """Whether the job can move to other nodes without any one machine's input."""
+    return record.layout is not None and (record.layout.loaded or are_stored(record.layout))
+
+
+def are_stored(layout: Layout) -> bool:
+    return layout.blocks is not None and UNSAVED not in layout.blocks.files
+
+
+def _have_input(view: View, nodes: list[Member]) -> bool:
+    """That no other machine has."""
+    machines, sources = {node.machine for node in nodes}, view.cluster.allocation.sources(view.epoch.job)
+    return any(source.machines and machines.issuperset(source.machines) for source in sources)
+
+
+def _share_read(view: View) -> float:
+    phase = view.writer.phase
+    return 0.0 if phase in ("list", "survey") else (view.writer.done or 0.0) if phase == "shuffle" else 1.0
+
+
+def _reading_s(view: View) -> float:
+    record = view.writer.record
+    if record.layout is None:
+        return view.writer.seconds() - record.seconds.get("list", 0.0)
+    return sum(record.seconds.get(phase, 0.0) for phase in ("shuffle", "labels", "build"))
+
+
+def _burden(view: View, slow: list[Member]) -> float:
+    """The busiest machine's work after the move, over what it has now. A load would be cut anew."""
+    if view.writer.record.layout is None:
+        return 1.0
+    members = view.cluster.members
+    nodes = Counter(node.machine for node in members.usable() if node.works and not members.is_slow(node))
+    homeless = min(len(slow), max(0, len(view.blocks) - nodes.total()))
+    return 1 + math.ceil(homeless / len(nodes)) * len(nodes) / nodes.total()

@@ -1,0 +1,17 @@
+"""What a node is asked about its machine."""
+
+from elastic_cp.protocol.core.ports import Member, Request
+
+
+class GetSpeed(Request[float | None], frozen=True):
+    """None if the node has hardly worked since it was last asked."""
+
+    trial_s: float = 0.0
+    """For so long it first keeps a thread busy, and only that time counts."""
+
+
+class Leave(Request[list[str]], frozen=True):
+    """From a machine that is to stop, to one of its nodes. The reply says what was not handed over."""
+
+    nodes: tuple[Member, ...]
+    grace_s: float

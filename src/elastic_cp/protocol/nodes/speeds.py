@@ -1,0 +1,71 @@
+"""Which machines are slow. See journal/slow-machines.md.
+
+A node's speed is how fast its core is, times the share of one that it gets while it has work. Ordinary work
+shows that at no cost, but also counts the waits for a disk. So a machine that seems slow at its work only
+*lags*. It is *slow* if it also is in a trial that needs nothing but the processor.
+"""
+
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Mapping
+
+from elastic_cp.protocol.core.ports import Host, Member
+from elastic_cp.protocol.nodes.messages import GetSpeed
+
+SLOW_SHARE, RECOVERED_SHARE = 0.4, 0.6
+"""Of the usual speed. Sound machines differ by up to twice."""
+LEAST_MACHINES = 3
+LAGS_FOR_S = 5.0
+TRY_EVERY_S = 10.0
+
+
+async def tell_speed(host: Host, request: GetSpeed) -> float | None:
+    if request.trial_s:
+        return await host.threads.compute(lambda: host.speed(request.trial_s))
+    return host.speed(0.0)
+
+
+class Speeds:
+    def __init__(self) -> None:
+        self._latest: dict[str, tuple[Member, float]] = {}
+        self._lagged_at: dict[str, float] = {}
+        self._tried_at: dict[str, float] = {}
+
+    def note(self, speeds: Mapping[Member, float], now: float) -> None:
+        """Of ordinary work. Nodes that wait for a slow one have none, so their earlier speeds count."""
+        self._latest |= {node.id: (node, speed) for node, speed in speeds.items()}
+        latest = dict(self._latest.values())
+        if len({node.machine for node in latest}) >= LEAST_MACHINES:
+            for machine, share in shares(speeds, latest).items():
+                self._lagged_at[machine] = now if share < SLOW_SHARE else -math.inf
+
+    def lags(self, machine: str, now: float) -> bool:
+        return now - self._lagged_at.get(machine, -math.inf) < LAGS_FOR_S
+
+    def begin_trial(self, machine: str, now: float) -> bool:
+        """False if it has had one lately."""
+        if is_due := now - self._tried_at.get(machine, -math.inf) >= TRY_EVERY_S:
+            self._tried_at[machine] = now
+        return is_due
+
+    def cancel_trial(self, machine: str) -> None:
+        self._tried_at.pop(machine, None)
+
+
+def shares(speeds: Mapping[Member, float], usual: Mapping[Member, float]) -> dict[str, float]:
+    """By machine, its nodes' mean speed over the median of the `usual`."""
+    by_machine, median = defaultdict(list), statistics.median(usual.values())
+    for node, speed in speeds.items():
+        by_machine[node.machine].append(speed / median if median else 1.0)
+    return {machine: statistics.fmean(own) for machine, own in by_machine.items()}
+
+
+def judged(slow: Mapping[str, float], tried: Mapping[str, float]) -> dict[str, float]:
+    """The slow machines after a trial. Each keeps its first figure, which spares the ledger a write."""
+    found = {machine: share for machine, share in tried.items() if share < SLOW_SHARE}
+    return found | {name: share for name, share in slow.items() if tried.get(name, 0.0) < RECOVERED_SHARE}
+
+
+def described(machine: str, share: float) -> str:
+    return f"{machine} runs at {share:.0%} of the others' speed"
