@@ -10,7 +10,7 @@ from typing import Any
 
 import typer
 
-from elastic_cp.cli import assigning, clusters, data, erasing, fitting, jobs, results
+from elastic_cp.cli import assigning, clusters, data, datasets, erasing, fitting, jobs, results
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say, spare_standard_error
 from elastic_cp.errors import ElasticError, InputError, Stalled, require_local, require_utf8
 from elastic_cp.version import __version__
@@ -44,6 +44,7 @@ _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
 for panel, commands in _PANELS.items():
     for command in commands:
         app.command(rich_help_panel=panel)(command)
+app.add_typer(datasets.app, name="dataset", rich_help_panel="Fit")
 app.add_typer(clusters.app, name="cluster", rich_help_panel="Clusters")
 
 
@@ -60,7 +61,7 @@ def _with_local_paths(command: Callable[..., Any]) -> Callable[..., Any]:
     return checked
 
 
-for registered in (each for group in (app, clusters.app) for each in group.registered_commands):
+for registered in (each for group in (app, clusters.app, datasets.app) for each in group.registered_commands):
     registered.callback = registered.callback and _with_local_paths(registered.callback)
 
 

@@ -122,6 +122,10 @@ class ReadingFlags:
     first_index: Annotated[
         int | None, _input(metavar="0|1", help="Where a coordinate file's indices start. Default: 1.")
     ] = None
+    closed: Annotated[
+        str | None,
+        _input(metavar="DATES", help="Dates that rightly have no rows, such as sun,2024-12-24..2024-12-26."),
+    ] = None
     leave_out: Annotated[
         list[str] | None,
         _input(metavar="MODE=FILE", help="Leave out the rows of the labels in this file, one a line."),
@@ -157,10 +161,6 @@ class ReadingFlags:
 class InputFlags(ReadingFlags):
     since: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The first date to keep.")] = None
     until: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The last date to keep.")] = None
-    closed: Annotated[
-        str | None,
-        _input(metavar="DATES", help="Dates that rightly have no rows, such as sun,2024-12-24..2024-12-26."),
-    ] = None
     public: Annotated[
         str | None, Option(metavar="MODES", help="Further modes whose labels may be shown to others.")
     ] = None

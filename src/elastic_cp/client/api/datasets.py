@@ -1,6 +1,6 @@
 """Rows that a cluster keeps, so that later fits need not read their files again."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from datetime import date
 from typing import Any, Unpack
 
@@ -8,8 +8,9 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.api.bridge import Bridge
+from elastic_cp.client.api.erasing import labels_to_erase
 from elastic_cp.client.api.job import Job
-from elastic_cp.client.options import Options, checked, checked_date, paths_in
+from elastic_cp.client.options import Location, Options, checked, checked_date, paths_in
 from elastic_cp.client.status import OnStatus
 from elastic_cp.client.tables import as_paths
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError
@@ -21,10 +22,9 @@ from elastic_cp.protocol.core.datasets import PREFIX, Change, Changed, DatasetRe
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.tensor.calendar import date_of
 from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.stored.erasures import digests
 
-MOST_ERASED = 20_000
-"""At a time, since their digests are part of the job's record."""
-_OF_FITS = {"since", "until", "closed"}
+_OF_FITS = {"since", "until"}
 
 
 class DatasetFacts(DatasetState, frozen=True, kw_only=True):
@@ -89,6 +89,22 @@ class Dataset:
         change = Change(dataset=self.name, before=checked_date("--before", before))
         self._record()
         return self._change(change, stall_timeout, on_status)
+
+    def erase(
+        self,
+        labels: Mapping[str, Location | Iterable[object]],
+        *,
+        stall_timeout: float = STALL_TIMEOUT_S,
+        on_status: OnStatus | None = None,
+    ) -> Changed:
+        """Removes the rows of these labels for good. Each column has a file of them, or the labels."""
+        lists, record = labels_to_erase(labels), self._record()
+        erases = tuple(
+            (name, digests(own, record.salt, record.options)) for name, own in lists.items() if own
+        )
+        return self._change(
+            Change(dataset=self.name, erases=erases, salt=record.salt), stall_timeout, on_status
+        )
 
     def delete(self) -> None:
         """Removes it from every node, also from those that return later. Jobs that read it go on."""

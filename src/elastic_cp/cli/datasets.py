@@ -1,0 +1,172 @@
+"""Commands about the rows that a cluster keeps."""
+
+from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+from typer import Argument, Option
+
+from elastic_cp.cli import parameters as p
+from elastic_cp.cli.output import answer, answer_json, answer_table, say
+from elastic_cp.cli.watching import change_line, showing_stalls, watching
+from elastic_cp.client.wording import size
+from elastic_cp.errors import STALL_TIMEOUT_S
+
+if TYPE_CHECKING:
+    from elastic_cp.client.api.datasets import DatasetFacts
+    from elastic_cp.protocol.core.dataset_states import DatasetState
+    from elastic_cp.protocol.core.datasets import Changed
+
+app = typer.Typer(no_args_is_help=True, help="Keep rows on a cluster, and fit them as dataset:NAME.")
+
+_Name = Annotated[str, Argument(metavar="NAME")]
+
+
+@app.command()
+@p.with_flags
+def add(
+    name: _Name,
+    inputs: p.Inputs,
+    cluster: p.ClusterPath,
+    flags: p.ReadingFlags,
+    upload: p.Upload = None,
+    stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
+    as_json: p.Json = False,
+) -> None:
+    """Store the rows of the files that are not in yet. The first add fixes the columns and the options."""
+    with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
+        changed = connected.dataset(name).add(
+            inputs, upload=upload, stall_timeout=stall_timeout, on_status=on_status, **flags.options()
+        )
+    _announce(name, changed, as_json)
+
+
+@app.command("list")
+def list_all(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
+    """List the datasets."""
+    with showing_stalls(cluster) as connected:
+        states = connected.datasets()
+    if as_json:
+        answer_json(states)
+    else:
+        answer_states(states)
+
+
+def answer_states(states: Sequence["DatasetState"]) -> None:
+    rows = [
+        (each.name, each.version, f"{each.rows:,}", size(each.copies.bytes), each.copies.fewest)
+        for each in states
+    ]
+    answer_table(("DATASET", "VERSION", "ROWS", "SIZE", "COPIES"), rows)
+
+
+@app.command()
+def show(name: _Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
+    """Show a dataset's version, columns, size and copies, and the rows of each day."""
+    with showing_stalls(cluster) as connected:
+        facts = connected.dataset(name).show()
+    if as_json:
+        answer_json(facts)
+        return
+    lines = {
+        "version": facts.version,
+        "rows": f"{facts.rows:,}",
+        "dates": " to ".join(map(str, facts.dates)),
+        "dropped before": facts.dropped_before,
+        "columns": ", ".join(facts.columns),
+        "value": facts.value,
+        "key": ", ".join(facts.key),
+        "bytes": f"{facts.bytes:,} in one copy",
+        "copies": facts.copies.fewest,
+    }
+    answer("\n".join([*(f"{what}: {fact}" for what, fact in lines.items() if fact), *_notes(facts)]))
+    if facts.rows_by_day:
+        answer("")
+        answer_table(("DAY", "ROWS"), [(day, f"{rows:,}") for day, rows in facts.rows_by_day.items()])
+
+
+def _notes(facts: "DatasetFacts") -> Iterator[str]:
+    if facts.copies.out_of_reach:
+        yield f"note: no running node has {facts.copies.out_of_reach:,} of its {facts.copies.files:,} files"
+    if facts.moving:
+        yield f"note: {facts.moving:,} of its files are on their way to other machines"
+    if facts.keeps_files:
+        yield "note: no file is removed until `elastic-cp dataset keep-files --undo`"
+    if facts.restored_in is not None:
+        yield (
+            f"note: it was restored from a backup at version {facts.restored_in}. "
+            "Erasures made after that backup are undone, so repeat them"
+        )
+    if facts.erasure:
+        awaited = [*(f"job {job}" for job in facts.erasure.jobs), *facts.erasure.machines]
+        yield f"erasure: pending{' on ' if awaited else ''}{', '.join(awaited)}"
+    elif facts.erased_in:
+        yield "erasure: complete"
+    if facts.jobs_before_erasure:
+        jobs = " ".join(facts.jobs_before_erasure)
+        yield f"note: these jobs may still hold an erased label, until `elastic-cp delete JOB`: {jobs}"
+    if facts.erased_in:
+        yield (
+            f"note: results of versions before {facts.erased_in}, and of plain files, may still hold "
+            "an erased label. `elastic-cp erase RESULT_DIR... --labels MODE=FILE` finds and removes it"
+        )
+
+
+@app.command()
+def drop(
+    name: _Name,
+    cluster: p.ClusterPath,
+    before: Annotated[str, Option(metavar="YYYY-MM-DD", help="The first date to keep.")],
+    stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
+    as_json: p.Json = False,
+) -> None:
+    """Remove the earlier days. No later add brings them back."""
+    with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
+        changed = connected.dataset(name).drop(before, stall_timeout=stall_timeout, on_status=on_status)
+    _announce(name, changed, as_json)
+
+
+@app.command()
+def erase(
+    name: _Name,
+    cluster: p.ClusterPath,
+    labels: p.Labels,
+    stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
+    as_json: p.Json = False,
+) -> None:
+    """Remove riders' rows for good. No later add brings them back."""
+    with showing_stalls(cluster) as connected:
+        dataset, lists = connected.dataset(name), p.files_by_mode("--labels", labels)
+        with watching(cluster, fits=False) as on_status:
+            changed = dataset.erase(lists, stall_timeout=stall_timeout, on_status=on_status)
+        _announce(name, changed, as_json)
+        if not changed.erased:
+            say("note: no row had any of these labels, so check their spelling")
+        for note in _notes(dataset.show()):
+            say(note)
+
+
+@app.command()
+def delete(name: _Name, cluster: p.ClusterPath) -> None:
+    """Remove a dataset from every node, also from nodes that return later."""
+    with showing_stalls(cluster) as connected:
+        connected.dataset(name).delete()
+    answer(f"dataset {name}: deleted")
+
+
+@app.command()
+def keep_files(
+    cluster: p.ClusterPath, undo: Annotated[bool, Option("--undo", help="Let them move again.")] = False
+) -> None:
+    """Keep every dataset's files where they are, while running machines are backed up."""
+    with showing_stalls(cluster) as connected:
+        connected.keep_dataset_files(undo=undo)
+    answer("the datasets' files may move again" if undo else "the datasets' files stay where they are")
+
+
+def _announce(name: str, changed: "Changed", as_json: bool) -> None:
+    if as_json:
+        answer_json(changed)
+    else:
+        answer(change_line(name, msgspec.structs.asdict(changed)))
