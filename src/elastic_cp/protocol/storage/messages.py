@@ -105,3 +105,30 @@ class ListFolders(Request[dict[str, list[str]]], frozen=True):
 
 class TakeStock(Request[dict[str, int]], frozen=True):
     """Answered with a checksum, for each job, of the names of the node's readable files."""
+
+
+class ListAll(Request[dict[str, list[str]]], frozen=True):
+    """Answered as `ListFolders`, for every folder of a dataset, and with the files that are on their way."""
+
+    dataset: str
+    """Its id."""
+
+
+class Remove(Request[None], frozen=True):
+    """Files or folders that the ledger will never name again."""
+
+    incarnation: str
+    names: tuple[str, ...]
+
+
+class MarkSpares(Request[str], frozen=True):
+    """Answered with a mark that these copies bear until a `Copy` relies on them, or the next marking."""
+
+    names: tuple[str, ...]
+
+
+class DropSpares(Request[None], frozen=True):
+    """Removes those of these copies that still bear the mark."""
+
+    mark: str
+    names: tuple[str, ...]
