@@ -38,10 +38,7 @@ async def delete_dataset(control: Control, name: str) -> None:
 
 async def keep_files(control: Control, *, undo: bool = False) -> None:
     """Until it is undone, no dataset's file leaves a disk, so machines can be backed up one after another."""
-    for record in await control.registry.datasets():
-        await control.registry.update_dataset(
-            record.name, lambda old: replace(old, keeps_files=not undo) if old.keeps_files == undo else old
-        )
+    await control.registry.update_datasets(lambda old: replace(old, keeps_files=not undo))
 
 
 async def _from_the_ledger(control: Control, records: list[DatasetRecord]) -> list[DatasetState]:

@@ -17,10 +17,10 @@ LISTING_TIMEOUT_S = 30.0
 
 
 async def forget(control: Control, name: str, *, lose_input: bool = False, lose_files: bool = False) -> None:
-    """Refuses if a job that is kept has listed or saved files there that no running machine has."""
-    if not lose_files and (jobs := await _with_last_copies_on(control, name)):
+    """Refuses if a kept job or a dataset has input or saved files there that no running machine has."""
+    if not lose_files and (owners := await _with_last_copies_on(control, name)):
         raise InputError(
-            f"{name} has files of job {some(jobs)} of which no running node has a copy. Start it, or another "
+            f"{name} has files of {owners} of which no running node has a copy. Start it, or another "
             "machine that has them, and wait until all nodes are up; or add --lose-files to do without them"
         )
     if not lose_input and (lost := await _only_on(control, name)):
@@ -58,18 +58,25 @@ def _without_stamps_of(machine: str, record: FolderRecord) -> FolderRecord:
     return replace(record, findings=findings)
 
 
-async def _with_last_copies_on(control: Control, name: str) -> list[str]:
+async def _with_last_copies_on(control: Control, name: str) -> str:
     """Blocks and the models of a search are not counted, since a job makes them again."""
     members, alive = (await control.registry.roster()).members.values(), await control.alive()
     leaving = {each.id for each in members if name in (each.id, each.machine)}
     if any(each.id in leaving for each in alive):
-        return []
+        return ""
     jobs: dict[str, str] = {}
     for record in (await control.registry.readable_jobs())[0].values():
         needed = replace(record, searches={}, layout=record.layout and replace(record.layout, blocks=None))
         jobs |= {path: record.id for path, file in needed.files().items() if leaving & {*file.holders}}
-    found = await Inventory.for_files(control.network, alive, jobs, LISTING_TIMEOUT_S)
-    return sorted({job for path, job in jobs.items() if not found.of(path)})
+    datasets: dict[str, str] = {}
+    for each in (await control.registry.readable_datasets())[0].values():
+        datasets |= {path: each.name for path, file in each.files().items() if leaving & {*file.holders}}
+    found = await Inventory.for_files(control.network, alive, jobs | datasets, LISTING_TIMEOUT_S)
+    return " and ".join(
+        f"{kind} {some(lacking)}"
+        for kind, owners in (("dataset", datasets), ("job", jobs))
+        if (lacking := sorted({owner for path, owner in owners.items() if not found.of(path)}))
+    )
 
 
 async def _only_on(control: Control, name: str) -> dict[str, str]:

@@ -1,6 +1,7 @@
 """What only the leader knows cheaply: which jobs have not ended, and which the ledger has lost."""
 
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core.datasets import ID_PREFIX
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.jobs.messages import GetOverview, Nudge
@@ -12,10 +13,11 @@ async def unended_jobs(control: Control) -> tuple[list[JobRecord], list[str]]:
         return [record for record in await control.jobs() if not record.ended], []
     records = await every(map(control.registry.job, overview.unended))
     notes = [
-        f"nodes hold files of job {job}, which this ledger does not know. If a machine was started on "
-        "another cluster's data directory, stop it. Only if the ledger has gone back, and the job is not "
+        f"nodes hold files of {kind} {job}, which this ledger does not know. If a machine was started on "
+        f"another cluster's data directory, stop it. Only if the ledger has gone back, and the {kind} is not "
         f"wanted, `elastic-cp delete {job}` removes them"
         for job in overview.strays
+        for kind in ["dataset" if job.startswith(ID_PREFIX) else "job"]
     ]
     return [record for record in records if record and not record.ended], [*notes, *overview.troubles]
 

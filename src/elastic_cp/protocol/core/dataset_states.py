@@ -72,7 +72,7 @@ def pending(
     """Of the latest erasure or deletion."""
     if not record.is_purging:
         return None
-    version, running = max(record.erased_in, record.deleted_in), {node.id for node in alive}
+    version, running = record.to_purge, {node.id for node in alive}
     if record.purged_in < version:
         machines = {node.machine for node in known if node.id not in running}
     else:

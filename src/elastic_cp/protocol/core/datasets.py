@@ -12,6 +12,7 @@ Rules:
 
 import re
 import secrets
+from collections.abc import Mapping
 from datetime import date
 
 import msgspec
@@ -172,9 +173,19 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         return f"{self.id}/{self.claim:010d}{self.claim_token}"
 
     @property
+    def ended_claims(self) -> int:
+        """Those up to this one have ended."""
+        return self.claim - (self.claimed_by is not None)
+
+    @property
+    def to_purge(self) -> int:
+        """The version that the latest erasure or deletion made."""
+        return max(self.erased_in, self.deleted_in)
+
+    @property
     def is_purging(self) -> bool:
         """Whether a disk may still have what was erased or deleted."""
-        return self.purged_in < max(self.erased_in, self.deleted_in) or bool(self.unpurged)
+        return self.purged_in < self.to_purge or bool(self.unpurged)
 
     def claimed(self, epoch: Epoch) -> "DatasetRecord":
         return replace(self, claim=self.claim + 1, claim_token=f"-{secrets.token_hex(4)}", claimed_by=epoch)
@@ -192,6 +203,32 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         version, kept = self.version + 1, {each.name for each in new.current_files()}
         gone = (Retired(each, version) for each in self.current_files() if each.name not in kept)
         return replace(new, version=version, retired=(*self.retired, *gone), claimed_by=None)
+
+    def with_holders(self, mended: Mapping[str, Stored]) -> "DatasetRecord":
+        """The same object if none of its files' holders change."""
+
+        def fresh(file: Named) -> Named:
+            return Named(file.name, mended[file.name]) if file.name in mended else file
+
+        def fresh_tiles(each: TileFile) -> TileFile:
+            if each.file.name not in mended and each.cancelled is None:
+                return each
+            return replace(each, file=fresh(each.file), cancelled=each.cancelled and fresh(each.cancelled))
+
+        if not mended:
+            return self
+        new = replace(
+            self,
+            tile_files=tuple(map(fresh_tiles, self.tile_files)),
+            notes=self.notes and fresh(self.notes),
+            retired=tuple(Retired(fresh(each.file), each.since) for each in self.retired),
+        )
+        return self if new == self else new
+
+    def restored(self) -> "DatasetRecord":
+        """After the ledger has gone back to this record."""
+        is_noted = self.restored_in == self.version and not self.keeps_files
+        return self if is_noted else replace(self, restored_in=self.version, keeps_files=False)
 
     def emptied(self) -> "DatasetRecord":
         """What is left of a deleted dataset."""

@@ -63,9 +63,9 @@ def decode(entry: Entry, kind: type[T]) -> T:
     return msgspec.msgpack.decode(zlib.decompress(entry.value[1:]), type=kind)
 
 
-def _record_or_complaint(entry: Entry) -> JobRecord | str:
+def _record_or_complaint(entry: Entry, kind: type[T]) -> T | str:
     try:
-        return decode(entry, JobRecord)
+        return decode(entry, kind)
     except _UNREADABLE as error:
         return str(error)
 
@@ -114,8 +114,8 @@ class Registry:
         self._ledger = ledger
         self._written: dict[str, tuple[int, Any]] = {}
         """By key, the revision and the value of the latest few writes. The next one then needs no read."""
-        self._jobs: dict[str, tuple[int, JobRecord | str]] = {}
-        """By key, with their revisions, as they were when all were last read."""
+        self._scanned: dict[str, dict[str, tuple[int, Any]]] = {}
+        """By prefix and key, the records with their revisions, as they were when all were last read."""
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
         self._may_write = False
@@ -145,29 +145,9 @@ class Registry:
         return list(records.values())
 
     async def readable_jobs(self) -> tuple[dict[str, JobRecord], dict[str, str]]:
-        """By id and in that order; and why the others cannot be decoded. Only what has changed is fetched."""
-        known, entries = self._jobs, dict[str, Entry | None]()
-        if known:
-            revisions = await self._retry(lambda: self._ledger.revisions("jobs/"))
-            known = {key: each for key, each in known.items() if each[0] == revisions.get(key)}
-            changed = [key for key in revisions if key not in known]
-            for at in range(0, len(changed), READS_AT_ONCE):
-                keys = changed[at : at + READS_AT_ONCE]
-                found = await every(self._retry(functools.partial(self._ledger.read, key)) for key in keys)
-                entries |= zip(keys, found, strict=True)
-        else:
-            entries |= await self._retry(lambda: self._ledger.scan("jobs/"))
-        known = dict(known)
-        for key, entry in entries.items():
-            if entry:
-                known[key] = entry.revision, _record_or_complaint(entry)
-                await asyncio.sleep(0)  # A leader must go on answering heartbeats.
-        self._jobs = known
-        records = [each for _, each in known.values() if isinstance(each, JobRecord)]
+        """By id and in that order; and why the others cannot be decoded."""
+        records, unreadable = await self._read_all("jobs/", JobRecord)
         records.sort(key=lambda record: (record.turn, record.submitted_at, record.id))
-        unreadable = {
-            key.removeprefix("jobs/"): why for key, (_, why) in known.items() if isinstance(why, str)
-        }
         return {record.id: record for record in records}, unreadable
 
     async def create_job(self, record: JobRecord) -> JobRecord:
@@ -208,8 +188,19 @@ class Registry:
         return await self._read(f"datasets/{name}", DatasetRecord)
 
     async def datasets(self) -> list[DatasetRecord]:
-        entries = await self._retry(lambda: self._ledger.scan("datasets/"))
-        return [decode(entries[key], DatasetRecord) for key in sorted(entries)]
+        records, unreadable = await self.readable_datasets()
+        for name, why in unreadable.items():
+            raise ElasticError(f"the record of dataset {name} cannot be read: {why}")
+        return list(records.values())
+
+    async def readable_datasets(self) -> tuple[dict[str, DatasetRecord], dict[str, str]]:
+        """By name and in that order; and why the others cannot be decoded."""
+        records, unreadable = await self._read_all("datasets/", DatasetRecord)
+        return {each.name: each for each in sorted(records, key=lambda each: each.name)}, unreadable
+
+    async def update_datasets(self, change: Callable[[DatasetRecord], DatasetRecord]) -> None:
+        for name in (await self.readable_datasets())[0]:
+            await self.update_dataset(name, change)
 
     async def update_dataset(
         self, name: str, change: Callable[[DatasetRecord], DatasetRecord]
@@ -303,6 +294,30 @@ class Registry:
     async def _read(self, key: str, kind: type[T]) -> T | None:
         entry = await self._retry(lambda: self._ledger.read(key))
         return decode(entry, kind) if entry else None
+
+    async def _read_all(self, prefix: str, kind: type[T]) -> tuple[list[T], dict[str, str]]:
+        """Only what has changed is fetched."""
+        known, entries = self._scanned.get(prefix), dict[str, Entry | None]()
+        if known is not None:
+            revisions = await self._retry(lambda: self._ledger.revisions(prefix))
+            known = {key: each for key, each in known.items() if each[0] == revisions.get(key)}
+            changed = [key for key in revisions if key not in known]
+            for at in range(0, len(changed), READS_AT_ONCE):
+                keys = changed[at : at + READS_AT_ONCE]
+                found = await every(self._retry(functools.partial(self._ledger.read, key)) for key in keys)
+                entries |= zip(keys, found, strict=True)
+        else:
+            known = {}
+            entries |= await self._retry(lambda: self._ledger.scan(prefix))
+        for key, entry in entries.items():
+            if entry:
+                known[key] = entry.revision, _record_or_complaint(entry, kind)
+                await asyncio.sleep(0)  # A leader must go on answering heartbeats.
+        self._scanned[prefix] = known
+        unreadable = {
+            key.removeprefix(prefix): why for key, (_, why) in known.items() if isinstance(why, str)
+        }
+        return [each for _, each in known.values() if isinstance(each, kind)], unreadable
 
     async def _swap(self, key: str, kind: type[T], change: Callable[[T | None], T]) -> T:
         async def write(revision: int, new: T) -> T | None:

@@ -1,4 +1,4 @@
-"""What the leader knows of the jobs' records, and so of the files that nodes must keep.
+"""What the leader knows of the records of jobs and datasets, and so of the files that nodes must keep.
 
 A ledger can go back, by a restore or by `resume --lose-history`. What the catalog remembers is then wrong,
 and its leader must end. Going back takes an outage, so after each one the catalog tells no node what to
@@ -9,13 +9,15 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable
+from typing import Any
 
 from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.datasets import ID_PREFIX, DatasetRecord
 from elastic_cp.protocol.core.ports import Epoch, Refused
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, RENEW_HOLD_S, SUCCEEDED, Hold, JobRecord
-from elastic_cp.protocol.core.registry import Registry, follows
+from elastic_cp.protocol.core.registry import RecordT, Registry, follows
 from elastic_cp.protocol.core.rollback import Rollback
-from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
+from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.messages import Retention, Sweep
@@ -56,6 +58,12 @@ class Catalog:
         self.records: dict[str, JobRecord] = {}
         self.unreadable: dict[str, str] = {}
         """Why, by job. These are left as they are, with their files."""
+        self.datasets: dict[str, DatasetRecord] = {}
+        self.unreadable_datasets: dict[str, str] = {}
+        """These two by name."""
+        self.on_new: Callable[[str, int], None] = lambda *_: None
+        """Is given the id of each new job or dataset, and a generation in which it had no files."""
+        self.dataset_may_have_changed = Signal()
         self.is_whole = False
         """Whether the ledger has been scanned."""
         self.went_back: asyncio.Future[str] = asyncio.get_running_loop().create_future()
@@ -76,7 +84,7 @@ class Catalog:
         self._heard_at = self._outage_until = now()
         self._renewable_since = -math.inf
         """By the members' clock, the end of the last outage in which clients may have missed a renewal."""
-        self._scan_began_at = -math.inf
+        self._scan_began_at, self._scan_began_in = -math.inf, -1
         """Of the last that ended."""
 
     def name(self) -> str:
@@ -109,7 +117,9 @@ class Catalog:
 
     def strays(self) -> list[str]:
         """Their files are never deleted unasked: a later log or backup may yet bring the jobs back."""
-        return sorted(self._asked_about - self.records.keys() - self.unreadable.keys())
+        known = {*self.records, *self.unreadable, *(each.id for each in self.datasets.values())}
+        strays = sorted(self._asked_about - known)
+        return [each for each in strays if not (self.unreadable_datasets and each.startswith(ID_PREFIX))]
 
     def expired_holds(self, job: str) -> list[tuple[str, Hold]]:
         seen = self._holds_seen.get(job, {})
@@ -125,6 +135,10 @@ class Catalog:
         known = self.records.get(record.id)
         if known is not None and known.serial >= record.serial:
             return False
+        if known is None and self.is_whole:
+            self.on_new(record.id, self._members.generation)
+        if known and known.spec and known.spec.change and record.ended > known.ended:
+            self.dataset_may_have_changed.notify()
         kept, self.records[record.id] = retention(record), record
         self._written_at[record.id] = self._members.clock
         seen = self._holds_seen.get(record.id, {})
@@ -136,6 +150,19 @@ class Catalog:
             self._serial += 1
         self.changed.notify()
         return True
+
+    async def update_dataset(
+        self, name: str, change: Callable[[DatasetRecord], DatasetRecord]
+    ) -> DatasetRecord:
+        self._learn_dataset(record := await self._registry.update_dataset(name, change))
+        return record
+
+    def _learn_dataset(self, record: DatasetRecord) -> None:
+        if (known := self.datasets.get(record.name)) is None and self.is_whole:
+            self.on_new(record.id, self._scan_began_in)
+        if known is None or known.serial <= record.serial:
+            self.datasets[record.name] = record
+            self.changed.notify()
 
     async def await_change(self, request: m.AwaitChange) -> bool:
         def has_changed() -> bool:
@@ -152,25 +179,35 @@ class Catalog:
         async with self._scanning:
             if self._scan_began_at > since:
                 return
-            began, before = now(), dict(self.records)
-            (found, self.unreadable), rollback = await both(
-                self._registry.readable_jobs(), self._registry.rollback()
+            began, before, datasets_before = now(), dict(self.records), dict(self.datasets)
+            registry, generation = self._registry, self._members.generation
+            read: list[Any] = await every(
+                [registry.readable_jobs(), registry.rollback(), registry.readable_datasets()]
             )
-            for job, known in before.items():
-                if job not in self.unreadable and not (job in found and follows(found[job], known)):
-                    await self._end_leader(f"a write to job {job}")
+            (found, self.unreadable), rollback, (datasets, self.unreadable_datasets) = read
+            await self._compare("job", before, found, self.unreadable)
+            await self._compare("dataset", datasets_before, datasets, self.unreadable_datasets)
             if rollback.lost and self.is_whole and not self.rollback.lost:  # Another node has noticed it.
                 await self._end_leader(rollback.lost)
             if self.rollback.lost and not rollback.lost:
                 self.sweep_again()
             self.rollback = rollback
+            for dataset in datasets.values():
+                self._learn_dataset(dataset)
             for record in found.values():
                 try:
                     self._tell(record)
                 except Exception as error:
                     self.unreadable[record.id] = ascii(error)
-            self.is_whole, self._scan_began_at = True, began
+            self.is_whole, self._scan_began_at, self._scan_began_in = True, began, generation
             self.changed.notify()
+
+    async def _compare(
+        self, kind: str, before: dict[str, RecordT], found: dict[str, RecordT], unreadable: dict[str, str]
+    ) -> None:
+        for name, known in before.items():
+            if name not in unreadable and not (name in found and follows(found[name], known)):
+                await self._end_leader(f"a write to {kind} {name}")
 
     async def _end_leader(self, lost: str) -> None:
         """Never returns."""

@@ -11,13 +11,14 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import now
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs.view import Cluster, some
 from elastic_cp.protocol.jobs.catalog import Catalog
-from elastic_cp.protocol.storage.inventory import Inventory, is_whole
+from elastic_cp.protocol.storage.inventory import is_whole
 
 LOOKING = "the leader is looking at the jobs"
 
@@ -47,6 +48,9 @@ class Drains:
         """The `drain_serial` before the ledger was last read."""
         self._earlier: set[str] = set()
         """The jobs that it then held. A later one puts no file on a drained node."""
+        self._earlier_datasets: set[str] = set()
+        self._changing: set[str] = set()
+        """By name: those that it held or that those jobs make, and those that the jobs may still change."""
         self._inputs: dict[tuple[str, int], dict[frozenset[str], str]] = {}
         """By job and run: each set of machines that alone has some input files, with one of those."""
         self._counts: dict[str, tuple[Closed, dict[str, set[frozenset[Member]]]]] = {}
@@ -67,26 +71,31 @@ class Drains:
         if (serial := self._members.drain_serial) != self._looked_at:
             await self._catalog.scan()
             self._earlier = set(self._catalog.records)
-            self._looked_at = serial
+            # Its datasets may have been read before its jobs, so none is taken for settled yet.
+            changes = (each.spec.change for each in self._catalog.records.values() if each.spec)
+            self._changing = {*self._catalog.datasets, *(each.dataset for each in changes if each)}
+            self._earlier_datasets, self._looked_at = self._changing, serial
+        if self._changing and (changing := self._may_be_changed()) != self._changing:
+            await self._catalog.scan()
+            self._changing = changing | self._may_be_changed()
         reading = {(r.id, r.run): r for r in self._catalog.records.values() if _may_read_input(r)}
         self._inputs = {key: places for key, places in self._inputs.items() if key in reading}
         for key, record in reading.items():
             if key not in self._inputs and (inputs := await self._cluster.registry.inputs(record)):
                 self._inputs[key] = {machines: paths[-1] for machines, paths in inputs.by_holders().items()}
 
-    def closed_to(self, record: JobRecord) -> Closed:
+    def closed_to(self, record: JobRecord | DatasetRecord) -> Closed:
         serial = self._members.drain_serial
         if not self._members.roster.drained or serial != self._looked_at or self._may_write_anywhere(record):
             return Closed(serial, frozenset())
         return Closed(serial, frozenset(node.id for node in self._drained()) - {*self._nodes_of(record.id)})
 
     def note_copies(
-        self, job: str, closed: Closed, names: Iterable[str], found: Inventory, asked: list[Member]
+        self, job: str, closed: Closed, groups: set[frozenset[Member]], listed: list[Member]
     ) -> None:
-        """`closed` is as it was before the job's files were named, and the nodes asked."""
+        """`closed` is as it was before the job's or dataset's files were named, and the nodes asked."""
         if closed.nodes:
-            groups = {frozenset(found.of(name)) for name in names}
-            answered = {node.id for node in asked if node not in found.silent and not node.lacks_disk}
+            answered = {node.id for node in listed if not node.lacks_disk}
             held = {node: set() if node in answered else groups for node in closed.nodes}
             for group in groups:
                 for node in closed.nodes.intersection(member.id for member in group):
@@ -101,20 +110,29 @@ class Drains:
             return {node.machine: (LOOKING,) for node in drained}
         usable = set(self._members.usable())
         copies, others = placement.copy_count(list(usable)), {node.machine for node in usable}
-        jobs: dict[str, dict[str, list[str]]] = {node.machine: defaultdict(list) for node in drained}
+        jobs: dict[str, dict[tuple[str, str], list[str]]] = {
+            node.machine: defaultdict(list) for node in drained
+        }
         nodes_of, topology = functools.cache(self._nodes_of), Topology(usable)
         for node in drained:
             for name, (until, lent) in self._loans.items():
                 if node.id in lent and now() < until:
-                    jobs[node.machine]["is still using it"].append(name)
+                    jobs[node.machine]["job", "is still using it"].append(name)
             for record in self._catalog.records.values():
                 reason = self._use_by(record, node, nodes_of(record.id), others) or self._files_on(
                     record, node, usable, copies, topology
                 )
                 if reason:
-                    jobs[node.machine][reason].append(record.id)
+                    jobs[node.machine]["job", reason].append(record.id)
+            for name in self._changing:
+                jobs[node.machine]["dataset", "may have files on it"].append(name)
+            for name, dataset in self._catalog.datasets.items():
+                if reason := self._files_on(dataset, node, usable, copies, topology):
+                    jobs[node.machine]["dataset", reason].append(name)
         return {
-            machine: tuple(f"job {some(sorted({*ids}))} {reason}" for reason, ids in reasons.items())
+            machine: tuple(
+                f"{kind} {some(sorted({*ids}))} {reason}" for (kind, reason), ids in reasons.items()
+            )
             for machine, reasons in jobs.items()
         }
 
@@ -135,7 +153,12 @@ class Drains:
         return next((f"has yet to load {path} from it" for path in needed), None)
 
     def _files_on(
-        self, record: JobRecord, node: Member, usable: set[Member], copies: int, topology: Topology
+        self,
+        record: JobRecord | DatasetRecord,
+        node: Member,
+        usable: set[Member],
+        copies: int,
+        topology: Topology,
     ) -> str | None:
         closed, held = self._counts.get(record.id, (None, {}))
         if closed and closed.drain_serial == self._looked_at and node.id in held:
@@ -144,14 +167,26 @@ class Drains:
             reason = f"has files on it that are not yet on {copies} other machines"
             if all(len({each.machine for each in group & usable}) >= copies for group in held[node.id]):
                 reason = "has files on it whose other copies share a zone, or are close in the order of names"
-        elif record.id in self._earlier:
+        elif record.id in self._earlier or (
+            isinstance(record, DatasetRecord) and record.name in self._earlier_datasets
+        ):
             reason = "may have files on it"
         else:
             return None
-        return None if record.deleted else reason
+        return None if isinstance(record, JobRecord) and record.deleted else reason
 
-    def _may_write_anywhere(self, record: JobRecord) -> bool:
+    def _may_be_changed(self) -> set[str]:
+        """By one of the earlier jobs. Its commit may land after its end, for as long as its claim stands."""
+        records = (self._catalog.records[job] for job in self._earlier)
+        changes = (each.spec.change for each in records if each.spec and not each.ended)
+        claims = ((name, each.claimed_by) for name, each in self._catalog.datasets.items())
+        claimed = {name for name, epoch in claims if epoch and epoch.job in self._earlier}
+        return claimed | {each.dataset for each in changes if each}
+
+    def _may_write_anywhere(self, record: JobRecord | DatasetRecord) -> bool:
         """By a client that chose its nodes before the drain, or in an epoch of an earlier leader."""
+        if isinstance(record, DatasetRecord):
+            return record.name in self._changing
         if record.ended:
             return False
         return record.id in self._earlier if record.uploading else 0 < record.term < self._cluster.term

@@ -4,7 +4,7 @@ The next leader would meet the same record, so the whole cluster would stand sti
 """
 
 import logging
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -28,3 +28,27 @@ class Duties:
             return None
         self.troubles.pop(duty, None)
         return outcome
+
+
+class Rota:
+    """When one duty is next due for each job or dataset: on a new occasion, or when its last turn said."""
+
+    def __init__(self, duties: Duties, clock: Callable[[], float], again_s: float) -> None:
+        """A turn that fails is tried again after `again_s`."""
+        self._duties, self._clock, self._again_s = duties, clock, again_s
+        self._under_way: set[str] = set()
+        self._last: dict[str, tuple[object, float]] = {}
+
+    def is_due(self, key: str, occasion: object) -> bool:
+        last, due_at = self._last.get(key, (None, 0.0))
+        return key not in self._under_way and (last != occasion or self._clock() >= due_at)
+
+    def make_due(self, key: str) -> None:
+        self._last.pop(key, None)
+
+    async def turn(self, key: str, occasion: object, duty: str, work: Callable[[], Awaitable[float]]) -> None:
+        """The work returns when it is due without a new occasion."""
+        self._under_way.add(key)
+        wait_s = await self._duties.turn(duty, work())
+        self._under_way.discard(key)
+        self._last[key] = occasion, self._clock() + (self._again_s if wait_s is None else wait_s)

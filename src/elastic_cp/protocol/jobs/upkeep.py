@@ -1,13 +1,20 @@
-"""The leader's care for every job's stored files: replacing and spreading copies, and looking for damage.
+"""The leader's care for jobs' and datasets' files: replacing and spreading copies, and looking for damage.
 
 Ended jobs pile up for years. So the audit asks each node one question for all of them, and looks closer only
 at those for which the answers have changed.
 """
 
 import asyncio
+import functools
 import math
 from collections import Counter
+from collections.abc import Awaitable, Callable
+from typing import TypeAlias
 
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core.dataset_states import Copies
+from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.forwarding import Downward
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
@@ -19,7 +26,7 @@ from elastic_cp.protocol.epochs.view import Cluster
 from elastic_cp.protocol.jobs import scrubbing
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.drains import Drains
-from elastic_cp.protocol.jobs.duties import Duties
+from elastic_cp.protocol.jobs.duties import Duties, Rota
 from elastic_cp.protocol.nodes.root import Root
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.inventory import Inventory
@@ -33,6 +40,14 @@ AUDIT_EVERY_S = 120.0
 """Copies also go missing with no change of nodes: a third one fails, or a damaged one is deleted."""
 STOCK_TIMEOUT_S = 30.0
 SCRUB_EVERY_S = 12 * 3600.0
+MEAN_SCRUB_BYTES_PER_S = 2e6
+"""For each node. A dataset that would need more is scrubbed more rarely."""
+
+Kept: TypeAlias = JobRecord | DatasetRecord
+
+
+def title(record: Kept) -> str:
+    return f"job {record.id}" if isinstance(record, JobRecord) else f"dataset {record.name}"
 
 
 class Upkeep:
@@ -41,14 +56,17 @@ class Upkeep:
     ) -> None:
         self._cluster, self._members, self._catalog, self._root = cluster, cluster.members, catalog, root
         self._drains, self._duties = drains, duties
-        self._repairing: set[str] = set()
-        self._repaired: dict[str, tuple[object, float]] = {}
-        """By job: the occasion of its last repair, and when the next is due even without a new one."""
+        self.repairs = Rota(duties, lambda: cluster.members.clock, REPAIR_AGAIN_S)
+        self._scrubs = Rota(duties, lambda: cluster.members.clock, AUDIT_EVERY_S)
+        self.on_count: list[Callable[[DatasetRecord, Inventory], Awaitable[None]]] = []
+        """Those who are told what each repair of a dataset has left."""
+        self._copies: dict[str, tuple[tuple[int, int], Copies]] = {}
+        """By dataset, with the version and the generation of the membership."""
         self._whole_in: dict[str, int] = {}
         self._sound: dict[tuple[str, int], set[tuple[str, Member]]] = {}
         """By job and generation of the membership: the copies that its repairs have read or written."""
         self.short_of_copies: set[str] = set()
-        """Jobs whose last repair could not make every copy."""
+        """Jobs whose last repair could not make every copy. Here and below, datasets count as jobs."""
         self.being_copied: set[str] = set()
         """Jobs whose last count found too few copies, and whose repair has yet to end."""
         self.out_of_reach: set[str] = set()
@@ -72,46 +90,62 @@ class Upkeep:
                     await self._duties.turn("the audit", self._take_stock(audit))
                     self._audit = audit
                 self._sound = {key: each for key, each in self._sound.items() if key[1] == members.generation}
-                records = self._catalog.records
-                for job in sorted(records, key=lambda job: records[job].ended):
-                    if members.settled() and job not in self._repairing and self._is_due(records[job]):
-                        await asyncio.wait([scope.spawn(self._take_turn(job))], timeout=TURN_S)
+                for record in map(self._latest, self.kept()):
+                    if members.settled() and self.repairs.is_due(
+                        record.id, occasion := self._occasion(record)
+                    ):
+                        work = functools.partial(self._repair, record)
+                        turn = self.repairs.turn(record.id, occasion, f"the repair of {title(record)}", work)
+                        await asyncio.wait([scope.spawn(turn)], timeout=TURN_S)
         finally:
             scope.close()
 
-    async def scrub(self) -> None:
-        cluster, members = self._cluster, self._members
-        tried_at: dict[str, float] = {}
-        while True:
-            await asyncio.sleep(REPAIR_AFTER_S)
-            for job in list(self._catalog.records):
-                record = self._catalog.records[job]
-                # A date in the future comes from a wrong clock, and must not put the scrub off until then.
-                age_s = abs(cluster.host.wall_clock() - (record.scrubbed_at or record.submitted_at))
-                is_back = any(
-                    node in members.nodes and members.nodes[node].alive for node in record.unscrubbed
-                )
-                has_rested = members.clock - tried_at.get(job, -math.inf) >= min(AUDIT_EVERY_S, SCRUB_EVERY_S)
-                if (
-                    (age_s >= SCRUB_EVERY_S or is_back)
-                    and has_rested
-                    and members.settled()
-                    and record.files()
-                ):
-                    work = scrubbing.scrub(cluster, self._down(), record, only_late=age_s < SCRUB_EVERY_S)
-                    await self._duties.turn(f"the scrub of job {job}", work)
-                    if self._catalog.records[job] is record:  # It got nowhere.
-                        tried_at[job] = members.clock
-                    else:
-                        self._repaired.pop(job, None)
+    async def scrub(self, kind: type[Kept]) -> None:
+        """Those of this kind that are due, one after another."""
+        members, scrubs = self._members, self._scrubs
 
-    def note_new_job(self, job: str) -> None:
-        self._whole_in.setdefault(job, self._members.generation)
+        async def read(record: Kept, only_late: bool) -> float:
+            await scrubbing.scrub(self._cluster, self._catalog, self.down(), record, only_late=only_late)
+            if self._latest(record).serial == record.serial:  # It got nowhere.
+                return min(AUDIT_EVERY_S, SCRUB_EVERY_S)
+            self.repairs.make_due(record.id)
+            return 0.0
+
+        for record in (self._latest(each) for each in self.kept() if isinstance(each, kind)):
+            is_old = self._needs_scrub(record)
+            is_back = any(node in members.nodes and members.nodes[node].alive for node in record.unscrubbed)
+            if (
+                (is_old or is_back)
+                and scrubs.is_due(record.id, None)
+                and members.settled()
+                and record.files()
+            ):
+                work = functools.partial(read, record, not is_old)
+                await scrubs.turn(record.id, None, f"the scrub of {title(record)}", work)
+
+    def kept(self) -> list[Kept]:
+        """The most pressing first. A dataset may be the only copy of its rows."""
+        jobs = [each for each in self._catalog.records.values() if not each.deleted]
+        running, ended = [each for each in jobs if not each.ended], [each for each in jobs if each.ended]
+        return [*running, *self._catalog.datasets.values(), *ended]
+
+    def copies(self, record: DatasetRecord) -> Copies:
+        """As they were last counted, unless the version or the nodes have changed since."""
+        occasion = record.version, self._members.generation
+        if record.id not in self._copies or self._copies[record.id][0] != occasion:
+            self._copies[record.id] = occasion, Copies.recorded(record, self._members.alive())
+        return self._copies[record.id][1]
+
+    def stock(self, record: Kept) -> object:
+        """Changes within an audit of any change to its files on a live node."""
+        return self._stock[record.id], self._blind_audit
+
+    def note_new(self, job: str, generation: int) -> None:
+        self._whole_in.setdefault(job, generation)
 
     def whole_in(self) -> float:
         """The latest generation of the membership in which every job's files have had all their copies."""
-        jobs = (job for job, record in self._catalog.records.items() if not record.deleted)
-        return min((self._whole_in.get(job, -1) for job in jobs), default=math.inf)
+        return min((self._whole_in.get(each.id, -1) for each in self.kept()), default=math.inf)
 
     def note_loss(self) -> None:
         """Called before the membership changes."""
@@ -119,9 +153,8 @@ class Upkeep:
 
     def may_lack_copies(self) -> bool:
         """Whether the last count of some job found too few, or was made before a node was lost."""
-        records = self._catalog.records
-        is_short = any(not records[job].deleted for job in self.short_of_copies | self.being_copied)
-        return is_short or self.whole_in() < self._lost_in
+        short = self.short_of_copies | self.being_copied
+        return any(each.id in short for each in self.kept()) or self.whole_in() < self._lost_in
 
     def uploads_in_the_way(self) -> list[str]:
         """Jobs that keep a node catching up, since their files cannot be counted before all are sent."""
@@ -132,11 +165,11 @@ class Upkeep:
         uploading = (job for job, each in self._catalog.records.items() if each.uploading and not each.ended)
         return sorted(job for job in uploading if self._whole_in.get(job, -1) < latest)
 
-    def _down(self) -> Downward:
+    def down(self) -> Downward:
         return Downward(self._cluster.forwarder, self._root.tree)
 
     async def _take_stock(self, audit: int) -> None:
-        down, members, stock = self._down(), self._members, Counter[str]()
+        down, members, stock = self.down(), self._members, Counter[str]()
 
         async def add(node: Member) -> None:
             answer = await members.while_alive(node, ask(down, node.address, TakeStock(), STOCK_TIMEOUT_S))
@@ -147,78 +180,118 @@ class Upkeep:
         await every(map(add, members.alive()))
         self._stock = stock
 
-    def _occasion(self, record: JobRecord) -> object:
-        rests = record.ended and not record.holds
-        audit = (self._stock[record.id], self._blind_audit) if rests else self._audit
-        return self._members.generation, audit, record.ended, record.uploading, self._drains.closed_to(record)
+    def _latest(self, record: Kept) -> Kept:
+        catalog = self._catalog
+        return catalog.records[record.id] if isinstance(record, JobRecord) else catalog.datasets[record.name]
 
-    def _is_due(self, record: JobRecord) -> bool:
-        occasion, due_at = self._repaired.get(record.id, (None, 0.0))
-        return not record.deleted and (occasion != self._occasion(record) or self._members.clock >= due_at)
+    def _needs_scrub(self, record: Kept) -> bool:
+        """A date in the future comes from a wrong clock, and must not put the scrub off until then."""
+        time = self._cluster.host.wall_clock()
+        if isinstance(record, JobRecord):
+            return abs(time - (record.scrubbed_at or record.submitted_at)) >= SCRUB_EVERY_S
+        if (age_s := abs(time - (record.scrubbed_at or time))) < SCRUB_EVERY_S:
+            return False
+        copies = self.copies(record)
+        return age_s * MEAN_SCRUB_BYTES_PER_S * len(self._members.nodes) >= copies.bytes * copies.fewest
 
-    async def _take_turn(self, job: str) -> None:
-        record = self._catalog.records[job]
-        occasion, files = self._occasion(record), record.files()
-        self._repairing.add(job)
-        wait_s = await self._duties.turn(f"the repair of job {job}", self._repair_job(record, files))
-        self._repairing.discard(job)
-        self._repaired[job] = occasion, self._members.clock + (REPAIR_AGAIN_S if wait_s is None else wait_s)
+    def _occasion(self, record: Kept) -> object:
+        if isinstance(record, DatasetRecord):
+            own: object = self.stock(record), record.version, len(record.retired)
+        else:
+            rests = record.ended and not record.holds
+            own = self.stock(record) if rests else self._audit, record.ended, record.uploading
+        return self._members.generation, own, self._drains.closed_to(record)
 
-    async def _repair_job(self, record: JobRecord, files: dict[str, Stored]) -> float:
+    async def _repair(self, record: Kept) -> float:
         """Returns when to look again without a new occasion. It stops when one of its nodes is lost."""
-        members, closed, down = self._members, self._drains.closed_to(record), self._down()
-        generation = members.generation
+        members, closed, down = self._members, self._drains.closed_to(record), self.down()
+        generation, alive, usable = members.generation, members.alive(), members.usable()
+        if isinstance(
+            record, DatasetRecord
+        ):  # A change may have been committed before this generation began.
+            await self._catalog.scan()
+        record = self._latest(record)
+        files, is_running = record.files(), isinstance(record, JobRecord) and not record.ended
         if not files:
-            if record.ended or not record.uploading:  # Until then only the client knows of its files.
+            # Until its upload has ended, only the client knows of a job's files.
+            if not (is_running and isinstance(record, JobRecord) and record.uploading):
                 self._whole_in[record.id] = generation
             for jobs in (self.short_of_copies, self.being_copied, self.out_of_reach):
                 jobs.discard(record.id)
-            self._drains.note_copies(record.id, closed, (), Inventory({}), [])
-            return math.inf if record.ended else 0.0
-        alive, usable = members.alive(), members.usable()
+            self._drains.note_copies(record.id, closed, set(), [])
+            return 0.0 if is_running else math.inf
         topology = Topology(usable)
         sound = {copy for copy in self._sound.pop((record.id, generation), ()) if copy[0] in files}
 
-        async def mend() -> tuple[Inventory, bool]:
+        async def count() -> Inventory:
             found = await Inventory.for_files(down, alive, files, members.patience_s)
-            if any(map(found.of, inventory.tally(files, found, usable, topology)[1])):
-                self.being_copied.add(record.id)
-            has_copied = await inventory.replace_copies(
-                down, files, found, usable, members.known(), topology, sound
-            )
-            if not (await inventory.prove(down, files, found, usable, sound) or has_copied):
-                return found, False
-            return await Inventory.for_files(down, alive, files, members.patience_s), True
+            if isinstance(record, DatasetRecord):
+                counts = ((each.stored.size, len(found.of(each.name))) for each in record.current_files())
+                self._copies[record.id] = (record.version, generation), Copies.of(counts)
+            return found
+
+        async def mend() -> tuple[Inventory, bool]:
+            found, has_tried = await count(), False
+            for part in inventory.in_parts(files):
+                if any(map(found.of, inventory.wanting(part, found, usable, topology))):
+                    self.being_copied.add(record.id)
+                has_tried |= await inventory.replace_copies(
+                    down, part, found, usable, members.known(), topology, sound
+                )
+                await asyncio.sleep(0)
+            for part in inventory.in_parts(files):
+                has_tried |= await inventory.prove(down, part, found, usable, sound)
+                await asyncio.sleep(0)
+            return await count() if has_tried else found, has_tried
 
         def has_lost_one() -> bool:
             return not (all(map(members.is_alive, alive)) and set(usable) <= set(members.usable()))
 
-        if (outcome := await first(mend(), members.changed.until(has_lost_one))) is None:
+        def is_outdated() -> bool:
+            """A dataset's repair is long, and a machine that returns makes most of it needless."""
+            return has_lost_one() or (isinstance(record, DatasetRecord) and members.generation != generation)
+
+        if (outcome := await first(mend(), members.changed.until(is_outdated))) is None:
             return 0.0
         found, has_tried = outcome
-        unproven = set(inventory.unproven(files, found, usable, sound))
-        mended, wanting = inventory.tally(files, found, usable, topology)
+        tally = await inventory.Tally.of(files, found, usable, topology, sound)
         if sound:
             self._sound[record.id, generation] = sound
-
-        def change(old: JobRecord) -> JobRecord:
-            return inventory.with_holders(old, mended).pruned(self._catalog.expired_holds(old.id))
-
-        if change(known := self._catalog.records[record.id]) is not known:
-            self._cluster.learn(await self._cluster.registry.update_job(record.id, change))
-        self._drains.note_copies(record.id, closed, files, found.without(unproven), alive)
-        kept = self._catalog.records[record.id].files() if wanting else {}
+        await self._write_holders(record, tally.mended)
+        answered = [node for node in alive if node not in found.silent]
+        self._drains.note_copies(record.id, closed, tally.groups, answered)
+        kept = self._latest(record).files() if tally.wanting else {}
+        wanting = [name for name in tally.wanting if name in kept]
         self.being_copied.discard(record.id)
-        if record.ended and not found.silent and any(name in kept and not found.of(name) for name in wanting):
+        if not is_running and not found.silent and not all(map(found.of, wanting)):
             self.out_of_reach.add(record.id)
         else:
             self.out_of_reach.discard(record.id)
-        if any(name in kept and (found.of(name) or found.silent) for name in wanting):
+        if any(found.of(name) or found.silent for name in wanting):
             self.short_of_copies.add(record.id)
         else:
             self._whole_in[record.id] = generation
             self.short_of_copies.discard(record.id)
-        if unproven or (wanting and (has_tried or found.silent)):
+        if isinstance(record, DatasetRecord) and members.generation == generation:
+            for tell in self.on_count:
+                await tell(record, found)
+        if tally.has_unproven or (tally.wanting and (has_tried or found.silent)):
             return REPAIR_AGAIN_S
         # If a new copy is lost again, the nodes' answers are the same as before it was made.
         return AUDIT_EVERY_S if has_tried else math.inf
+
+    async def _write_holders(self, record: Kept, mended: dict[str, Stored]) -> None:
+        cluster, catalog = self._cluster, self._catalog
+
+        def of_job(old: JobRecord) -> JobRecord:
+            return inventory.with_holders(old, mended).pruned(catalog.expired_holds(old.id))
+
+        def of_dataset(old: DatasetRecord) -> DatasetRecord:
+            new = old.with_holders(mended)
+            return new if new.scrubbed_at else replace(new, scrubbed_at=cluster.host.wall_clock())
+
+        if isinstance(record, DatasetRecord):
+            if mended or not record.scrubbed_at:
+                await catalog.update_dataset(record.name, of_dataset)
+        elif of_job(known := catalog.records[record.id]) is not known:
+            cluster.learn(await cluster.registry.update_job(record.id, of_job))

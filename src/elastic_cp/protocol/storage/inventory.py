@@ -4,10 +4,13 @@ The holders in the ledger say where a file was made durable. What a node has now
 every read checks the checksum, so an old or empty disk can only look like a missing copy.
 """
 
+import asyncio
 import dataclasses
+import functools
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -20,8 +23,11 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.storage.messages import Copy, ListFolders, Located
 
+T = TypeVar("T")
+
 MOST_TARGETS = 64
 """That one repair tries for a file."""
+FILES_AT_A_TIME = 2000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -83,10 +89,6 @@ class Inventory:
         last = tuple(member.address for member in self.of(name) if not self.is_usable(member))
         return Located(name, file.checksum, tuple(member.address for member in self.of(name)), last)
 
-    def without(self, copies: Collection[tuple[str, Member]]) -> "Inventory":
-        holders = {name: [m for m in each if (name, m) not in copies] for name, each in self.holders.items()}
-        return dataclasses.replace(self, holders=holders)
-
     def adds_to(self, earlier: "Inventory") -> bool:
         return any(not set(holders) <= set(earlier.of(name)) for name, holders in self.holders.items())
 
@@ -111,8 +113,8 @@ async def repair(
     inventory = await Inventory.for_files(caller, alive, files, timeout_s)
     if await replace_copies(caller, files, inventory, usable, known, topology):
         inventory = await Inventory.for_files(caller, alive, files, timeout_s)
-    mended, wanting = tally(files, inventory, usable, topology)
-    return mended, not wanting
+    mended, lacking = tally(files, inventory, usable, topology)
+    return mended, not lacking
 
 
 async def replace_copies(
@@ -132,7 +134,7 @@ async def replace_copies(
     sound = set() if sound is None else sound
     inventory = dataclasses.replace(inventory, is_usable=set(usable).__contains__)
     if not usable or not (
-        wanting := [name for name in _wanting(files, inventory, usable, topology) if inventory.of(name)]
+        lacking := [name for name in wanting(files, inventory, usable, topology) if inventory.of(name)]
     ):
         return False
     keepers, copies = placement.keepers(usable, known, topology), placement.copy_count(usable)
@@ -141,8 +143,8 @@ async def replace_copies(
         kept = list(filter(inventory.is_usable, inventory.of(name)))
         start, source = turn % len(usable), inventory.source(name, files[name])
         nearby = keepers[kept[0].id] if kept else []
-        targets = _targets(kept, [*nearby, *usable[start:], *usable[:start]], copies, topology)
-        for target in itertools.islice(targets, MOST_TARGETS):
+        nodes = targets(kept, [*nearby, *usable[start:], *usable[:start]], copies, topology)
+        for target in itertools.islice(nodes, MOST_TARGETS):
             if await _copy(caller, target, source, sound):
                 kept.append(target)
         # The next loss may be near, so the older copies must prove sound, or be replaced.
@@ -152,13 +154,11 @@ async def replace_copies(
         )
         await every(_copy(caller, holder, source, sound) for holder in older)
 
-    await every(itertools.starmap(mend, enumerate(wanting)))
+    await every(itertools.starmap(mend, enumerate(lacking)))
     return True
 
 
-def _targets(
-    kept: list[Member], nodes: Sequence[Member], copies: int, topology: Topology
-) -> Iterator[Member]:
+def targets(kept: list[Member], nodes: Sequence[Member], copies: int, topology: Topology) -> Iterator[Member]:
     """Where to try a copy next, while the caller adds to `kept`. A copy close by is better than none."""
     tried = set()
     for must_spread in (True, False):
@@ -214,23 +214,63 @@ def tally(
     files: Mapping[str, Stored], inventory: Inventory, usable: Sequence[Member], topology: Topology
 ) -> tuple[dict[str, Stored], list[str]]:
     """The files with their holders, and those that want copies. These keep their absent holders too."""
-    wanting = _wanting(files, inventory, usable, topology)
+    lacking = wanting(files, inventory, usable, topology)
     holders = {name: [member.id for member in inventory.of(name)] for name in files}
-    for name in wanting:
+    for name in lacking:
         holders[name] += files[name].holders
     mended = {
         name: replace(file, holders=tuple(dict.fromkeys(holders[name]))) for name, file in files.items()
     }
-    return mended, wanting
+    return mended, lacking
 
 
-def _wanting(
+@dataclasses.dataclass
+class Tally:
+    """What a repair has left."""
+
+    mended: dict[str, Stored]
+    """The files whose holders are not the recorded ones."""
+    wanting: list[str]
+    groups: set[frozenset[Member]]
+    """The holders of each file, but for those whose copies are unproven."""
+    has_unproven: bool = False
+
+    @classmethod
+    async def of(
+        cls,
+        files: Mapping[str, Stored],
+        inventory: Inventory,
+        usable: Sequence[Member],
+        topology: Topology,
+        sound: Collection[tuple[str, Member]],
+    ) -> "Tally":
+        whole = cls({}, [], set())
+        for part in in_parts(files):
+            doubted = set(unproven(part, inventory, usable, sound))
+            mended, lacking = tally(part, inventory, usable, topology)
+            whole.mended |= {n: file for n, file in mended.items() if {*file.holders} != {*part[n].holders}}
+            whole.wanting += lacking
+            whole.groups |= {
+                frozenset(m for m in inventory.of(n) if not doubted or (n, m) not in doubted) for n in part
+            }
+            whole.has_unproven |= bool(doubted)
+            await asyncio.sleep(0)
+        return whole
+
+
+def wanting(
     names: Iterable[str], inventory: Inventory, usable: Sequence[Member], topology: Topology
 ) -> list[str]:
     copies, counted = placement.copy_count(usable), set(usable)
-    return [
-        name for name in names if not is_whole(counted.intersection(inventory.of(name)), copies, topology)
-    ]
+    are_enough = functools.cache(lambda *holders: is_whole(counted.intersection(holders), copies, topology))
+    return [name for name in names if not are_enough(*inventory.of(name))]
+
+
+def in_parts(files: Mapping[str, T]) -> Iterator[dict[str, T]]:
+    """A leader must go on answering heartbeats, so it looks at a large dataset a part at a time."""
+    items = iter(files.items())
+    while part := dict(itertools.islice(items, FILES_AT_A_TIME)):
+        yield part
 
 
 def folders_of(names: Iterable[str]) -> list[str]:

@@ -1,0 +1,153 @@
+"""The leader takes off every disk what a dataset no longer keeps.
+
+Rules:
+- The record lets a retired file go only if the dataset was read before the jobs' pins.
+- A node is told to remove a file only if it was listed before the record was read, the record does not name
+  it, and its claim has ended. No later record names such a file, so a late order does no harm.
+- The files of a claim that the record has not reached are from before the ledger went back. They stay until
+  later claims pass them, since a newer log may yet name them, or until something is erased.
+"""
+
+import asyncio
+import functools
+import math
+from collections.abc import Container, Iterator, Mapping
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core.dataset_states import pinning
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.tasks import Scope, every
+from elastic_cp.protocol.jobs.catalog import Catalog
+from elastic_cp.protocol.jobs.duties import Duties, Rota
+from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, STOCK_TIMEOUT_S, TURN_S, Upkeep
+from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.protocol.storage.inventory import folders_of
+from elastic_cp.protocol.storage.messages import ListAll, Remove
+
+AGAIN_S = 30.0
+REMOVE_TIMEOUT_S = 120.0
+RESTORED = "restored"
+"""The folder that a restore leaves in each dataset's. See docs/backup.md."""
+
+
+class Purging:
+    def __init__(self, members: Membership, catalog: Catalog, upkeep: Upkeep, duties: Duties) -> None:
+        self._members, self._catalog, self._upkeep = members, catalog, upkeep
+        self._rota = Rota(duties, lambda: members.clock, AGAIN_S)
+
+    async def purge(self, scope: Scope) -> None:
+        """A turn that takes long goes on within `scope`."""
+        catalog = self._catalog
+        for name in () if catalog.rollback.lost else list(catalog.datasets):
+            occasion = self._occasion(catalog.datasets[name])
+            if self._members.settled() and self._rota.is_due(name, occasion):
+                work = functools.partial(self._purge, name)
+                turn = self._rota.turn(name, occasion, f"the sweep of dataset {name}", work)
+                await asyncio.wait([scope.spawn(turn)], timeout=TURN_S)
+
+    def _occasion(self, record: DatasetRecord) -> object:
+        own = self._oldest_read(record), self._ended_claims(record), record.keeps_files
+        return self._members.generation, self._upkeep.stock(record), own
+
+    def _oldest_read(self, record: DatasetRecord) -> int:
+        """The version before which no job reads any. One whose record cannot be decoded may read all."""
+        readers = pinning(record.name, record.version, self._catalog.records.values())
+        versions = (job.pin.version for job in readers if job.pin and not job.ended)
+        return 0 if self._catalog.unreadable else min(versions, default=record.version)
+
+    def _ended_claims(self, record: DatasetRecord) -> int:
+        """With one whose epoch is over."""
+        if (epoch := record.claimed_by) is None or epoch.job in self._catalog.unreadable:
+            return record.ended_claims
+        job = self._catalog.records.get(epoch.job)
+        return record.claim if job is None or job.ended or job.epoch > epoch.number else record.ended_claims
+
+    async def _purge(self, name: str) -> float:
+        """Returns when to look again without a new occasion."""
+        await self._let_go(name)
+        listed, littered = await self._sweep(name)
+        if has_removed := bool(littered):
+            listed, littered = await self._sweep(name)
+        if self._catalog.datasets[name].keeps_files:
+            return math.inf
+        if littered or len(listed) < len(self._members.alive()):
+            return AGAIN_S
+        # If a late copy of a removed file arrives, the audit finds the same as before.
+        return AUDIT_EVERY_S if has_removed else math.inf
+
+    async def _let_go(self, name: str) -> None:
+        """Ends the claim of an epoch that is over, and gives up the retired files that no job needs."""
+        record = self._catalog.datasets[name]
+        await self._catalog.scan()
+        oldest, ended = self._oldest_read(record), self._ended_claims(record)
+
+        def change(new: DatasetRecord) -> DatasetRecord:
+            if new.ended_claims < ended:
+                new = replace(new, claimed_by=None)
+            if any(each.since <= oldest for each in new.retired):
+                new = replace(new, retired=tuple(each for each in new.retired if each.since > oldest))
+            if new.purged_in < new.to_purge <= oldest:
+                new = replace(new, purged_in=new.to_purge, unpurged=tuple(sorted(self._members.nodes)))
+            return new
+
+        if change(known := self._catalog.datasets[name]) is not known:
+            await self._catalog.update_dataset(name, change)
+
+    async def _sweep(self, name: str) -> tuple[set[str], set[str]]:
+        """Returns the nodes that have listed their disks, and those of them that had something to remove."""
+        members, catalog, down = self._members, self._catalog, self._upkeep.down()
+        before, alive = catalog.datasets[name], members.alive()
+        answers = await every(
+            members.while_alive(node, ask(down, node.address, ListAll(before.id), STOCK_TIMEOUT_S))
+            for node in alive
+        )
+        listings = {
+            node: each
+            for node, each in zip(alive, answers, strict=True)
+            if each is not None and not node.lacks_disk
+        }
+        await catalog.scan()
+        if any(f"{before.id}/{RESTORED}" in each for each in listings.values()):
+            await catalog.update_dataset(name, DatasetRecord.restored)
+        record = catalog.datasets[name]
+        files, litter = record.files(), dict[Member, tuple[str, ...]]()
+        folders = set(folders_of(files))
+        for node, listing in listings.items():
+            if names := tuple(_litter(record, files, folders, listing)):
+                litter[node] = names
+            await asyncio.sleep(0)
+        if not record.keeps_files:
+            await every(
+                members.while_alive(
+                    node, ask(down, node.address, Remove(node.incarnation, names), REMOVE_TIMEOUT_S)
+                )
+                for node, names in litter.items()
+            )
+        listed, littered = {node.id for node in listings}, {node.id for node in litter}
+
+        def note_purged(old: DatasetRecord) -> DatasetRecord:
+            left = tuple(sorted(({*old.unpurged} - listed | littered) & members.nodes.keys()))
+            is_news = old.unpurged and old.purged_in == before.purged_in and left != old.unpurged
+            return replace(old, unpurged=left) if is_news else old
+
+        if note_purged(record) is not record:
+            await catalog.update_dataset(name, note_purged)
+        return listed, littered
+
+
+def _litter(
+    record: DatasetRecord, files: Container[str], folders: Container[str], listing: Mapping[str, list[str]]
+) -> Iterator[str]:
+    for path, names in listing.items():
+        number = path.rpartition("/")[2].partition("-")[0]
+        is_open = record.claimed_by is not None and path == record.claim_folder
+        is_ahead = number.isdecimal() and int(number) > record.claim
+        if is_open or (is_ahead and not record.is_purging):
+            continue
+        if path in folders:
+            yield from (file for name in names if (file := f"{path}/{name}") not in files)
+        else:
+            yield path
