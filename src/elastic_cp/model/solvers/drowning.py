@@ -133,7 +133,8 @@ def is_drowned(problem: Problem, block: Block, margins: Sequence[Array]) -> bool
     if any(_is_drowned_by_label(problem, block, margins, mode) for mode in shared):
         return True
     median = np.median(own[own > 0])
-    if _is_drowned_by_several_modes(block, own > max(own.sum() / MOST_HUBS, MOST_HUBS * median)):
+    giants = own > max(own.sum() / MOST_HUBS, MOST_HUBS * median)
+    if _is_drowned_by_several_modes(block, giants, min(rest_beside_hubs(margins[mode]) for mode in shared)):
         return True
     if median * np.count_nonzero(own) >= DWARFED * own.sum():
         return False
@@ -151,8 +152,11 @@ def _is_drowned_by_label(problem: Problem, block: Block, margins: Sequence[Array
     return bool(light.any()) and not _is_noise(block, margins, total, mode, light)
 
 
-def _is_drowned_by_several_modes(block: Block, giants: Array) -> bool:
-    """Whether these slices and the hubs leave next to no counts, and those are more than noise."""
+def _is_drowned_by_several_modes(block: Block, giants: Array, alone: float) -> bool:
+    """Whether these slices and the hubs leave next to no counts, and those are more than noise.
+
+    `alone` is the least that one mode's hubs leave.
+    """
     if giants.any():
         others = selected(block, np.repeat(~giants, np.diff(block.starts)))
         left = others.values.sum(dtype=np.float64) / block.values.sum(dtype=np.float64)
@@ -162,7 +166,7 @@ def _is_drowned_by_several_modes(block: Block, giants: Array) -> bool:
         return False  # So few counts would be a handful of entries.
     hubs = hubs_of(others)
     modes = len({hub.mode for hub in hubs}) + bool(giants.any())
-    if modes < 2 or left * _rest(hubs) >= 2 * modes * LEAST_REST:
+    if modes < 2 or left * _rest(hubs) >= min(2 * modes * LEAST_REST, alone / LEAST_GAP):
         return False
     rest = selected(others, beside(hubs, others.indices))
     margins = margins_of(rest)
