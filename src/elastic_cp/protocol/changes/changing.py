@@ -10,6 +10,7 @@ from elastic_cp.protocol.changes import adding, claims, writing
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes import notes as notes_of
 from elastic_cp.protocol.changes.notes import Added, Notes
+from elastic_cp.protocol.changes.spellings import refuse_new_spellings
 from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.records import Inputs, JobRecord
@@ -149,6 +150,7 @@ class Changing:
             erased=erased,
             rows=new.rows,
         )
+        await refuse_new_spellings(view, dataset, new)
         waiting = AwaitCopies((dataset.claim_folder,))
         await every(ask(view.down, node.address, waiting, SPARE_COPIES_S) for node in view.workers)
         await claims.commit(view, dataset, new, changed)

@@ -1,5 +1,6 @@
 """Whether the tensor that was loaded can be fitted, and with which epsilon."""
 
+from collections.abc import AsyncIterator, Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.tensor.dictionary import Dictionary
+from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.numerals import PairSearch
 from elastic_cp.tensor.source import Schema, Seen
 
@@ -31,17 +33,27 @@ async def admitted(view: View, problem: Problem, schema: Schema, dictionaries: F
 
 
 async def refuse_two_spellings(view: View, schema: Schema, seen: Seen, dictionaries: Folder) -> None:
-    """Fetches the labels, a shard at a time, only if what the readers saw allows two for one number."""
+    async def labels() -> AsyncIterator[tuple[int, Labels]]:
+        for shard in range(len(dictionaries.files)):
+            for own in (await _fetch(view, dictionaries, shard)).labels.items():
+                yield own
+
+    await refuse_pairs_among(view, schema, seen, labels)
+
+
+async def refuse_pairs_among(
+    view: View, schema: Schema, seen: Seen, fetch: Callable[[], AsyncIterator[tuple[int, Labels]]]
+) -> None:
+    """Fetches the modes' labels, in parts, only if what the readers saw allows two for one number."""
     searches = {
         index: search
         for index, mode in enumerate(schema.modes)
         if (search := PairSearch(mode, seen)).is_needed
     }
     for step in (PairSearch.collect, PairSearch.refuse) if searches else ():
-        for shard in range(len(dictionaries.files)):
-            for mode, labels in (await _fetch(view, dictionaries, shard)).labels.items():
-                if mode in searches:
-                    await view.cluster.host.threads.compute(partial(step, searches[mode], labels))
+        async for mode, labels in fetch():
+            if mode in searches:
+                await view.cluster.host.threads.compute(partial(step, searches[mode], labels))
 
 
 async def _fetch(view: View, dictionaries: Folder, shard: int) -> Dictionary:
