@@ -101,6 +101,9 @@ class Window:
                     tables[index] = (
                         own if is_kept is None else np.where(is_kept[own], own, np.uint32(LEFT_OUT))
                     )
+        self._sifting = [
+            [at for at, own in tables.items() if (own == LEFT_OUT).any()] for tables in self._codes
+        ]
 
     def tile(self, file: int, cut: Cut, fields: Sequence[int | None]) -> Tile | None:
         """`fields` has the column of each field of the body, as `fields_for` gives them."""
@@ -137,10 +140,13 @@ class Window:
             is_kept &= np.repeat(
                 self._wanted(question.stored.modes[question.dataset.long_mode].name, cut.labels), cut.lengths
             )
+        sifting = self._sifting[file]
+        places = dict.fromkeys(sifting, _NO_FIELD) | {
+            own: at for at, own in enumerate(fields) if own in cut.packed
+        }
         sources = [
-            (*packed, address(codes.get(column)), fields.index(column) if column in fields else _NO_FIELD)
-            for column, packed in cut.packed.items()
-            if column in fields or column in question.sifted
+            (*cut.packed[column], address(codes.get(column)), field, column in sifting)
+            for column, field in places.items()
         ]
         call(
             "stored_records",

@@ -23,17 +23,23 @@ VECTORISED Status stored_unpack(const Packed *packed, const int64_t *rows, int64
     return OK;
 }
 
-VECTORISED Status stored_pack(const uint64_t *numbers, int64_t count, uint64_t least, int64_t bits,
-                              uint8_t *restrict out) {
-    uint64_t word = 0, used = 0;
-    for (int64_t i = 0; i < count; i++) {
-        word |= (numbers[i] - least) << used;
-        memcpy(out, &word, 8);
-        used += bits;
-        out += used / 8;
-        word = used == 64 ? 0 : word >> (used & -8);
-        used %= 8;
+/* Appends `together` numbers at a time, from `first` on, as far as `count` allows. Returns where it stopped. */
+INLINE int64_t append(const uint64_t *numbers, int64_t count, uint64_t least, int bits, int together, int64_t first,
+                      uint8_t *restrict out) {
+    uint64_t bit = first * bits, word = out[bit / 8];
+    int64_t at = first;
+    for (; at + together <= count; at += together) {
+        for (int i = 0; i < together; i++) word |= (numbers[at + i] - least) << (bit % 8 + i * bits);
+        memcpy(out + bit / 8, &word, 8);
+        word = bits == 64 ? 0 : word >> ((bit % 8 + together * bits) & -8);
+        bit += together * bits;
     }
+    return at;
+}
+
+VECTORISED Status stored_pack(const uint64_t *numbers, int64_t count, uint64_t least, int64_t bits, uint8_t *out) {
+    int64_t done = bits <= 14 ? append(numbers, count, least, bits, 4, 0, out) : 0;
+    append(numbers, count, least, bits, 1, done, out);
     return OK;
 }
 
@@ -107,7 +113,21 @@ typedef struct {
     Packed column;
     const uint32_t *codes; /* for each number its new one, or LEFT_OUT; or NULL */
     int64_t field;         /* or -1 for a column that only leaves rows out */
+    int64_t leaves_out;
 } Source;
+
+/* The usual case, in one loop: short codes that leave no row out. Returns how many rows it has taken. */
+INLINE int put_codes(const Source *source, int64_t start, int count, int shift, uint64_t *restrict words) {
+    Packed column = source->column;
+    const uint32_t *codes = source->codes + column.least;
+    uint64_t bit = (column.first + start) * column.bits, mask = low_bits(column.bits);
+    int at = 0;
+    for (; at + 4 <= count; at += 4, bit += 4 * column.bits) {
+        uint64_t four = load(column.data + bit / 8, 8) >> bit % 8;
+        for (int i = 0; i < 4; i++, four >>= column.bits) words[at + i] |= (uint64_t)codes[four & mask] << shift;
+    }
+    return at;
+}
 
 /* Makes a tile's records of those rows that `is_kept` marks and no source leaves out, and marks only them. */
 VECTORISED Status stored_records(const Source *sources, int64_t source_count, int64_t rows, const Ranges *ranges,
@@ -121,6 +141,10 @@ VECTORISED Status stored_records(const Source *sources, int64_t source_count, in
             uint64_t numbers[STRIP];
             Packed column = source->column;
             const uint32_t *codes = source->codes;
+            if (codes && !source->leaves_out && column.bits <= 14) {
+                Place place = packing.places[source->field];
+                if (put_codes(source, start, count, place.shift, words[place.word]) == count) continue;
+            }
             if (codes) {
                 for (int i = 0; i < count; i++) numbers[i] = codes[number_at(column, start + i)];
                 for (int i = 0; i < count; i++) is_kept[i] &= numbers[i] != LEFT_OUT;
