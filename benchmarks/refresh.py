@@ -1,0 +1,128 @@
+"""Times the weekly refresh on a local cluster: add a raw week, drop the oldest, fit warm, and export.
+
+    python benchmarks/refresh.py FOLDER [--refreshes 1] [--riders N] [--key] [--cold] [--nightly]
+
+The first run in a folder also adds the first weeks and fits them cold. Later runs go on from there. Raw files
+are written a week at a time, dropped from the page cache, and deleted once they are added. Every total is
+checked against the generator's count.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+from datetime import date, timedelta
+from pathlib import Path
+
+from job import COMMAND, evict, timed_fit, watched
+from one_machine import generated
+
+from elastic_cp import Cluster
+
+NAME = "taps"
+COLUMNS, MODES = "card,station,time,fare", "card,station,time:hour-of-week,fare"
+ROUGH = ["--late", 0.01, "--repeated", 0.002, "--corrected", 0.002]
+
+
+class Weekly:
+    def __init__(self, args: argparse.Namespace) -> None:
+        self._args, self._folder = args, args.folder
+        self.cluster = ["--cluster", str(args.folder / "cluster")]
+        self._counted = args.folder / "taps.json"
+        self.taps = json.loads(self._counted.read_text()) if self._counted.exists() else []
+
+    def add(self) -> float:
+        args, week = self._args, self._folder / f"week-{len(self.taps):03}"
+        options = ["--raw", "--riders", args.riders, "--week", len(self.taps), *ROUGH * args.key]
+        generated(week, *options, parts=max(1, len(os.sched_getaffinity(0)) // 4))
+        self.taps.append(sum(json.loads(path.read_text())["taps"] for path in week.glob("_totals*.json")))
+        os.sync()
+        evict(self._folder if args.cold else week)
+        days = sorted({path.stem.rpartition("-")[0] for path in week.glob("*.parquet")})
+        inputs = [week / f"{day}-*.parquet" for day in days] if args.nightly else [week]
+        options = ["--modes", COLUMNS, *["--key", "card,transaction"] * args.key]
+        seconds = sum(self._dataset("add", files, *options) for files in inputs)
+        shutil.rmtree(week)
+        self._counted.write_text(json.dumps(self.taps))
+        return seconds
+
+    def drop(self) -> float:
+        return 0.0 if self._args.keep else self._dataset("drop", "--before", self._first_day())
+
+    def fit(self, name: str, *options: object) -> dict:
+        out, since = self._folder / name, ["--since", str(self._first_day())] * self._args.keep
+        run = timed_fit(f"dataset:{NAME}", [*self.cluster, *since, *options], verify=False, keep=out)
+        total, taps = (
+            json.loads((out / "result.json").read_text())["total"],
+            sum(self.taps[-self._args.weeks :]),
+        )
+        if total != taps or not run["converged"] or run["failures"]:
+            raise SystemExit(f"total {total} of {taps}: {run}")
+        return {key: run[key] for key in ("seconds", "fit", "nnz", "exchanges", "phases")}
+
+    def show(self) -> dict:
+        return json.loads(
+            subprocess.check_output([*COMMAND, "dataset", "show", NAME, "--json", *self.cluster])
+        )
+
+    def phases_of_last_job(self) -> dict:
+        with Cluster(self.cluster[1]) as cluster:
+            record = cluster._run(cluster._control.jobs())[-1]
+        return {phase: round(spent, 2) for phase, spent in record.seconds.items()}
+
+    def _first_day(self) -> date:
+        return date.fromisoformat(self.show()["dates"][1]) - timedelta(7 * self._args.weeks - 1)
+
+    def _dataset(self, verb: str, *words: object) -> float:
+        return round(watched([*COMMAND, "dataset", verb, NAME, *words, *self.cluster], 60)[0], 2)
+
+
+def show(name: str, figures: object) -> None:
+    print(name, json.dumps(figures, separators=(",", ":")).replace('"', ""), flush=True)
+
+
+def measure(weekly: Weekly, args: argparse.Namespace) -> None:
+    if not weekly.taps:
+        show("adds", [weekly.add() for _ in range(args.weeks)])
+        show("cold", weekly.fit("last", "--modes", MODES))
+    for _ in range(args.refreshes):
+        add, phases, drop = weekly.add(), weekly.phases_of_last_job(), weekly.drop()
+        fit = weekly.fit("next", "--warm-start", args.folder / "last")
+        shutil.rmtree(args.folder / "last")
+        (args.folder / "next").rename(args.folder / "last")
+        shown = weekly.show()
+        figures = {
+            "seconds": round(add + drop + fit["seconds"], 2),
+            "add": [add, phases],
+            "drop": drop,
+            "fit": fit,
+        }
+        show("refresh", figures | {"bytes a row": round(shown["bytes"] / shown["rows"], 2)})
+    if args.beside_cold:
+        show("cold", weekly.fit("cold", "--modes", MODES))
+        shutil.rmtree(args.folder / "cold")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("folder", type=lambda text: Path(text).resolve())
+    parser.add_argument("--refreshes", type=int, default=1)
+    parser.add_argument("--riders", type=int, default=22_000_000)
+    parser.add_argument("--weeks", type=int, default=8, help="in the window")
+    parser.add_argument("--key", action="store_true", help="with late, repeated and corrected rows")
+    parser.add_argument("--cold", action="store_true", help="drop the dataset from the page cache too")
+    parser.add_argument("--nightly", action="store_true", help="add each day by itself")
+    parser.add_argument("--keep", action="store_true", help="drop no week")
+    parser.add_argument("--beside-cold", action="store_true", help="end with a cold fit of the same window")
+    args = parser.parse_args()
+    weekly = Weekly(args)
+    subprocess.run([*COMMAND, "cluster", "up", weekly.cluster[1]], check=True, capture_output=True)
+    try:
+        measure(weekly, args)
+    finally:
+        subprocess.run([*COMMAND, "cluster", "down", weekly.cluster[1]], check=True, capture_output=True)
+
+
+if __name__ == "__main__":
+    main()
