@@ -142,7 +142,7 @@ class Window:
             )
         sifting = self._sifting[file]
         places = dict.fromkeys(sifting, _NO_FIELD) | {
-            own: at for at, own in enumerate(fields) if own in cut.packed
+            own: at for at, own in enumerate(fields) if own is not None and own in cut.packed
         }
         sources = [
             (*cut.packed[column], address(codes.get(column)), field, column in sifting)
