@@ -21,7 +21,7 @@ from elastic_cp.protocol.load.post import Post
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.input.reading import Joined
-from elastic_cp.tensor.needs import Extent
+from elastic_cp.tensor.needs import Extent, split_rows
 from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.receipts import Stretch, stamp_hashes
@@ -83,7 +83,7 @@ class Shuffler:
             await self._check_upload(order.source)
         form, notes, blocks = plan.form, self._drafts.notes, request.blocks or tuple(plan.destinations)
         has_text = any(mode.kind == "text" for mode in (*form.schema.modes, *form.schema.key))
-        rows = SPLIT_ROWS * (1 if has_text else INTEGER_SPLITS)
+        rows = min(SPLIT_ROWS, split_rows(self._session.pool.budget)) * (1 if has_text else INTEGER_SPLITS)
         how = form.schema, plan.options, plan.loss
 
         def read(order: m.ReadOrder) -> Iterator[Batch]:
