@@ -10,6 +10,7 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
@@ -74,6 +75,11 @@ def local_seconds(column: pa.Array, part: str, order: DateOrder | None, options:
     """Since 1970, by the local clock."""
     seconds, zoned = _checked_seconds(decoded(column), part, order, options)
     return seconds + _offsets(seconds, ZoneInfo(options.timezone)) if zoned and options.timezone else seconds
+
+
+def written_seconds(column: pa.Array, order: DateOrder | None, options: InputOptions) -> _Seconds:
+    """Of dates or times, since 1970. They are UTC's if they carry a zone, which the second tells."""
+    return _checked_seconds(decoded(column), "date", order, replace(options, timezone="UTC"))
 
 
 def instants(column: pa.Array, order: DateOrder | None, options: InputOptions) -> np.ndarray:

@@ -124,8 +124,8 @@ INLINE void sum_repeats(Opening *opening, const Layout *layout, const uint64_t *
         }
         repeats += addends - (addends > 0);
         for (int w = 0; w < words; w++) strip[count * words + w] = keys[w];
-        values[count] = opening->binary ? 1 : sum;
-        count += sum != 0;
+        values[count] = opening->entries & BINARY ? sum != 0 : sum;
+        count += sum != 0 || opening->entries & WITH_ZEROS;
         for (int mode = 0; sum == 0 && mode < opening->modes; mode++)
             opening->has_zeros[mode][field_in(keys, layout->modes[mode])] = true;
         sum = addends = 0;
@@ -163,9 +163,9 @@ INLINE void write_cells_of(Opening *opening, const Layout *layout, const uint64_
     uint64_t needs_sums = 0, magnitude = low_bits(8 * type - (type >= FLOAT32)), cell = layout->cell_masks[0];
     for (int64_t i = 1; i < rows; i++) needs_sums |= !((keys[i * words] ^ keys[(i - 1) * words]) & cell);
     for (int64_t i = 0; !place.base && i < rows; i++) needs_sums |= !(field_in(keys + i * words, place) & magnitude);
-    if (needs_sums && place.base && !opening->binary && !layout->cell_masks[1])
+    if (needs_sums && place.base && !opening->entries && !layout->cell_masks[1])
         return sum_counts(opening, layout, keys, rows, words);
-    if (needs_sums || opening->binary) return sum_repeats(opening, layout, keys, rows, words);
+    if (needs_sums || opening->entries) return sum_repeats(opening, layout, keys, rows, words);
     for (int64_t start = 0; start < rows; start += STRIP, keys += STRIP * words) {
         int count = smaller(STRIP, rows - start);
         double values[STRIP];
