@@ -14,6 +14,7 @@ from elastic_cp.tensor import left_out
 from elastic_cp.tensor.calendar import TIME_PARTS, date_of
 from elastic_cp.tensor.input.columns import listed_dates
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
+from elastic_cp.tensor.input.unknown.declared import Unknown
 
 Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
@@ -107,6 +108,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     where: tuple[Filter, ...] = ()
     day_starts: str | None = None
     """Like `04:00`. An earlier time of day counts for the date before."""
+    unknown: Unknown | None = None
+    """Cells and times that were not observed."""
     keeps_times: bool = False
     """A column of timestamps is read as times, and not as labels, although no part of it is asked for."""
     reader_edition: int = 1
@@ -154,7 +157,9 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def may_drop_rows(self) -> bool:
-        return bool(self.drop_incomplete or self.leave_out or self.where or self.since or self.until)
+        return bool(
+            self.drop_incomplete or self.leave_out or self.where or self.since or self.until or self.unknown
+        )
 
     @property
     def day_starts_s(self) -> int:
@@ -323,6 +328,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The files were cut from one table in memory."""
     dated_by: str | None = None
     """The mode that was the first to tell a row's date, where the modes have been put in another order."""
+    keeps_zeros: bool = False
+    """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 
     def led_by(self, modes: Sequence[Mode], *, only: bool) -> "Schema":
         """For reading the same rows with these modes first. `only` is right where none is left out."""
@@ -363,9 +370,12 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """The number of a `--where`, with each of its `due` labels that some row has."""
     days: frozenset[int] = frozenset()
     """Within a named period: days that had rows before `--where` chose among them."""
+    dark_rows: int = 0
+    """Those left out because `--unknown` says that nothing was observed there."""
 
     def __or__(self, other: "Seen") -> "Seen":
-        return Seen(*(getattr(self, name) | getattr(other, name) for name in self.__struct_fields__))
+        either = Seen(*(getattr(self, name) | getattr(other, name) for name in self.__struct_fields__))
+        return msgspec.structs.replace(either, dark_rows=self.dark_rows + other.dark_rows)
 
 
 NOTHING_SEEN = Seen()
