@@ -199,7 +199,7 @@ def _create(folder: Path, nodes: int, memory: int | None = None) -> None:
     folder.chmod(0o700)
     files.make_folder(keys.folder)
     files.write_durably(keys.secret, secrets.token_bytes(KEY_BYTES))
-    file = ClusterFile(format=FORMAT, local_nodes=nodes)
+    file = ClusterFile(format=FORMAT, local_nodes=nodes, local_memory=memory)
     config = ClusterConfig(folder / LOCAL_FILE_NAME, file, keys.secret.read_bytes())
     sqlite_ledger.create(config.sqlite_path)
     file.write(config.path)
@@ -208,8 +208,8 @@ def _create(folder: Path, nodes: int, memory: int | None = None) -> None:
 def _change(folder: Path, nodes: int | None, memory: int | None) -> tuple[int, int | None]:
     config = _load(folder)
     before = config.file.local_nodes
-    nodes, memory = nodes or before, memory
-    if (nodes, memory) == (before, None):
+    nodes, memory = nodes or before, memory or config.file.local_memory
+    if (nodes, memory) == (before, config.file.local_memory):
         return nodes, memory
     if nodes < before:
         raise InputError(f"{folder} has {before} nodes, which may hold saved versions; it cannot shrink")
@@ -217,7 +217,7 @@ def _change(folder: Path, nodes: int | None, memory: int | None) -> tuple[int, i
         raise InputError(
             f"running nodes keep their share of --memory; first run: elastic-cp cluster down {folder}"
         )
-    ClusterFile(format=FORMAT, local_nodes=nodes).write(config.path)
+    ClusterFile(format=FORMAT, local_nodes=nodes, local_memory=memory).write(config.path)
     return nodes, memory
 
 

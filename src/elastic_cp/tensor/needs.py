@@ -97,6 +97,11 @@ def split_rows(budget: float) -> int:
     return int(min(max(budget / 500, LEAST_SPLIT_ROWS), ROWS_IN_FLIGHT / 2))
 
 
+def portion_rows(budget: float) -> int:
+    """The same for stored rows, which are smaller."""
+    return 4 * split_rows(budget)
+
+
 def lanes_bytes(rows: int, budget: float = math.inf) -> float:
     """With the tiles that are being made of them."""
     return min(rows * LANE_ROW_BYTES, 2.5 * min(LANE_BYTES, SHARE_FOR_LANES * budget))

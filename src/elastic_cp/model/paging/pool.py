@@ -86,7 +86,9 @@ class Page:
 class Pool:
     """Without a disk, everything stays in memory."""
 
-    def __init__(self, disk: SpillDisk | None = None, budget: float = math.inf) -> None:
+    def __init__(self, disk: SpillDisk | None = None, budget: float = math.inf, nodes: int = 1) -> None:
+        self.nodes = nodes
+        """On the host, each with the same budget."""
         self.budget = budget if disk else math.inf
         """The node's memory, in proportion to which buffers are sized."""
         self.room = math.inf
@@ -197,11 +199,9 @@ def _read(page: Page) -> Array:
 class Pools:
     """A node's pools, by job. One lasts as long as its pages or its users."""
 
-    def __init__(self, disk: SpillDisk | None = None, budget: float = math.inf, nodes: int = 1) -> None:
-        self.nodes = nodes
-        """On the host. Each has the same budget."""
-        self._disk, self._budget = disk, budget
+    def __init__(self, disk: SpillDisk, budget: float, nodes: int) -> None:
+        self._new = functools.partial(Pool, disk, budget, nodes)
         self._by_job: weakref.WeakValueDictionary[str, Pool] = weakref.WeakValueDictionary()
 
     def of(self, job: str) -> Pool:
-        return self._by_job.setdefault(job, Pool(self._disk, self._budget))
+        return self._by_job.setdefault(job, self._new())

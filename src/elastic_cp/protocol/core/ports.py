@@ -12,8 +12,10 @@ from typing import Any, ClassVar, Generic, Protocol, TypeVar
 import msgspec
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.model.paging.pool import Pools
 from elastic_cp.protocol.core.folders import Declaration
+
+if typing.TYPE_CHECKING:
+    from elastic_cp.model.paging.pool import Pools
 
 T = TypeVar("T")
 
@@ -187,5 +189,5 @@ class Host:
     """As `mounts.table` gives them."""
     speed: Callable[[float], float | None] = lambda _: None
     """Keeps a thread busy for so many seconds. Then tells the node's speed at work since it last did."""
-    pools: Pools = field(default_factory=Pools)
+    pools: "Pools | None" = None
     """Where jobs keep what may not fit in memory."""

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 from elastic_cp.model.block import Block
+from elastic_cp.model.paging.paged import is_paged
 from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Problem
 from elastic_cp.tensor import needs
@@ -15,21 +16,22 @@ ROOM_WHILE_LOADING = 0.75
 """Of what reading leaves. The rest is for the labels, which have yet to be counted."""
 
 
-def room_for_loading(pool: Pool, nodes: int, cores: int, grid: Grid, rows: int) -> float:
-    """`nodes` and `cores` are the host's."""
+def room_for_loading(pool: Pool, cores: int, grid: Grid, rows: int) -> float:
+    """`cores` are the host's."""
     if pool.budget == math.inf:
         return math.inf
-    each = rows // grid.blocks
+    each, nodes = rows // grid.blocks, pool.nodes
     reading = min(each, 2 * needs.split_rows(pool.budget)) * needs.READ_ROW_BYTES * min(1, cores / nodes)
     left = (pool.budget - needs.NODE_BYTES - reading) * nodes / _busy(nodes, grid)
     return max(ROOM_WHILE_LOADING * (left - needs.lanes_bytes(each, pool.budget)), LEAST_ROOM * pool.budget)
 
 
-def room_for_fitting(pool: Pool, nodes: int, problem: Problem, blocks: Sequence[Block]) -> float:
+def room_for_fitting(pool: Pool, problem: Problem, blocks: Sequence[Block]) -> float:
     """For the node's entries and private rows. It is infinite if they all fit."""
     if pool.budget == math.inf or not blocks:
         return math.inf
     grid = Grid(problem.grid, problem.slice_mode, threads=problem.threads)
+    nodes = pool.nodes
     busy, has = _busy(nodes, grid), int(pool.budget * nodes)
 
     def peak(own: list[needs.Memory]) -> int:
@@ -40,6 +42,12 @@ def room_for_fitting(pool: Pool, nodes: int, problem: Problem, blocks: Sequence[
         return math.inf
     left = (1 - needs.SHARE_FOR_STREAMING) * has - peak([each.least() for each in own])
     return max(left / busy, LEAST_ROOM * pool.budget)
+
+
+def room_for_fetching(pool: Pool, blocks: Sequence[Block]) -> float:
+    """Beside the node's blocks, until the fit says what it needs."""
+    plain = sum(each.indices.nbytes + each.values.nbytes for each in blocks if not is_paged(each.indices))
+    return min(pool.room, max(pool.budget / 2 - plain, LEAST_ROOM * pool.budget))
 
 
 def _busy(nodes: int, grid: Grid) -> int:

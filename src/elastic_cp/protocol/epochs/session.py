@@ -96,18 +96,17 @@ class Session:
 
     @functools.cached_property
     def pool(self) -> Pool:
-        return self.host.pools.of(self.epoch.job)
+        return self.host.pools.of(self.epoch.job) if self.host.pools else Pool()
 
     def pool_for_loading(self, grid: Grid, rows: int) -> Pool:
         """`rows` are those of all the blocks."""
-        host = self.host
-        self.pool.room = budgeting.room_for_loading(self.pool, host.pools.nodes, host.cores, grid, rows)
+        self.pool.room = budgeting.room_for_loading(self.pool, self.host.cores, grid, rows)
         return self.pool
 
     async def make_room_for(self, problem: Problem) -> None:
         """Spills as much of the blocks as the fit needs."""
         pool, blocks = self.pool, [held.block for held in self.blocks.values()]
-        room = budgeting.room_for_fitting(pool, self.host.pools.nodes, problem, blocks)
+        room = budgeting.room_for_fitting(pool, problem, blocks)
 
         def in_pages(block: Block) -> Block:
             rows = rows_a_page(pool, block.indices)

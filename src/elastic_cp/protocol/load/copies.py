@@ -52,20 +52,24 @@ async def place_blocks(view: View, layout: Layout) -> None:
 
 async def bring_back(view: View, layout: Layout) -> None:
     """Has each placed block in its node's memory: from a copy, or else from the input."""
-    wanted: dict[Member, dict[int, Located | None]] = {node: {} for node in view.members}
+    wanted: dict[Member, dict[int, tuple[Located, ...] | None]] = {node: {} for node in view.members}
     lost, on_disk = [], _holders(view)
     if (folder := layout.blocks) and view.inventory.unreadable:
         sources = (await job_inputs(view)).sources
         # Any other input may be gone for good, and then an unreadable copy is the last hope.
         if all(is_at_hand(view, source) for source in sources):
             on_disk = {
-                block: each for block, each in on_disk.items() if view.inventory.can_read(folder, block)
+                block: each
+                for block, each in on_disk.items()
+                if all(view.inventory.can_read(folder, file) for file in _files(view, folder, block))
             }
     for block, node in enumerate(view.blocks):
         if block in view.opened[node].blocks:
             wanted[node][block] = None
         elif layout.blocks and block in on_disk:
-            wanted[node][block] = view.inventory.locate(layout.blocks, block)
+            wanted[node][block] = tuple(
+                view.inventory.locate(layout.blocks, file) for file in _files(view, layout.blocks, block)
+            )
         else:
             lost.append(block)
     changing = [node for node in wanted if wanted[node] != dict.fromkeys(view.opened[node].blocks)]
@@ -127,12 +131,20 @@ def _layout(view: View) -> Layout:
     return view.writer.record.layout
 
 
+def _files(view: View, folder: Folder, block: int) -> range:
+    """Those of a block's runs of slices. Every block has as many."""
+    return range(block, len(folder.files), _layout(view).grid.blocks)
+
+
 def _holders(view: View) -> dict[int, list[Member]]:
     """By block, for those that are stored on a live node."""
     if (folder := _layout(view).blocks) is None:
         return {}
-    saved = (block for block, file in enumerate(folder.files) if file != UNSAVED)
-    return {block: holders for block in saved if (holders := view.inventory.of(folder.name(block)))}
+    of = [
+        [] if file == UNSAVED else view.inventory.of(folder.name(at)) for at, file in enumerate(folder.files)
+    ]
+    blocks = range(_layout(view).grid.blocks)
+    return {block: of[block] for block in blocks if all(of[file] for file in _files(view, folder, block))}
 
 
 async def _store(view: View, blocks: Iterable[int]) -> None:
@@ -141,34 +153,37 @@ async def _store(view: View, blocks: Iterable[int]) -> None:
     if layout.grid.in_hash_order:  # A dataset's tiles are their copies.
         return
     new_path = packing.folder_path(view.epoch, packing.LAST_STEP, "blocks")
-    folder = layout.blocks or Folder(new_path, (UNSAVED,) * layout.grid.blocks)
+    folder = layout.blocks or Folder(
+        new_path, (UNSAVED,) * layout.grid.blocks * room.files_a_block(view, layout)
+    )
     waiting = [block for block in blocks if block not in stored]
-    made: dict[int, Stored] = {}
+    made: list[dict[int, Stored]] = []
     arrived = Signal()
 
     async def save(node: Member, own: list[int]) -> None:
         for block in own:
-            made[block] = await _save_block(view, node, folder.path, block)
+            made.append(await _save_block(view, node, folder, block))
             arrived.notify()
 
     async def enter(count: int) -> None:
         while count:
             await arrived.until(lambda: made)
-            new = {block: made.pop(block) for block in list(made)}
+            new, count = {at: file for files in made for at, file in files.items()}, count - len(made)
+            made.clear()
             await view.writer.write(functools.partial(_with_copies, folder, new))
-            for block, file in new.items():
-                view.inventory.holders[folder.name(block)] = [view.by_id[holder] for holder in file.holders]
-            if count := count - len(new):
+            for at, file in new.items():
+                view.inventory.holders[folder.name(at)] = [view.by_id[holder] for holder in file.holders]
+            if count:
                 await asyncio.sleep(len(view.members) * ENTER_EVERY_S_A_NODE)
 
     await every([*itertools.starmap(save, by_node(view.blocks, waiting).items()), enter(len(waiting))])
 
 
-async def _save_block(view: View, node: Member, path: str, block: int) -> Stored:
-    attempts = itertools.count()
+async def _save_block(view: View, node: Member, folder: Folder, block: int) -> dict[int, Stored]:
+    attempts, files = itertools.count(), tuple(_files(view, folder, block))
     while True:
         try:
-            return await view.call(node, m.SaveBlock(view.epoch, path, block, next(attempts)))
+            return await view.call(node, m.SaveBlock(view.epoch, folder.path, block, next(attempts), files))
         except Refused as refusal:
             if refusal.code != "disk":
                 raise
@@ -177,7 +192,7 @@ async def _save_block(view: View, node: Member, path: str, block: int) -> Stored
 
 def _with_copies(empty: Folder, made: dict[int, Stored], record: JobRecord) -> JobRecord:
     assert record.layout is not None
-    files = (made.get(block, file) for block, file in enumerate((record.layout.blocks or empty).files))
+    files = (made.get(at, file) for at, file in enumerate((record.layout.blocks or empty).files))
     return _with_layout(record, blocks=Folder(empty.path, tuple(files)))
 
 

@@ -7,6 +7,7 @@ So any node may collect a block's twin, named `~block`, which a later epoch can 
 import functools
 
 from elastic_cp.model.losses import loss_named
+from elastic_cp.model.paging.pool import Pool
 from elastic_cp.protocol.epochs.messages import Drafted
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.notes import Notes
@@ -39,7 +40,7 @@ class Drafts:
         receipts = {block: draft.receipts.copy() for block, draft in sound.items()}
         return Drafted(self._plan.run, self._plan.form.grid, receipts)
 
-    def prepare(self, plan: m.Prepare, address: str) -> None:
+    def prepare(self, plan: m.Prepare, address: str, pool: Pool | None = None) -> None:
         """Keeps those that the plan gives to this node again, and begins its others."""
         same = self._plan is not None and (self._plan.run, self._plan.form.grid) == (plan.run, plan.form.grid)
         kept, binary = self._sound() if same else {}, loss_named(plan.loss).binary
@@ -48,7 +49,7 @@ class Drafts:
         self._plan, self.by_block, self._twins = plan, {}, {}
         for name in (name for name, destination in plan.destinations.items() if destination == address):
             block = max(name, ~name)
-            draft = kept.get(block) or Draft(BlockBuilder(plan.form, block, binary), plan.form.pieces)
+            draft = kept.get(block) or Draft(BlockBuilder(plan.form, block, binary, pool), plan.form.pieces)
             (self._twins if name < 0 else self.by_block)[block] = draft
 
     def _sound(self) -> dict[int, Draft]:

@@ -94,7 +94,9 @@ def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
     view.blocks = placement.place_blocks(grid.blocks, others if has_spares else view.workers, {}, {})
     # Only the labels that were seen are certain. The check is repeated once all are counted.
     sizes = estimate_sizes(merged, merged.rows)
-    memory = needs.block_memory(needs.average_extent(merged, sizes, rows, grid), grid, spec.settings)
+    memory = needs.block_memory(
+        needs.average_extent(merged, sizes, rows, grid, inputs.schema.key), grid, spec.settings
+    )
     room.check_room(view, [memory] * grid.blocks, sizes)
     return grid
 

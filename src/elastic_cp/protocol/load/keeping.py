@@ -1,14 +1,21 @@
 """A node's part in storing its blocks, and in bringing them back."""
 
+from collections.abc import Sequence
+from functools import partial
+
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.model.block import Block
+from elastic_cp.model.block import Block, run_of_slices
+from elastic_cp.model.paging.paged import Appender, rows_a_page
 from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.epochs.budgeting import room_for_fetching
 from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.blocks.squeezing import expand_block, squeeze_block
+from elastic_cp.tensor.labels import offsets_of
 
 
 class StoredBlock(msgspec.Struct, frozen=True):
@@ -37,16 +44,53 @@ class Keeping:
     def __init__(self, session: Session) -> None:
         self._session = session
 
-    async def save_block(self, request: m.SaveBlock) -> Stored:
-        session, held = self._session, self._session.blocks[request.block]
-        stored = await session.threads.compute(lambda: StoredBlock.of(held))
-        return await session.save(f"{request.folder}/{request.block}", stored)
+    async def save_block(self, request: m.SaveBlock) -> dict[int, Stored]:
+        session, held, saved = self._session, self._session.blocks[request.block], {}
+        for place, file in enumerate(request.files):
+            stored = await session.threads.compute(partial(_stored_run, held, place, len(request.files)))
+            saved[file] = await session.save(f"{request.folder}/{file}", stored)
+        return saved
 
     async def fetch_blocks(self, request: m.FetchBlocks) -> None:
-        session, blocks = self._session, self._session.blocks
+        blocks = self._session.blocks
         for index in blocks.keys() - request.blocks.keys():
             del blocks[index]
-        for index, file in request.blocks.items():
-            if file is not None:
-                stored = await session.store.load(file, StoredBlock)
-                blocks[index] = await session.threads.quick(stored.held)
+        for index, files in request.blocks.items():
+            if files is not None:
+                blocks[index] = await (self._fetch_runs(files) if files[1:] else self._fetch(files[0]))
+
+    async def _fetch(self, file: Located) -> HeldBlock:
+        stored = await self._session.store.load(file, StoredBlock)
+        return await self._session.threads.quick(stored.held)
+
+    async def _fetch_runs(self, files: Sequence[Located]) -> HeldBlock:
+        session, pool, first = self._session, self._session.pool, await self._fetch(files[0])
+        pool.room = room_for_fetching(pool, [held.block for held in session.blocks.values()])
+        mode, page_rows = first.block.slice_mode, rows_a_page(pool, first.block.indices)
+        indices, values = (
+            Appender(pool, like, page_rows) for like in (first.block.indices, first.block.values)
+        )
+        lengths, own_margins = [], []
+
+        def append(run: HeldBlock) -> None:
+            indices.append(run.block.indices)
+            values.append(run.block.values)
+            lengths.append(np.diff(run.block.starts))
+            own_margins.append(run.margins[mode])
+
+        await session.threads.quick(partial(append, first))
+        for file in files[1:]:
+            await session.threads.quick(partial(append, await self._fetch(file)))
+        margins = [*first.margins[:mode], np.concatenate(own_margins), *first.margins[mode + 1 :]]
+        starts = offsets_of(np.concatenate(lengths))
+        block = Block(tuple(map(len, margins)), mode, starts, indices.finish(), values.finish())
+        return HeldBlock(block, margins, first.spans)
+
+
+def _stored_run(held: HeldBlock, place: int, runs: int) -> StoredBlock:
+    """One of so many runs of slices, with about equal entries."""
+    block, margins, mode = held.block, list(held.margins), held.block.slice_mode
+    cuts = np.searchsorted(block.starts, len(block.values) * np.arange(runs) // runs).tolist()
+    first, end = [*cuts, block.sizes[mode]][place : place + 2]
+    margins[mode] = margins[mode][first:end]
+    return StoredBlock.of(HeldBlock(run_of_slices(block, first, end), margins, held.spans))

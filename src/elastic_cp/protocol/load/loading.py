@@ -39,7 +39,7 @@ async def load(view: View, inputs: Inputs) -> None:
 
     writer.enter("labels")
     unchanged = judging.require_one_state(view, inputs, judging.earlier_receipts(view, grid))
-    sharding, _ = await both(_plan_shards(view, grid), unchanged)
+    sharding, _ = await both(_plan_shards(view, grid, shuffling.rows_of(inputs)), unchanged)
 
     writer.enter("build")
     blocks, shards = by_node(view.blocks), by_node(view.owners)
@@ -173,7 +173,7 @@ def _twins(view: View, inputs: Inputs, grid: Grid) -> list[Member]:
     return [] if room.memory_shortage(view, [least] * grid.blocks, twins) else twins
 
 
-async def _plan_shards(view: View, grid: Grid) -> Sharding:
+async def _plan_shards(view: View, grid: Grid, rows: int) -> Sharding:
     counts = await view.each(view.blocks, lambda _: m.CountLabels(view.epoch))
     layer_rows = tuple(map(max, zip(*counts.values(), strict=True)))
     rank = view.spec.settings.rank
@@ -182,6 +182,7 @@ async def _plan_shards(view: View, grid: Grid) -> Sharding:
     )
     owners = view.spec.owners or placement.owner_count(view.workers, grid.blocks, shared_bytes, view.mesh)
     sharding = plan_shards(grid, layer_rows, rank, owners, bounds.most_blocks(len(view.writer.record.ranks)))
+    sharding = room.cut_for_spilling(view, grid, sharding, layer_rows, rows)
     view.place_shards(sharding)
     return sharding
 

@@ -192,14 +192,17 @@ class FetchBlocks(Request[None], frozen=True):
     """Leaves the node with exactly these blocks in memory. None stands for one that it has."""
 
     epoch: Epoch
-    blocks: dict[int, Located | None]
+    blocks: dict[int, tuple[Located, ...] | None]
+    """The files of each one's runs of slices."""
 
 
-class SaveBlock(Request[Stored], frozen=True):
+class SaveBlock(Request[dict[int, Stored]], frozen=True):
     epoch: Epoch
     folder: str
     block: int
     attempt: int
+    files: tuple[int, ...]
+    """Each takes a run of its slices."""
 
 
 class Parcel(msgspec.Struct, frozen=True, array_like=True):

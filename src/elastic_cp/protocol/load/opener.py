@@ -13,6 +13,7 @@ from elastic_cp.protocol.windows.parts import PORTION_ROWS, LocatedTiles, Parts,
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.blocks.opening import BlockOpener, Opened
+from elastic_cp.tensor.needs import portion_rows
 from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.stored.reading import Portion, steps
@@ -50,8 +51,9 @@ async def open_block(session: Session, parts: Parts, request: OpenWindow) -> tup
     files = await every(parts.open(own, columns) for own in request.files)
     window, binary = await compute(lambda: Window(question, files)), loss_named(question.loss).binary
     most_rows = sum(file.index.rows_between(*ends) for file in files)
+    pool = session.pool_for_loading(form.grid, most_rows * form.grid.blocks)
     opener = await compute(
-        lambda: BlockOpener(form, lambda field: window.lists[fields[field] or 0], most_rows, binary)
+        lambda: BlockOpener(form, lambda field: window.lists[fields[field] or 0], most_rows, binary, pool)
     )
 
     async def read(step: tuple[int, int]) -> list[Portion]:
@@ -65,7 +67,7 @@ async def open_block(session: Session, parts: Parts, request: OpenWindow) -> tup
             if tiles := [tile for file, cut in cuts if (tile := window.tile(file, cut, fields))]:
                 opener.open(tiles)
 
-    step, *later = steps(*ends, most_rows, PORTION_ROWS)
+    step, *later = steps(*ends, most_rows, min(PORTION_ROWS, portion_rows(pool.budget)))
     portions = await read(step)
     for following in later:
         _, portions = await both(compute(partial(open_buckets, step, portions)), read(following))

@@ -25,8 +25,10 @@ SQUEEZED_SHARE = 0.5
 """Of a block's bytes in memory, what its stored copy takes."""
 LEAST_TILE_SHARE = 0.4
 """Of the estimate for tiles. Sorted integers take about this much, and raw taps all of it or more."""
-SHARDS_A_BUDGET = 32
-"""A shard of private rows that may be spilled is this part of its node's memory."""
+FILES_A_BUDGET = 32
+"""Private rows and copies of blocks are cut into files of which so many would fill a node's memory."""
+WHOLE_BLOCK_SHARE = 0.25
+"""Of a node's memory. A smaller block is stored in one file."""
 BUNDLE_BYTES = 200e6
 """Of a host's memory, for each bundle of input that it reads or sends at once."""
 
@@ -86,14 +88,28 @@ def cut_for_spilling(
     by_host = _by_host(view, [needs.block_memory(extent, grid, settings)] * grid.blocks)
     if all(needs.fitting_bytes(by_host[host]) <= has for host, has in host_memory(view).items()):
         return sharding
-    shard_bytes = min(node.memory_bytes for node in view.blocks) / SHARDS_A_BUDGET
-    most = bounds.most_blocks(len(view.writer.record.ranks)) // grid.blocks
-    count = max(1, min(math.ceil(4 * settings.rank * layer_rows[mode] / shard_bytes), most))
+    count = _files(view, 4 * settings.rank * layer_rows[mode] / _least_budget(view), grid)
     per_layer = (
         count if parts == grid.blocks else own
         for parts, own in zip(grid.counts, sharding.per_layer, strict=True)
     )
     return replace(sharding, per_layer=tuple(per_layer))
+
+
+def files_a_block(view: View, layout: Layout) -> int:
+    """A copy is in memory while it is made, sent or fetched, so that of a large block is cut up."""
+    share = max((each.kept for each in layout.memory), default=0) / _least_budget(view)
+    return _files(view, share, layout.grid) if share > WHOLE_BLOCK_SHARE else 1
+
+
+def _least_budget(view: View) -> int:
+    return min(node.memory_bytes for node in view.blocks)
+
+
+def _files(view: View, share: float, grid: Grid) -> int:
+    """For something of each block that takes this share of a node's memory."""
+    most = bounds.most_blocks(len(view.writer.record.ranks)) // grid.blocks
+    return max(1, min(math.ceil(share * FILES_A_BUDGET), most))
 
 
 def _require_room_for_spills(view: View, by_block: Sequence[needs.Memory], is_loaded: bool) -> None:

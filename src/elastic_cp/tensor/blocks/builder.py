@@ -136,7 +136,7 @@ class BlockBuilder:
             opener = BlockOpener(self._form, self._lanes.labels, self._lanes.rows, self._binary, self._pool)
             for _, tiles in self._buckets():
                 opener.open(tiles)
-            self._opened, self._claim = opener.finish(), opener.entries.claim
+            self._opened = opener.finish()
         return self._opened
 
     def _seal(self) -> None:

@@ -11,7 +11,7 @@ import numpy as np
 from elastic_cp.errors import InputError
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.paging.pool import Pool
+from elastic_cp.model.paging.pool import Claim, Pool
 from elastic_cp.model.problem import Totals
 from elastic_cp.tensor.bindings import MOST_FIELDS, call
 from elastic_cp.tensor.blocks.entries import Entries
@@ -58,6 +58,8 @@ class Opened(msgspec.Struct, frozen=True, eq=False):
     rows: int
     labels: list[Labels]
     margins: list[Array]
+    claim: Claim | None = None
+    """For the block's memory, so that the node's next block leaves room for it."""
 
 
 def _integers(*names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
@@ -207,7 +209,7 @@ class BlockOpener(_Opener):
         ones, others, amounts = self._dated
         hours = hours_of_quarters(self._quarters, ones + others, ones + amounts)
         tally = Tally(native.repeats, native.superseded, native.void_rows, equals, hours)
-        return Opened(block, totals, tally, self._rows, labels, margins)
+        return Opened(block, totals, tally, self._rows, labels, margins, self.entries.claim)
 
     def _extend(self, mode: int, labels: Labels) -> None:
         margins, has_zeros = np.zeros(len(labels)), np.zeros(len(labels), np.bool_)
