@@ -26,7 +26,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled, require_local
 
@@ -362,6 +362,23 @@ def _split(url: str) -> tuple[str, str]:
 
 def _is_plain(url: str) -> bool:
     return not {"", ".", ".."} & set(url.removeprefix(SCHEME).split("/"))
+
+
+class Server(NamedTuple):
+    endpoint: str
+    region: str
+    key_id: str | None = None
+    secret: str | None = None
+    token: str | None = None
+
+
+def server() -> Server:
+    """What this process's settings come to, so that another library asks the same server in the same name."""
+    import botocore.session
+
+    meta, keys = _client().meta, botocore.session.Session().get_credentials()
+    region = "us-east-1" if meta.region_name in (None, "aws-global") else meta.region_name
+    return Server(meta.endpoint_url, region, *(keys.get_frozen_credentials()[:3] if keys else ()))
 
 
 def _client() -> Any:

@@ -4,7 +4,6 @@ import itertools
 import json
 import math
 import os
-import sys
 import tempfile
 from collections.abc import Collection, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
@@ -19,6 +18,7 @@ from numpy.typing import ArrayLike
 
 from elastic_cp.client.options import paths_in
 from elastic_cp.client.scratch import working_folder
+from elastic_cp.client.snapshots import is_a, snapshot_of
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import plain_text
 from elastic_cp.tensor.source import PART_KEY, RANGES_KEY, VALUE_KEY
@@ -71,38 +71,81 @@ def as_paths(data: Any, parent: Path | None = None) -> Iterator[list[str]]:
     if (paths := paths_in(data)) is not None:
         yield paths
         return
-    table = as_table(data)
-    if not table.num_rows:
-        raise InputError("the input has no entries")
+    name, parts = snapshot_of(data) or ("table", _lazy_parts(data))
     with working_folder(parent or Path(tempfile.gettempdir())) as scratch:
         (folder := scratch / "input").mkdir()
-        digits = len(str(table.num_rows // _ROWS_A_FILE))  # Under a key, the order of the names decides.
-        for number, start in enumerate(range(0, table.num_rows, _ROWS_A_FILE)):
-            part = table.slice(start, _ROWS_A_FILE)
-            if table.num_rows > _ROWS_A_FILE:
-                part = part.replace_schema_metadata((part.schema.metadata or {}) | {PART_KEY: str(number)})
-            try:
-                pq.write_table(
-                    part, Path(folder, f"table-{number:0{digits}}.parquet"), row_group_size=_ROWS_A_GROUP
-                )
-            except pa.ArrowNotImplementedError as error:
-                raise InputError(f"the data cannot be made into a table: {error}") from error
+        try:
+            if parts is None:
+                _write_table(as_table(data), folder)
+            else:
+                _write_parts(parts, folder, name)
+        except pa.ArrowNotImplementedError as error:
+            raise InputError(f"the data cannot be made into a table: {error}") from error
+        if not any(folder.iterdir()):
+            raise InputError("the input has no entries")
         yield [os.path.abspath(folder)]
 
 
+def _write_table(table: pa.Table, folder: Path) -> None:
+    digits = len(str(table.num_rows // _ROWS_A_FILE))  # Under a key, the order of the names decides.
+    for number, start in enumerate(range(0, table.num_rows, _ROWS_A_FILE)):
+        part = table.slice(start, _ROWS_A_FILE)
+        part = _as_part(part, number) if table.num_rows > _ROWS_A_FILE else part
+        pq.write_table(part, folder / f"table-{number:0{digits}}.parquet", row_group_size=_ROWS_A_GROUP)
+
+
+def _write_parts(parts: Iterator[pa.Table], folder: Path, name: str) -> None:
+    """It holds one row group at a time."""
+    groups = enumerate(_row_groups(parts))
+    files = itertools.groupby(groups, lambda each: (each[0] * _ROWS_A_GROUP // _ROWS_A_FILE, each[1].schema))
+    for number, ((_, schema), own) in enumerate(files):
+        marked = _as_part(pa.Table.from_batches([], schema), number).schema
+        with pq.ParquetWriter(folder / f"{name}-{number:06}.parquet", marked) as file:
+            for _, group in own:
+                file.write_table(group)
+
+
+def _as_part(table: pa.Table, number: int) -> pa.Table:
+    return table.replace_schema_metadata((table.schema.metadata or {}) | {PART_KEY: str(number)})
+
+
+def _row_groups(parts: Iterator[pa.Table]) -> Iterator[pa.Table]:
+    """Of one size, so that the same rows give the same files, however they come."""
+    for _, alike in itertools.groupby(filter(len, parts), lambda part: part.schema):
+        held = None
+        for part in alike:
+            held = part if held is None else pa.concat_tables([held, part])
+            while len(held) >= _ROWS_A_GROUP:
+                yield held[:_ROWS_A_GROUP].combine_chunks()
+                held = held[_ROWS_A_GROUP:]
+        if held:
+            yield held.combine_chunks()
+
+
+def _lazy_parts(data: Any) -> Iterator[pa.Table] | None:
+    """None for data that is in memory already."""
+    if is_a(data, "polars", "LazyFrame") and hasattr(data, "collect_batches"):
+        return map(as_table, data.collect_batches(chunk_size=_ROWS_A_GROUP))
+    if is_a(data, "pyarrow.dataset", "Dataset") or is_a(data, "pyarrow.dataset", "Scanner"):
+        return map(as_table, data.to_batches())
+    if isinstance(data, pa.RecordBatchReader) or is_a(data, "duckdb", "DuckDBPyRelation"):
+        return map(as_table, pa.RecordBatchReader.from_stream(data))
+    return None
+
+
 def as_table(data: Any) -> pa.Table:
-    if _is_a(data, "polars", "LazyFrame"):
+    if is_a(data, "polars", "LazyFrame"):
         data = data.collect()
     elif isinstance(data, np.ndarray):
         data = _from_numpy(data)
-    elif _is_a(data, "scipy.sparse", "sparray") or _is_a(data, "scipy.sparse", "spmatrix"):
+    elif is_a(data, "scipy.sparse", "sparray") or is_a(data, "scipy.sparse", "spmatrix"):
         entries = data.tocoo()
         data = Coordinates(np.column_stack(entries.coords), _as_values(entries.data), entries.shape)
-    elif _is_a(data, "pyttb", "sptensor"):
+    elif is_a(data, "pyttb", "sptensor"):
         data = Coordinates(data.subs, data.vals, data.shape)
     elif isinstance(data, tuple) and len(data) in (2, 3):
         data = Coordinates(*data)
-    elif _is_a(data, "pandas", "Series"):
+    elif is_a(data, "pandas", "Series"):
         # Any other name may be that of the ids which were counted, and later input would sum those.
         name = "count" if data.name == "count" and "count" not in data.index.names else "value"
         table = as_table(data.to_frame(name))
@@ -110,11 +153,11 @@ def as_table(data: Any) -> pa.Table:
     try:
         if isinstance(data, Coordinates):
             return data.to_arrow()
-        if _is_a(data, "pandas", "DataFrame"):
+        if is_a(data, "pandas", "DataFrame"):
             return _writable(_from_pandas(data))
         if isinstance(data, Mapping):
             return _writable(pa.table({name: _column(name, cells) for name, cells in data.items()}))
-        if _is_a(data, "polars", "DataFrame"):
+        if is_a(data, "polars", "DataFrame"):
             return _from_polars(data)
         if hasattr(data, "__arrow_c_stream__"):
             return _writable(pa.table(data))
@@ -160,7 +203,7 @@ def _from_polars(frame: Any) -> pa.Table:
     """Polars hands a column of Python objects to Arrow as their addresses."""
     table = pa.table(frame)
     for position, cells in enumerate(frame.iter_columns()):
-        if _is_a(cells.dtype, "polars", "Object"):
+        if is_a(cells.dtype, "polars", "Object"):
             table = table.set_column(position, cells.name, _column(cells.name, cells))
     return _writable(table)
 
@@ -171,7 +214,7 @@ def _column(name: object, cells: Any) -> Any:
         return cells
     if isinstance(cells, Mapping | Set | str | bytes):
         raise InputError(f"the column {name!r} is a {type(cells).__name__}; give a list or an array of cells")
-    if isinstance(cells, Iterator) or _is_a(getattr(cells, "dtype", None), "polars", "Object"):
+    if isinstance(cells, Iterator) or is_a(getattr(cells, "dtype", None), "polars", "Object"):
         cells = list(cells)
     if isinstance(cells, np.ndarray) and cells.dtype.kind in "mM":
         cells = _in_plain_unit(cells)
@@ -256,7 +299,7 @@ def _from_pandas(frame: Any) -> pa.Table:
 
 def _holds_objects(kind: Any) -> bool:
     return bool(
-        (kind.categories.dtype if _is_a(kind, "pandas", "CategoricalDtype") else kind) == np.dtype("O")
+        (kind.categories.dtype if is_a(kind, "pandas", "CategoricalDtype") else kind) == np.dtype("O")
     )
 
 
@@ -268,11 +311,6 @@ def _converts(cells: Any) -> bool:
 
 
 def _holds_spans(kind: Any) -> bool:
-    if _is_a(kind, "pandas", "CategoricalDtype"):
+    if is_a(kind, "pandas", "CategoricalDtype"):
         kind = kind.categories.dtype
-    return _is_a(kind, "pandas", "PeriodDtype") or _is_a(kind, "pandas", "IntervalDtype")
-
-
-def _is_a(data: object, package: str, name: str) -> bool:
-    """Without importing the package, which is optional."""
-    return package in sys.modules and isinstance(data, getattr(sys.modules[package], name))
+    return is_a(kind, "pandas", "PeriodDtype") or is_a(kind, "pandas", "IntervalDtype")

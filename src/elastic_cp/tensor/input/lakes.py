@@ -11,7 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.source import InputOptions
 
+SNAPSHOT_KEY = b"elastic_cp.snapshot_of"
+"""In the copy that a client makes of a table's current rows."""
 _MARKS = {
     "_delta_log": "Delta Lake",
     ".hoodie": "Hudi",
@@ -35,7 +38,27 @@ def refuse_lake(
         name, _, inner = mark.partition("/")
         path = os.path.join(folder, name)
         if exists(path) and (found := not inner or [n for n in names_in(path) if re.fullmatch(inner, n)]):
-            raise _refusal(folder, kind, name if found is True else f"{name}/{found[0]}")
+            raise _refusal(folder, kind, name if found is True else f"{name}/{max(found, key=_version)}")
+
+
+def _version(name: str) -> tuple[int, str]:
+    return int(re.findall(r"\d+", name)[0]), name
+
+
+def check_snapshot(schema: pa.Schema, options: InputOptions) -> None:
+    """Refuses what needs an order of the rows, or files that stay the same."""
+    if not (table := (schema.metadata or {}).get(SNAPSHOT_KEY, b"").decode(errors="replace")):
+        return
+    if options.keeps_times:
+        raise InputError(
+            f"{table}: a dataset cannot tell which rows of this table it has, or follow its deletes; "
+            "fit the table itself, or add its new rows as files or as a frame in Python"
+        )
+    if options.key:
+        raise InputError(
+            f"{table}: its rows have no order, so --key cannot tell which of two is the last; "
+            "merge them in the table, or fit a sorted frame of it in Python"
+        )
 
 
 def refuse_by_names(paths: Iterable[str]) -> None:
@@ -109,11 +132,21 @@ class _Commit(msgspec.Struct):
 
 
 def _refusal(folder: str, kind: str, mark: str) -> InputError:
-    return InputError(f"{folder}: {_cause(kind, mark)}")
+    return InputError(f"{folder}: {_cause(kind, mark, f'{folder}/{mark}')}")
 
 
-def _cause(kind: str, mark: str) -> str:
+def _cause(kind: str, mark: str, newest: str | None = None) -> str:
+    if kind == "Delta Lake":
+        advice = "Name the table's own folder and nothing else, with delta: before s3://, or export"
+    elif kind == "Iceberg":
+        which = f", which is {newest} unless that commit failed" if newest else ""
+        advice = (
+            "Only its catalog knows which count, so name it as iceberg:CATALOG.NAMESPACE.TABLE, or name its "
+            f"current .metadata.json{which}. Or export"
+        )
+    else:
+        advice = "Read it in Python and fit the table, or export"
     return (
         f"this is a table of {kind} (it has {mark}), whose files may hold deleted and superseded "
-        "rows. Export its current rows as plain Parquet, or read it in Python and fit the table"
+        f"rows. {advice} its current rows as plain Parquet"
     )

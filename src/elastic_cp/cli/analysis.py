@@ -1,0 +1,128 @@
+"""Commands that ask results about other cells and other periods."""
+
+import warnings
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Exit, Option
+
+from elastic_cp.cli import later_input
+from elastic_cp.cli import parameters as p
+from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table, say
+from elastic_cp.cli.watching import watching
+from elastic_cp.errors import STALL_TIMEOUT_S
+
+
+def expected(
+    result_dir: p.ResultDir,
+    by: Annotated[str, Option(metavar="MODE,MODE", help="The modes to keep, such as station,hour-of-week.")],
+    out: Annotated[Path, Option(metavar="FILE", help="The table to write, as .csv or .parquet.")],
+    per_week: Annotated[bool, Option("--per-week", help="For one average week of the period.")] = False,
+    beside: Annotated[
+        list[str] | None, Option(metavar="INPUT", help="Add its sums as the column `observed`. Repeatable.")
+    ] = None,
+    since: later_input.Since = None,
+    until: later_input.Until = None,
+    closed: later_input.Closed = None,
+    multiline: later_input.Multiline = False,
+    cluster: Annotated[Path | None, Option(help="Have this cluster's nodes read --beside.")] = None,
+    as_json: p.Json = False,
+) -> None:
+    """Write what the model expects in each cell of some modes, as if every cell had been observed."""
+    from elastic_cp.client.api import expecting
+
+    with warnings.catch_warnings(record=True) as notes:
+        expecting.expected(
+            result_dir,
+            by.split(","),
+            out=out,
+            per_week=per_week,
+            beside=beside or None,
+            since=since,
+            until=until,
+            closed=closed.split(",") if closed else None,
+            multiline=multiline,
+            cluster=cluster,
+        )
+    for note in notes:
+        say(str(note.message))
+    if as_json:
+        answer_json({"out": str(out)})
+    else:
+        answer(str(out))
+
+
+@p.with_flags
+def score(
+    result_dir: p.ResultDir,
+    inputs: p.Inputs,
+    flags: p.InputFlags,
+    mode: Annotated[str | None, Option(help="The mode to fit anew. Default: the riders.")] = None,
+    time_limit: Annotated[
+        float | None, Option(metavar="SECONDS", help="Stop fitting it after this long.")
+    ] = None,
+    nodes: Annotated[int | None, Option(help="Of the local cluster.")] = None,
+    cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
+    upload: p.Upload = None,
+    stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
+    as_json: p.Json = False,
+) -> None:
+    """Say how well a result's patterns explain INPUT, with its riders fitted to them."""
+    from elastic_cp.client.api import scoring
+
+    options = flags.options()
+    options["time_limit"] = time_limit
+    with watching(cluster) as on_status:
+        found = scoring.score(
+            result_dir,
+            inputs,
+            mode=mode,
+            cluster=cluster,
+            nodes=nodes,
+            upload=upload,
+            stall_timeout=stall_timeout,
+            on_status=on_status,
+            **options,
+        )
+    if as_json:
+        answer_json(found)
+    else:
+        answer(f"fit {found.fit:.4f} on this input, against {found.own_fit:.4f} on the result's own")
+        outcome = "fitted anew" if found.converged else "fitted anew, and did NOT converge"
+        answer(f"loss {found.loss:.10g}, {found.nnz:,} nonzeros; the rows of {found.refitted} were {outcome}")
+        for name, count in found.new_labels.items():
+            answer(f"new labels of {name}: {count:,}")
+    if not found.converged:
+        raise Exit(NOT_CONVERGED)
+
+
+def track(
+    results: Annotated[list[str], Argument(metavar="RESULT_DIR...", help="The earliest first.")],
+    out: Annotated[
+        list[str] | None,
+        Option(metavar="FILE", help="Write the page (.html), or the table (.csv or .parquet). Repeatable."),
+    ] = None,
+    as_json: p.Json = False,
+) -> None:
+    """Follow each component through a series of results, and flag those that drift from the first."""
+    from elastic_cp.client.api import tracking
+
+    rows = tracking.track(results, out=out or ()).to_pylist()
+    if as_json:
+        return answer_json(rows)
+    forms = {"column": "{}", "weight": "{:,.1f}", "share": "{:.1%}", "similarity": "{:.3f}"}
+    answer_table(
+        ["COMPONENT", "RESULT", "UNTIL", *map(str.upper, forms), ""],
+        (
+            [
+                row["component"],
+                results[number % len(results)],
+                row["until"],
+                *(None if row[name] is None else form.format(row[name]) for name, form in forms.items()),
+                "drifted" * row["drifted"],
+            ]
+            for number, row in enumerate(rows)
+        ),
+    )
+    if not out:
+        say("--out track.html draws this as a page")
