@@ -109,6 +109,10 @@ def _memory_together(given: int | None = None) -> int:
 def release_memory() -> None:
     """Gives freed memory back to the system. By itself glibc returns only what lies at the heap's end."""
     gc.collect()
+    trim_heap()
+
+
+def trim_heap() -> None:
     if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
         trim(0)
 

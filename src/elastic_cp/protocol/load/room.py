@@ -29,7 +29,7 @@ FILES_A_BUDGET = 32
 """Private rows and copies of blocks are cut into files of which so many would fill a node's memory."""
 WHOLE_BLOCK_SHARE = 0.25
 """Of a node's memory. A smaller block is stored in one file."""
-BUNDLE_BYTES = 200e6
+BUNDLE_BYTES = 400e6
 """Of a host's memory, for each bundle of input that it reads or sends at once."""
 
 

@@ -67,7 +67,8 @@ class Shuffler:
         return await self._reader.watched(request.source.name, first_batch)
 
     async def prepare(self, request: m.Prepare) -> None:
-        self._drafts.prepare(request, self._session.host.me.address)
+        pool = self._session.pool_for_loading(request.form.grid, request.form.rows)
+        self._drafts.prepare(request, self._session.host.me.address, pool)
         post = Post[m.Parcel](
             self._session,
             None if request.is_direct else request.mesh,
