@@ -10,6 +10,7 @@ import numpy as np
 
 from elastic_cp import libraries
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.solvers.exposure import observed_shares
 
 _VALUE_TYPES = ("uint8", "uint16", "float32", "float64")
 _BUFFER_FLOATS = 1 << 16
@@ -22,6 +23,8 @@ _SPILL_ENTRIES = 1 << 18
 """With many more in one sum, float32 would stop adding small terms."""
 _LONG_RUN = 8
 """Entries. The end of a run is a branch that cannot be predicted, so short runs cost more than they save."""
+_ENTRIES_A_MASKED_CELL = 4
+"""Annealing looks at the mask again after so many, which cost several times as much as the look."""
 ROW_FLOOR = 1e-5
 """A replica's entries are at least this part of their column's mean."""
 
@@ -81,6 +84,8 @@ class _State(ctypes.Structure):
         ("powers", ctypes.c_double * 7),
         ("smoothing", ctypes.c_double * 7),
         *_fields(ctypes.c_int64, "slices batch cursor in_batch unspilled"),
+        *_fields(ctypes.c_void_p, "slices_observed rows_observed"),
+        ("observed_stride", ctypes.c_int64),
     ]
 
 
@@ -165,6 +170,7 @@ class Kernel:
     """For one caller at a time. "Shared" rows are those of every mode but the slice mode, in order.
 
     With several `threads`, counts are added up in no fixed order, so they repeat only to rounding.
+    Under a mask, rows are at full exposure, and the shared rows' counts are those that were observed.
     """
 
     def __init__(
@@ -176,6 +182,7 @@ class Kernel:
         self._first_row = np.cumsum([0, *sizes]).tolist()
         large = [size * width > _CACHED_FLOATS for size in sizes]
         self._rank, self.unit = rank, unit
+        self._mask, self._slice_mode, self._unexposed = block.mask, block.slice_mode, 0
         self._arrays: dict[str, Array] = {}
         self._state = _State(
             wide_indices=block.indices.itemsize == 4,
@@ -254,6 +261,47 @@ class Kernel:
         scales = [math.sqrt(len(rows)) / (column_sums(rows, self._state.threads) + 1e-30) for rows in shared]
         self._put("rows", zip(shared, scales, strict=True), ROW_FLOOR)
 
+    def expose_slices(self, observed: Array | None) -> None:
+        """The observed share of each slice's components, or one row for all. None: they count as whole."""
+        self._state.slices_observed = None
+        if observed is not None:
+            self._attach(
+                slices_observed=(padded := libraries.aligned_zeros(len(observed), self._state.width))
+            )
+            padded[:, : self._rank], padded[:, self._rank :] = observed, 1
+            self._state.observed_stride = self._state.width * (len(observed) > 1)
+
+    def expose_slices_to(self, shared: Sequence[Array]) -> None:
+        """As the block's mask says, if it has one."""
+        if self._mask:
+            self.expose_slices(*self._shares_of(shared, [self._slice_mode]))
+
+    def expose_period(self, observed: Sequence[Array]) -> None:
+        """After `start`: the same by shared mode, for the replicas that mini-batches lead to."""
+        self._expose_shared(observed)
+        self._arrays["prior"] *= self._arrays["rows_observed"]
+
+    def _expose_shared(self, observed: Sequence[Array]) -> None:
+        self._provide("rows_observed")
+        self._arrays["rows_observed"][:, self._rank :] = 1
+        for out, shares in zip(self._by_mode("rows_observed"), observed, strict=True):
+            out[:] = shares
+
+    def _shares_of(self, shared: Sequence[Array], modes: Sequence[int] = ()) -> list[Array]:
+        """Observed, in these modes or all. The slices' lengths stand in for their rows."""
+        mask, own = self._mask, self._slice_mode
+        assert mask
+        lengths = np.diff(self._arrays["starts"]) if own in mask.modes else np.zeros(0)
+        rows = np.repeat(lengths.astype(np.float32)[:, None], self._rank, axis=1)
+        return observed_shares(mask, [*shared[:own], rows, *shared[own:]], modes or range(len(shared) + 1))
+
+    def _follow_mask(self) -> None:
+        """Annealing keeps no slices' rows, and its replica changes much, so it finds its own shares."""
+        observed = self._shares_of(self.replica())
+        self.expose_slices(observed.pop(self._slice_mode))
+        self._expose_shared(observed)
+        self._unexposed = 0
+
     def set_chances(self, shared: Sequence[Array]) -> None:
         """As `set_shared`, with the rows as they are. `refit` takes each column for shares of a whole."""
         self._put("rows", [(rows, 1) for rows in shared])
@@ -282,6 +330,11 @@ class Kernel:
         self._provide("rows", "counts")
         state.annealing, state.powers, state.smoothing = True, tuple(powers), tuple(smoothing)
         _library().poisson_end_batch(state)
+        if self._mask:
+            for _ in self._mask.modes:
+                self._follow_mask()
+                _library().poisson_end_batch(state)
+            self.expose_slices_to(self.replica())
 
     def set_steps(self, *, batch: int, memory: float, anchor: float = 0.0) -> None:
         """`memory` is the running average's time constant in passes. The spring holds an entry of `anchor`
@@ -306,6 +359,10 @@ class Kernel:
 
     def advance(self, entries: int) -> int:
         """Trains on the next slices, until they hold `entries` nonzeros. Returns how many they held."""
+        if self._mask and self._state.annealing:
+            if self._unexposed > _ENTRIES_A_MASKED_CELL * (len(self._mask.cells) + self._first_row[-1]):
+                self._follow_mask()
+            self._unexposed += entries
         return int(_library().poisson_advance(self._state, entries))
 
     def refit(self, entries: int, drop_negligible: bool) -> int:
@@ -327,6 +384,19 @@ class Kernel:
         run()
         _library().poisson_unspill(self._state)
         return self._by_mode("counts")
+
+    def count_in_full(self, run: Callable[[], None], shared: Sequence[Array]) -> list[Array]:
+        """`count` against these columns, which sum to 1, with what they expect of the unobserved cells."""
+        self.set_shared(shared)
+        if not self._mask:
+            return self.count(run)
+        observed = self._shares_of(shared)
+        self.expose_slices(observed.pop(self._slice_mode))
+        counts = self.count(run)
+        mass = (column_sums(counts[0]) / column_sums(shared[0] * observed[0])).astype(np.float32)
+        return [
+            seen + mass * rows * (1 - part) for seen, rows, part in zip(counts, shared, observed, strict=True)
+        ]
 
     def _clear_counts(self) -> None:
         if self._state.in_batch:

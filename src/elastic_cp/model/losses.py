@@ -84,6 +84,25 @@ class Loss:
         """Of the value, with respect to `m`."""
         raise NotImplementedError
 
+    def exposed(self, x: Array, observed: Array | None) -> tuple[Array, Array | float]:
+        """For entries of which these shares were observed: their values at full exposure, and their weights.
+
+        A 1 of binary data would have been a 1 at full exposure too, so it counts in full.
+        """
+        if observed is None:
+            return x, 1.0
+        return (x, np.maximum(x, observed)) if self.binary else (x / observed, observed)
+
+    def of_entries(self, x: Array, m: Array, observed: Array | None) -> Array:
+        """The value, at entries of which these shares were observed."""
+        x, weights = self.exposed(x, observed)
+        return self.value(x, m) if observed is None else weights * self.value(x, m)
+
+    def least_of_entries(self, x: Array, observed: Array | None) -> Array:
+        """The least that any `m` makes of that. An entry may be zero."""
+        x, weights = self.exposed(x, observed)
+        return np.asarray(np.where(x == 0, 0, weights) * self.saturated(np.where(x == 0, 1, x)))
+
     def in_units(self, unit: float) -> "Loss":
         """The same loss for data that has been divided by `unit`."""
         return self
@@ -115,19 +134,20 @@ class Loss:
         position = int(allowed.argmin())
         return position, self._cause(float(values[position]))
 
-    def check_tensor(self, shape: tuple[int, ...], totals: Totals) -> None:
+    def check_tensor(self, shape: tuple[int, ...], totals: Totals, unknown_cells: int = 0) -> None:
         """Refuses a tensor that is too faint to fit, or whose absent cells the loss cannot take as zeros."""
         if 0 < totals.largest < 1 / self._largest:
             raise InputError(
                 f"the largest value, {totals.largest:g}, is below the limit of {1 / self._largest:g} "
                 f"for the {self.name} loss"
             )
-        cells = math.prod(shape)
+        cells = math.prod(shape) - unknown_cells
         if self.positive and totals.nnz < cells:
             raise InputError(
                 f"the {self.name} loss needs a value above zero in every cell, but {cells - totals.nnz:,} "
                 f"of {cells:,} cells are absent, and absent cells are zeros; "
-                "for sparse data use poisson, negative-binomial or beta"
+                "for sparse data use poisson, negative-binomial or beta, "
+                "or say --absent unknown if those cells were not observed"
             )
 
     def is_swamped(self, totals: Totals) -> bool:
@@ -438,7 +458,10 @@ NAMES = tuple(kind.name for kind in (*_PLAIN, *_WITH_PARAMETER))
 
 
 def loss_of(problem: Problem) -> Loss:
-    return loss_named(problem.settings.loss, problem.epsilon)
+    loss = loss_named(problem.settings.loss, problem.epsilon)
+    if problem.settings.only_given:  # No sum is over all cells, so none has a closed form.
+        loss.near_zero = loss.null_near_zero = None
+    return loss
 
 
 def loss_named(name: str, epsilon: float = EPSILON) -> Loss:

@@ -29,11 +29,16 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
     fix: tuple[str, ...] | None = None
     """The modes that keep the warm start's rows."""
+    absent: Literal["zero", "unknown"] | None = None
 
     @property
     def is_poisson(self) -> bool:
-        """The Poisson loss has a kernel, and so a schedule, of its own."""
-        return self.loss == "poisson"
+        """The Poisson loss has a kernel, and so a schedule, of its own. They need absent cells to count."""
+        return self.loss == "poisson" and not self.only_given
+
+    @property
+    def only_given(self) -> bool:
+        return self.absent == "unknown"
 
 
 class Totals(msgspec.Struct, frozen=True):

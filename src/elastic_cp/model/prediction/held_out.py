@@ -58,7 +58,7 @@ class HoldingOut(msgspec.Struct, frozen=True, eq=False):
 def is_fitted_afresh(problem: Problem) -> bool:
     numbers = (sum(problem.shape) - problem.shape[problem.slice_mode]) * problem.settings.rank
     nnz, kind = problem.totals.nnz, "poisson" if problem.settings.is_poisson else "other"
-    few, most = MOST_AFRESH[kind if is_sparse(nnz, problem.shape) else "dense"]
+    few, most = MOST_AFRESH[kind if is_sparse(nnz, problem.shape) or problem.settings.only_given else "dense"]
     return splitting.FOLDS <= nnz <= min(few * numbers, most) and not (problem.assigning or problem.fixed)
 
 
@@ -147,7 +147,7 @@ def _optimism(
     times: float,
 ) -> Estimate:
     own, totals = problem.slice_mode, problem.totals
-    entries = math.prod(problem.shape) if method.holds_zeros else totals.nnz
+    entries = math.prod(problem.shape) if method.holds_zeros and not block.only_given else totals.nnz
     part = SAMPLED_ENTRIES[not method.has_kernel] / entries * problem.blocks / len(validated_blocks(problem))
     part *= times
     slices = min(math.ceil(part * block.sizes[own]), block.sizes[own])
@@ -185,12 +185,12 @@ class _Method(NamedTuple):
     holds_zeros: bool
 
     def listed(self, block: Block) -> Block:
-        return splitting.with_zeros(block) if self.holds_zeros else block
+        return splitting.with_observed_zeros(block) if self.holds_zeros else block
 
 
 def _method(problem: Problem, block: Block, counts_rows: bool) -> _Method:
     totals = problem.totals
-    sparse = is_sparse(totals.nnz, problem.shape)
+    sparse = is_sparse(totals.nnz, problem.shape) and not block.only_given
     are_events = counts_rows or (block.values.dtype.kind == "u" and totals.total < 2 * totals.nnz)
     has_kernel = problem.settings.is_poisson and (are_events or sparse)
     return _Method(has_kernel, are_events and (has_kernel or sparse), not (has_kernel or sparse))

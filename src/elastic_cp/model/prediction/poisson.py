@@ -10,6 +10,8 @@ from elastic_cp.model.prediction.estimate import Estimate, chosen_noise, scatter
 from elastic_cp.model.prediction.smoothing import blended, is_sparse, smoothed_mix
 from elastic_cp.model.prediction.splitting import Fit, Held, without
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.solvers.exposure import shares_of_columns
+from elastic_cp.model.training.masked_samples import shared_lifts
 from elastic_cp.model.training.poisson import TINY
 from elastic_cp.model.training.slice_rows import expected_counts, margins_of
 
@@ -22,8 +24,9 @@ def gain_afresh(problem: Problem, tensor: Block, held: Held, fit: Fit) -> Estima
     """Of a new fit to the rest, scaled to the whole tensor."""
     factors = fit(rest := without(tensor, held), None)
     sums = np.array([rows.sum(axis=0, dtype=np.float64) for rows in factors])
-    rows, margins = _at(held, factors, sums), _at(held, margins_of(rest))
-    gains = _gains(problem, rows, sums.prod(axis=0), margins, rest.values.sum(dtype=np.float64))
+    total = rest.values.sum(dtype=np.float64)
+    exposure = _exposure(rest, held, factors, sums, margins := margins_of(rest), total)
+    gains = _gains(problem, _at(held, factors, sums), sums.prod(axis=0), _at(held, margins), total, exposure)
     scale = problem.totals.total / held.x.sum()
     return Estimate(float(gains @ held.x * scale), float(scatter(gains * held.x, held.x).sum() * scale**2))
 
@@ -38,11 +41,12 @@ def optimism(
 ) -> Estimate:
     """How much more the block's counts gain for having been fitted. `sums` are the factors' column sums."""
     own, total, weights = problem.slice_mode, problem.totals.total, sums.prod(axis=0)
+    observed, of_null = exposure = _exposure(block, held, factors, sums, margins, total)
     rows, margins = _at(held, factors, sums), _at(held, margins)
     chances = math.prod(rows)
     model = chances @ weights + TINY
     fitted = np.log(model / (total * math.prod(each / total for each in margins)) + 1e-30)
-    fitted -= np.log((rows[own] @ weights + TINY) / margins[own])
+    fitted -= np.log(((rows[own] * observed) @ weights + TINY) * of_null / margins[own])
 
     parts = chances * (held.x / model)[:, None]
     for mode, each in enumerate(rows):
@@ -53,7 +57,7 @@ def optimism(
         counts = expected_counts(without(block, held), shared, weights / weights.sum())
         rows[own] = counts[held.cells[own]] / (weights + TINY)
     rest = [np.where(each > (1 + 1e-9) * held.x, each - held.x, 0) for each in margins]
-    gains, sizes = _gains(problem, rows, weights, rest, total - held.x), held.x * held.stands_for
+    gains, sizes = _gains(problem, rows, weights, rest, total - held.x, exposure), held.x * held.stands_for
     lost, noise = (fitted - gains) * sizes, scatter(gains * sizes, sizes) @ (1 / held.stands_for)
     chosen = lost * (0 if is_sparse(problem.totals.nnz, problem.shape) else chosen_noise(problem.shape))
     lost = lost + chosen
@@ -62,12 +66,39 @@ def optimism(
     )
 
 
+def _exposure(
+    block: Block, held: Held, factors: Sequence[Array], sums: Array, margins: Sequence[Array], total: float
+) -> tuple[Array, Array]:
+    """At each held count: the observed share of its slice's components, and how much likelier its cell is
+    within that slice under the null model than under the product of the tensor's own margins.
+
+    The cell's own weight is the same under every model, and is left out.
+    """
+    if (mask := block.mask) is None:
+        return np.ones((1, 1)), np.ones(1)
+    own, lifts = block.slice_mode, shared_lifts(block)
+    lifts.insert(own, np.ones(1))
+    columns = [
+        np.column_stack([factors[mode] / (sums[mode] + TINY), margins[mode] * lifts[mode] / total])
+        for mode in mask.modes
+    ]
+    shares = shares_of_columns(mask, columns, [own])[0].take(held.cells[own], axis=0, mode="clip")
+    at_cells = math.prod(each.take(at, mode="clip") for each, at in zip(lifts, held.cells, strict=True))
+    return shares[:, :-1], at_cells / shares[:, -1]
+
+
 def _gains(
-    problem: Problem, rows: list[Array], weights: Array, margins: list[Array], total: Array | float
+    problem: Problem,
+    rows: list[Array],
+    weights: Array,
+    margins: list[Array],
+    total: Array | float,
+    exposure: tuple[Array, Array],
 ) -> Array:
     """For each count, of the smoothed model. Neither model could expect a label that is nowhere else."""
     own, totals = problem.slice_mode, problem.totals
     lifts = smoothed_mix(rows[own] * weights, weights / weights.sum(), totals.total / totals.nnz)
+    lifts /= ((lifts * exposure[0]).sum(axis=1) * exposure[1])[:, None]
     for mode in set(range(len(rows))) - {own}:
         lifts *= rows[mode] * (total / margins[mode])[:, None]
     return np.where(np.min(margins, axis=0) > 0, np.log(blended(lifts.sum(axis=1), 1.0)), 0.0)

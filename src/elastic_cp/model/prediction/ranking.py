@@ -13,8 +13,10 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import Loss, loss_of
+from elastic_cp.model.null_model import full_margins
 from elastic_cp.model.prediction.general import deviances, predicted_at
 from elastic_cp.model.prediction.smoothing import is_sparse
+from elastic_cp.model.prediction.splitting import with_observed_zeros
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.dense import Table, model_of
 from elastic_cp.model.training.slice_rows import cells_of, margins_of
@@ -47,26 +49,31 @@ def held_out_deviances(
     problem: Problem, tensor: Block, factors: list[Array], folds: Sequence[int], stopped: Callable[[], bool]
 ) -> tuple[float, float]:
     """The model's and the null model's, at the cells of these folds. NaN if they cannot be told."""
-    loss, margins, x = loss_of(problem), margins_of(tensor), np.zeros(tensor.sizes)
-    x[tuple(cells_of(tensor))] = tensor.values
+    loss, margins = loss_of(problem), full_margins(tensor, margins_of(tensor))
+    tensor, (x, known) = with_observed_zeros(tensor), np.zeros((2, *tensor.sizes))
+    cells, observed = tuple(cells_of(tensor)), tensor.observed_at(0, tensor.starts, tensor.indices)
+    x[cells], known[cells] = loss.exposed(tensor.values.astype(np.float64), observed)
     shares = [each[:, None] / each.sum() for each in margins]
-    means = model_of(shares) * (0 if loss.signed else x.sum())
-    if loss.nonnegative and ((x - means) ** 2 / (means + 1e-300)).sum() < LEAST_CONTRAST * x.sum():
+    means = model_of(shares) * (0 if loss.signed else margins[0].sum())
+    contrast = (known * (x - means) ** 2 / (means + 1e-300)).sum() if loss.nonnegative else math.inf
+    if contrast < LEAST_CONTRAST * (known * x).sum():
         return math.nan, math.nan
     table, times = Table(problem, margins), MULTIPLICATIVE_SWEEPS if loss.nonnegative else 1
     fold_of_cell, sums = np.random.default_rng(0).permutation(x.size).reshape(x.shape) % FOLDS, np.zeros(2)
     with np.errstate(all="ignore"):
         for fold in folds:
-            held = fold_of_cell == fold
-            model, filled = _shaken(loss, factors, shares, fold), np.where(held, means, x)
-            for weights in times * FILLED_SWEEPS * [np.ones(x.shape)] + times * SWEEPS * [1.0 - held]:
+            held = (fold_of_cell == fold) & (known > 0)
+            model, filled = _shaken(loss, factors, shares, fold), np.where(known * ~held, x, means)
+            for weights in times * FILLED_SWEEPS * [np.ones(x.shape)] + times * SWEEPS * [known * ~held]:
                 if stopped():
                     return math.nan, math.nan
                 model = table.swept(filled, weights, model)
             m = predicted_at(problem, model, np.nonzero(held))
             if not loss.binary:  # Or one wild guess would decide.
                 m = np.clip(m, loss.model_for(-_ceilings(-x)[held]), loss.model_for(_ceilings(x)[held]))
-            sums += [deviances(loss, x[held], each).sum() for each in (m, loss.model_for(means[held]))]
+            sums += [
+                deviances(loss, x[held], each) @ known[held] for each in (m, loss.model_for(means[held]))
+            ]
     return float(sums[0]), float(sums[1])
 
 

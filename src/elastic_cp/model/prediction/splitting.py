@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.training.slice_rows import cells_of, selected
+from elastic_cp.model.training.slice_rows import cells_of, selected, with_zeros
 
 FOLDS = 20
 """Without a tenth, a week of trips predicts up to 0.02 worse than with it."""
@@ -31,6 +31,8 @@ class Held(NamedTuple):
     stands_for: Array
     """How many such parts of the block."""
     are_events: bool
+    observed: Array | None = None
+    """Each one's weight, under a mask."""
 
     @property
     def part(self) -> Array:
@@ -38,17 +40,14 @@ class Held(NamedTuple):
 
 
 def is_full(block: Block) -> bool:
-    return len(block.values) == math.prod(block.sizes)
+    return block.has_no_zeros_to_add
 
 
-def with_zeros(block: Block) -> Block:
-    """With an entry for every cell, so that zeros are held out too."""
-    sizes = list(block.sizes)
-    slices, values = sizes.pop(block.slice_mode), np.zeros(block.sizes, block.values.dtype)
-    values[tuple(cells_of(block))] = block.values
-    indices = np.indices(sizes, block.indices.dtype).reshape(len(sizes), -1).T
-    starts, values = np.arange(slices + 1) * len(indices), np.moveaxis(values, block.slice_mode, 0)
-    return Block(block.sizes, block.slice_mode, starts, np.tile(indices, (slices, 1)), values.ravel())
+def with_observed_zeros(block: Block) -> Block:
+    """With an entry for every cell that was observed, so that zeros are held out too."""
+    block = block if block.only_given else with_zeros(block)
+    observed = block.observed_at(0, block.starts, block.indices)
+    return block if observed is None else selected(block, observed > 0)
 
 
 def folds_of(block: Block) -> int:
@@ -88,7 +87,7 @@ def with_values(block: Block, held: Held, values: Array) -> Block:
     """The block with other values at the held entries, which it lacks where those are zero."""
     x = block.values.astype(np.result_type(block.values, np.float32))
     x[held.entries] = values
-    return selected(replace(block, values=x), x != 0)
+    return selected(replace(block, values=x), (x != 0) | block.only_given)
 
 
 def without(block: Block, held: Held) -> Block:
@@ -97,4 +96,6 @@ def without(block: Block, held: Held) -> Block:
 
 def _held(block: Block, entries: Array, x: Array, stands_for: Array, are_events: bool) -> Held:
     whole = block.values[entries].astype(np.float64)
-    return Held(entries, cells_of(block, entries), whole, x.astype(np.float64), stands_for, are_events)
+    cells, mask = cells_of(block, entries), block.mask
+    observed = mask.at([cells[mode] for mode in mask.modes]) if mask else None
+    return Held(entries, cells, whole, x.astype(np.float64), stands_for, are_events, observed)

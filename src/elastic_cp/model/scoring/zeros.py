@@ -15,6 +15,8 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Score
 from elastic_cp.model.losses import Loss, NearZero
+from elastic_cp.model.mask import Mask
+from elastic_cp.model.null_model import full_margins
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring import anchors, guides
 from elastic_cp.model.solvers.arithmetic import row_chances
@@ -33,10 +35,12 @@ CHUNK = 1 << 15
 ZERO = np.zeros(1)
 
 
-def beyond_absent(loss: Loss, x: Array, m: Array, dense: bool = False) -> float:
+def beyond_absent(
+    loss: Loss, x: Array, m: Array, dense: bool = False, observed: Array | None = None
+) -> float:
     """The nonzeros' part of a loss. Where no cell is absent, that is the whole of it."""
-    whole = dense or loss.positive
-    return float((loss.value(x, m) if whole else loss.value(x, m) - loss.value(ZERO, m)).sum())
+    own = loss.of_entries(x, m, observed)
+    return float((own if dense or loss.positive else own - loss.of_entries(ZERO, m, observed)).sum())
 
 
 class Guidance(NamedTuple):
@@ -60,9 +64,10 @@ class AllCells:
         least_draws: int = LEAST_BLOCK_SAMPLE,
         *,
         guidance: Guidance | None = None,
+        mask: Mask | None = None,
     ) -> None:
-        """Without `guidance`, the sample of any model follows the margins."""
-        self._guidance = guidance
+        """Without `guidance`, the sample of any model follows the margins, which are the null model's."""
+        self._guidance, self._mask = guidance, mask
         self._entropy = [seed % 2**64, index]
         self._margins = margins
         self._sizes = [len(margin) for margin in margins]
@@ -79,7 +84,8 @@ class AllCells:
             guidance = Guidance(
                 nnz / math.prod(problem.shape), functools.cache(lambda: anchors.of_block(block, chance))
             )
-        return cls(problem.settings.seed, index, problem.blocks, margins, guidance=guidance)
+        margins = full_margins(block, margins, problem)
+        return cls(problem.settings.seed, index, problem.blocks, margins, guidance=guidance, mask=block.mask)
 
     def cost(
         self, loss: Loss, factors: Sequence[Array], weights: Array, model: Callable[[Cells], Array]
@@ -122,9 +128,11 @@ class AllCells:
         if self._count == 0:
             return Score(0.0)
         if near_zero is not None and math.isinf(near_zero.reach):
-            return Score(near_zero.coefficient * sum_of_powers(factors, weights, near_zero.power))
+            return Score(self._closed_form(near_zero, factors, weights))
         if self._small:
-            return Score(math.fsum(cost(model(cells)).sum() for cells in self._every_cell()))
+            return Score(
+                math.fsum(self._weighed(cost(model(cells)), cells).sum() for cells in self._every_cell())
+            )
 
         cells, stands_for = sample()
         chunks = ([i[start : start + CHUNK] for i in cells] for start in range(0, stands_for.size, CHUNK))
@@ -132,11 +140,19 @@ class AllCells:
         terms, closed_form = cost(m), 0.0
         if near_zero is not None and typical_size(factors, weights, near_zero.power) < near_zero.reach:
             terms = terms - near_zero.coefficient * m**near_zero.power
-            closed_form = near_zero.coefficient * sum_of_powers(factors, weights, near_zero.power)
-        terms = (terms.reshape(stands_for.shape) * stands_for).mean(axis=0)
+            closed_form = self._closed_form(near_zero, factors, weights)
+        terms = (self._weighed(terms, cells).reshape(stands_for.shape) * stands_for).mean(axis=0)
         with np.errstate(over="ignore"):
             variance = min(float(terms.var(ddof=1)) / len(terms), 1e300)
         return Score(closed_form + float(terms.mean()), variance)
+
+    def _weighed(self, costs: Array, cells: Cells) -> Array:
+        mask = self._mask
+        return costs * mask.at([cells[mode] for mode in mask.modes]) if mask else costs
+
+    def _closed_form(self, near_zero: NearZero, factors: Sequence[Array], weights: Array) -> float:
+        lost = _lost_powers(self._mask, factors, weights, near_zero.power) if self._mask else 0.0
+        return near_zero.coefficient * (sum_of_powers(factors, weights, near_zero.power) - lost)
 
     def _every_cell(self) -> Iterator[Cells]:
         for start in range(0, self._count, CHUNK):
@@ -163,6 +179,20 @@ def sum_of_powers(factors: Sequence[Array], weights: Array, power: int) -> float
         return float(weights @ math.prod(rows.sum(axis=0, dtype=np.float64) for rows in factors))
     grams = math.prod(sum(part.T @ part for part in in_float64(rows)) for rows in factors)
     return float(weights @ grams @ weights)
+
+
+def _lost_powers(mask: Mask, factors: Sequence[Array], weights: Array, power: int) -> float:
+    """The part of that sum that was not observed."""
+    terms = weights if power == 1 else np.outer(weights, weights)
+    for rows in (rows for mode, rows in enumerate(factors) if mode not in mask.modes):
+        terms = terms * sum(part.sum(axis=0) if power == 1 else part.T @ part for part in in_float64(rows))
+    total = 0.0
+    for run in (slice(start, start + 4096) for start in range(0, len(mask.cells), 4096)):
+        pairs = zip(mask.modes, mask.cells[run].T, strict=True)
+        products = np.asarray(math.prod(factors[mode][rows].astype(np.float64) for mode, rows in pairs))
+        lost = 1 - mask.weights[run].astype(np.float64)
+        total += float((terms * ((lost if power == 1 else products.T * lost) @ products)).sum())
+    return total
 
 
 def typical_size(factors: Sequence[Array], weights: Array, power: int) -> float:

@@ -7,17 +7,23 @@ from elastic_cp.model.losses import FreeLoss, Huber, NegativeBinomial, Nonnegati
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers import faint
 from elastic_cp.model.solvers.faint_steps import FaintSteps
+from elastic_cp.model.solvers.given import GivenCellSteps
 from elastic_cp.model.solvers.large_odds import LARGE_ODDS, LargeOddsSteps
 from elastic_cp.model.solvers.log_link import LogLinkSteps
 from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
 from elastic_cp.model.solvers.robust import ListedHuberSteps, SparseHuberSteps
-from elastic_cp.model.solvers.squares import ExactGaussianSteps, GaussianSteps
+from elastic_cp.model.solvers.squares import (
+    ExactGaussianSteps,
+    ExactMaskedGaussianSteps,
+    GaussianSteps,
+    MaskedGaussianSteps,
+)
 from elastic_cp.model.solvers.steps import JOINT_PACE, Steps, lists_its_cells
 from elastic_cp.model.solvers.units import ridge_in_units, thinning, values_unit
 
 
 def _is_faint(problem: Problem, block: Block, margins: list[Array]) -> bool:
-    if not (len(block.values) and lists_its_cells(block, problem.blocks)):
+    if block.mask or block.only_given or not (len(block.values) and lists_its_cells(block, problem.blocks)):
         return False
     shares = [(each / each.sum())[:, None] for mode, each in enumerate(margins) if mode != block.slice_mode]
     return faint.is_faint(block, shares)
@@ -41,14 +47,17 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
             kind = FaintSteps
         return kind(loss, *common, replicated=not private, thinning=thinning(problem))
     assert isinstance(loss, FreeLoss)
-    if loss.quadratic and (
-        settings.batch or settings.period or settings.method == "tied" or problem.blocks == 1
-    ):
-        return GaussianSteps(loss, *common)
+    if block.only_given:
+        return GivenCellSteps(loss, *common, replicated=not private)
     if loss.quadratic:
-        exact = ExactGaussianSteps(loss, *common)
-        exact.pace = exact.replicated_pace = min(1, JOINT_PACE / (len(problem.shape) - private))
-        return exact
+        if settings.batch or settings.period or settings.method == "tied" or problem.blocks == 1:
+            squares = (MaskedGaussianSteps if block.mask else GaussianSteps)(loss, *common)
+        else:
+            squares = (ExactMaskedGaussianSteps if block.mask else ExactGaussianSteps)(loss, *common)
+            squares.pace = squares.replicated_pace = min(1, JOINT_PACE / (len(problem.shape) - private))
+        if isinstance(squares, MaskedGaussianSteps):
+            squares.private = private
+        return squares
     listed = lists_its_cells(block, problem.blocks)
     if loss.robust:
         assert isinstance(loss, Huber)

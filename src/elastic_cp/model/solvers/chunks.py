@@ -24,13 +24,15 @@ class Chunk(msgspec.Struct, frozen=True, eq=False):
     x: Array
     first: int
     """The first slice's number in the block."""
+    observed: Array | None = None
+    """Each entry's weight, under a mask."""
 
     def part(self, run: slice) -> "Chunk":
         starts = self.nonzeros.starts[run.start : run.stop + 1]
         held = slice(starts[0], starts[-1])
-        return Chunk(
-            Cells(starts - starts[0], self.nonzeros.indices[held]), self.x[held], self.first + run.start
-        )
+        cells = Cells(starts - starts[0], self.nonzeros.indices[held])
+        observed = None if self.observed is None else self.observed[held]
+        return Chunk(cells, self.x[held], self.first + run.start, observed)
 
 
 class Chunker:
@@ -40,7 +42,7 @@ class Chunker:
         sizes = other_sizes(block)
         self._most_entries = max(CHUNK_ENTRIES, ENTRIES_PER_LABEL * sum(sizes))
         self._most_slices = max(CHUNK_NUMBERS // rank, sum(sizes))
-        if listed:
+        if listed and not block.only_given:
             self._most_slices = min(self._most_slices, self._most_entries // (math.prod(sizes) or 1) + 1)
 
     def chunks(self, count: int, first: int = 0, entries: float = math.inf) -> Iterator[tuple[slice, Chunk]]:
@@ -51,7 +53,9 @@ class Chunker:
             last = min(last, first + self._most_slices, first + count, end)
             values = block.values[block.starts[first] : block.starts[last]]
             x = values.astype(np.float32) if self._unit == 1 else scaled(values, 1 / self._unit)
-            yield slice(first, last), Chunk(Cells.of_slices(block, first, last), x, first)
+            cells = Cells.of_slices(block, first, last)
+            observed = block.observed_at(first, cells.starts, cells.indices)
+            yield slice(first, last), Chunk(cells, x, first, observed)
             entries -= len(x)
             count -= last - first
             first = last % end

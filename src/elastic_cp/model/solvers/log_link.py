@@ -11,9 +11,11 @@ from collections.abc import Sequence
 from itertools import chain
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import PoissonLog
+from elastic_cp.model.null_model import full_margins
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.absent import EveryCell, Sampler
 from elastic_cp.model.solvers.arithmetic import row_chances, row_dots
@@ -88,7 +90,8 @@ class LogLinkSteps(NewtonSteps):
         self._tensor_slices = max(1, block.sizes[block.slice_mode] * problem.blocks)
         self._chances = [row_chances(margins[mode]).astype(np.float32) for mode in modes[1:]]
         least_value = float(block.values.min()) if len(block.values) else 1.0
-        self._prior = Prior(problem, [margins[mode] for mode in modes[1:]], least_value)
+        null, observed = full_margins(block, margins, problem), block.mask.observed if block.mask else 1
+        self._prior = Prior(problem, [null[mode] * observed for mode in modes[1:]], least_value)
         self._whole_slice = EveryCell(other_sizes(block)).cells(1) if self.listed else None
         self._mean_value = problem.totals.total / problem.totals.nnz / loss.unit
         self.mean_cells = [
@@ -138,6 +141,7 @@ class LogLinkSteps(NewtonSteps):
         self._pools: list[Pool] = []  # The last chunk's, which would otherwise double the peak.
         level = self._level_rows(chunk)
         rows = rows.copy() if rows.any() else self._first_rows(chunk, level)
+        chunk = self._linearised(chunk, rows)
         groups = (
             [np.arange(len(rows))] if self.listed else alike_groups(self._prior.whitened(rows), POOL_SLICES)
         )
@@ -154,7 +158,7 @@ class LogLinkSteps(NewtonSteps):
         for pool, hot in tiles:
             self.check()
             for coolings_left in reversed(range(MOST_COOLINGS)):
-                costs[hot], slopes = pool.evaluate(rows[hot])
+                costs[hot], slopes = pool.evaluate(rows[hot], hot)
                 gradient[hot] = pool.slice_gradient(slopes)
                 hot = hot[costs[hot] > HOT * counts[hot]]
                 if not (len(hot) and coolings_left):
@@ -173,6 +177,13 @@ class LogLinkSteps(NewtonSteps):
         move /= np.maximum(1, costs / counts / (LARGEST_ODDS_COST if self._loss.binary else 1))[:, None]
         bend = penalty * move + self._prior.times_hessian(move, holds)
         return self._backtracked(tiles, rows, move, costs, row_dots(rest - bend / 2, move))
+
+    def _linearised(self, chunk: Chunk, rows: Array) -> Chunk:
+        """A 1 counts in full, but a pool has only its cell's weight. The rest of its slope comes off it."""
+        if chunk.observed is None or not self._loss.binary:
+            return chunk
+        chances = self._loss.derivative(NO_VALUE, chunk.nonzeros.predict(rows, self.others))
+        return replace(chunk, x=chunk.x - (1 - chunk.observed) * chances)
 
     def _first_rows(self, chunk: Chunk, level: Array) -> Array:
         """A level row needs many rounds. So each slice starts as whichever solved one suits it best."""
@@ -195,7 +206,7 @@ class LogLinkSteps(NewtonSteps):
             rows = self.refit(chunk, rows, FULL_REFIT_STEP, effort)
         pool, self._pools = self._draw_pool(chunk, rows, np.arange(len(rows)), FULL_REFIT_POOLS[-1]), []
         return rows, np.concatenate(
-            [pool.evaluate(rows[tile])[0] for tile in pool.tiles(np.arange(len(rows)))]
+            [pool.evaluate(rows[tile], tile)[0] for tile in pool.tiles(np.arange(len(rows)))]
         )
 
     def _level_rows(self, chunk: Chunk) -> Array:
@@ -289,7 +300,7 @@ class LogLinkSteps(NewtonSteps):
     def _draw_pool(self, chunk: Chunk, rows: Array, group: Array, scale: int) -> Pool:
         self.check()
         if self._whole_slice:
-            return Pool.of_all(self._whole_slice, self.others, self._loss)
+            return Pool.of_all(self._whole_slice, self.others, self._loss).of_slices(self._block, chunk.first)
         nonzeros, sure = _nonzeros_of(chunk.nonzeros, group)
         sampler = self._current_sampler(len(nonzeros))
         guide = self._slice_guide(rows[group], sampler.mass).mean(axis=0, keepdims=True)
@@ -303,7 +314,9 @@ class LogLinkSteps(NewtonSteps):
             drawn = Cells(np.array([0, len(indices)]), indices)
             expected = sampler.expected(drawn, guide, count) + count * chances_of_mixing(nonzeros, indices)
             stands_for = (1 / np.maximum(expected, 1e-30)).astype(np.float32)
-        return Pool.of_draws(drawn, stands_for, self.others, self._loss, sure)
+        return Pool.of_draws(drawn, stands_for, self.others, self._loss, sure).of_slices(
+            self._block, chunk.first
+        )
 
     def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array, surplus: Array, holds: Array) -> Array:
         nonzeros, hessian, weights = chunk.nonzeros, self._slice_hessian, chunk.x
@@ -334,13 +347,13 @@ class LogLinkSteps(NewtonSteps):
         moved = rows - move
         for pool, tile in tiles:
             self.check()
-            new_costs, slopes = pool.evaluate(moved[tile])
+            new_costs, slopes = pool.evaluate(moved[tile], tile)
             worse = tile[~(new_costs <= costs[tile] + gains[tile])]
             for part in SHORTER_STEPS:
                 if not len(worse):
                     break
                 moved[worse] = rows[worse] - part * move[worse]
-                new_costs, slopes[np.searchsorted(tile, worse)] = pool.evaluate(moved[worse])
+                new_costs, slopes[np.searchsorted(tile, worse)] = pool.evaluate(moved[worse], worse)
                 worse = worse[~(new_costs <= costs[worse] + part * gains[worse])]
             pool.add(slopes, moved[tile])
         return np.asarray(moved)
@@ -357,7 +370,7 @@ class LogLinkSteps(NewtonSteps):
         return super().finish(fraction, rate, [1.0] * len(scale_shares))
 
     def _terms_for_others(self, chunk: Chunk, rows: Array) -> list[Term]:
-        return [Term(chunk.nonzeros, -chunk.x, NO_VALUE)]
+        return [Term(chunk.nonzeros, -self._linearised(chunk, rows).x, NO_VALUE)]
 
     def _solve(self, systems: Sequence[System], fraction: float) -> list[Array]:
         """One Gauss-Newton step for all the other modes together, whose rows are stacked for it."""

@@ -16,6 +16,7 @@ from elastic_cp.model.solvers.absent import drop_nonzeros
 from elastic_cp.model.solvers.arithmetic import all_but_each, blend, column_sums, row_dots
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
+from elastic_cp.model.solvers.exposure import observed_shares
 from elastic_cp.model.solvers.steps import JOINT_PACE, Steps
 
 LEAST_MODEL = np.float32(1e-25)
@@ -90,6 +91,7 @@ class MultiplicativeSteps(Steps):
         super().begin(others)
         self._falls: list[Array] = []
         self._rises: list[Array] = []
+        self._shares: list[Array] = []
         self._other_guides = list(map(self._guide, others))
         self._sums = [column_sums(guide) for guide in self._other_guides]
         self._squares = [column_sums(other * other) for other in others] if self._ridge else []
@@ -107,9 +109,11 @@ class MultiplicativeSteps(Steps):
         product = np.prod(self._sums, axis=0)
         if self._anchored:
             seen = self._drawn.sum_into_slices(self._stands_for, self._other_guides)
-            present = chunk.nonzeros.sum_into_slices(chunk.x, self.others) if self._absent_only else None
+            present = (
+                chunk.nonzeros.sum_into_slices(self._present, self.others) if self._absent_only else None
+            )
             alone = self._slope_alone(rows, np.prod(self._sizes, axis=0))
-            rise = self._discount(rise, seen, alone, product, present)
+            rise = self._discount(rise, seen, alone, self._exposed(chunk, rows, 0, product), present)
         elif not self.listed:
             fall, rise = self._steadied(fall, rise, rows, product)
         if self._ridge:
@@ -133,11 +137,12 @@ class MultiplicativeSteps(Steps):
             seen = self._drawn.sum_into_others(self._stands_for, self._guide(rows), self._other_guides)
             present: Sequence[Array | None] = [None] * len(seen)
             if self._absent_only:
-                present = chunk.nonzeros.sum_into_others(chunk.x, rows, self.others)
+                present = chunk.nonzeros.sum_into_others(self._present, rows, self.others)
             rests = all_but_each([_typical(rows), *self._sizes])[1:]
             for mode, product in enumerate(products):
                 alone = self._slope_alone(self.others[mode], rests[mode])
-                rises[mode] = self._discount(rises[mode], seen[mode], alone, product, present[mode])
+                mass = self._exposed(chunk, rows, 1 + mode, product)
+                rises[mode] = self._discount(rises[mode], seen[mode], alone, mass, present[mode])
         elif not self.listed:
             for mode, other in enumerate(self.others):
                 falls[mode], rises[mode] = self._steadied(falls[mode], rises[mode], other, products[mode])
@@ -204,8 +209,14 @@ class MultiplicativeSteps(Steps):
         """Works out the fall at the chunk's nonzeros, and the rise at cells that stand for all of its own."""
         self._weighed_rows = rows
         m = self._model(chunk.nonzeros, rows)
-        self._fall_weights = np.minimum(self._loss.fall(self._thinned(chunk.x), m), 1e28)
-        self._drawn, self._stands_for = self._all_cells(chunk, rows, redraws * self._draws_per_entry)
+        x, weights = self._loss.exposed(chunk.x, chunk.observed)
+        self._fall_weights, self._present = np.minimum(self._loss.fall(self._thinned(x), m), 1e28), chunk.x
+        self._drawn, stands_for = self._all_cells(chunk, rows, redraws * self._draws_per_entry)
+        self._stands_for = self.observed(chunk, self._drawn, stands_for)
+        if chunk.observed is not None:
+            self._fall_weights, self._present = self._fall_weights * weights, chunk.observed
+            if self._loss.binary and not self._absent_only:  # A 1 weighs more than its cell does in the rise.
+                self._fall_weights -= (weights - chunk.observed) * self._loss.rise(m)
         if self._absent_only:
             self._fall_weights *= self._loss.rise(m)
             drop_nonzeros(self._drawn, self._stands_for, chunk.nonzeros)
@@ -217,6 +228,17 @@ class MultiplicativeSteps(Steps):
             discount = 1 - float(slopes.mean()) / self._slope_at_zero
             wanted = float(np.clip(DRAWS_PER_DISCOUNT * discount, *DRAWS_PER_ENTRY))
             self._draws_per_entry += 0.2 * (wanted - self._draws_per_entry)
+
+    def _exposed(self, chunk: Chunk, rows: Array, place: int, product: Array) -> Array:
+        """The observed part of a closed form, for each row of the slice mode (0) or of another."""
+        mask, own = self._block.mask, self._block.slice_mode
+        if mask is None:
+            return product
+        if not self._shares or (own in mask.modes and not place):
+            guides = [*self._other_guides[:own], self._guide(rows), *self._other_guides[own:]]
+            mask = mask.taken(own, np.arange(chunk.first, chunk.first + len(rows)))
+            self._shares = observed_shares(mask, guides, sorted(range(len(guides)), key=own.__ne__))
+        return np.asarray(product * self._shares[place])
 
     def _slope_alone(self, rows: Array, rest: Array) -> Array:
         """For each entry, at a cell of its component where the other modes' rows multiply to `rest`."""

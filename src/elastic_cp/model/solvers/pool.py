@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from elastic_cp.model.block import Array
+from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import PoissonLog
 from elastic_cp.model.solvers.cells import Cells
 
@@ -26,6 +26,15 @@ class Pool:
         self._weighted = products * self._weights[:, None]
         self._loss = loss
         self._sums = np.zeros_like(self._weighted)
+        self._masked: tuple[Block, int] | None = None
+
+    def of_slices(self, block: Block, first: int) -> "Pool":
+        """Makes it stand for what was observed of the block's slices, which count from `first`."""
+        if block.mask and block.slice_mode in block.mask.modes:
+            self._masked = block, first
+        elif (observed := block.observed_at(0, np.array([0, len(self._indices)]), self._indices)) is not None:
+            self._weights, self._weighted = self._weights * observed, self._weighted * observed[:, None]
+        return self
 
     @classmethod
     def of_all(cls, cells: Cells, others: Sequence[Array], loss: PoissonLog) -> "Pool":
@@ -55,9 +64,16 @@ class Pool:
         size = max(8, TILE_CELLS // len(self._indices))
         return (slices[first : first + size] for first in range(0, len(slices), size))
 
-    def evaluate(self, rows: Array) -> tuple[Array, Array]:
+    def evaluate(self, rows: Array, slices: Array | None = None) -> tuple[Array, Array]:
         """What each slice would cost if it were empty, and its slope at each cell."""
         costs, slopes = self._loss.absent_terms(rows @ self._columns)
+        if self._masked:
+            block, first = self._masked
+            assert block.mask and slices is not None
+            indices = list(self._indices.T)
+            indices.insert(block.slice_mode, first + slices[:, None])
+            observed = block.mask.at(np.broadcast_arrays(*(indices[mode] for mode in block.mask.modes)))
+            costs, slopes = costs * observed, slopes * observed
         return costs @ self._weights, slopes
 
     def slice_gradient(self, slopes: Array) -> Array:

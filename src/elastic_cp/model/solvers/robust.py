@@ -55,8 +55,8 @@ class ListedHuberSteps(_Smoothed):
         terms = []
         absent = self.absent_cells(chunk, rows)
         for cells, x, stands_for in [
-            (chunk.nonzeros, chunk.x, 1),
-            *([(absent[0], 0, absent[1])] if absent else []),
+            (chunk.nonzeros, *self._loss.exposed(chunk.x, chunk.observed)),
+            *([(absent[0], 0, self.observed(chunk, *absent))] if absent else []),
         ]:
             residuals = cells.predict(rows, self.others) - x
             curvature = stands_for * self._curvature(self._weights(chunk, cells), residuals)
@@ -99,7 +99,8 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
 
     def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
         m, weights = chunk.nonzeros.predict(rows, self.others), self._weights(chunk, chunk.nonzeros)
-        present = self._curvature(weights, m - chunk.x) * (m - chunk.x) - 2 * self._squared * weights * m
+        x, observed = self._loss.exposed(chunk.x, chunk.observed)
+        present = observed * self._curvature(weights, m - x) * (m - x) - 2 * self._squared * weights * m
         absent = self.absent_cells(chunk, rows, self.draws_per_entry)
         assert absent
         cells, stands_for = absent
@@ -110,7 +111,8 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
         correction = np.minimum(squares / (cells.per_slice(stands_for * m * m) + 1e-30), 2)
         stands_for *= np.repeat(correction, np.diff(cells.starts))
         weights = self._weights(chunk, cells)
-        slopes, weighed = self._curvature(weights, m) * m, (stands_for * m).astype(np.float64)
+        slopes = self.observed(chunk, cells, self._curvature(weights, m) * m)
+        weighed = (stands_for * m).astype(np.float64)
         self._slopes += float(weighed @ slopes)
         self._squares_seen += 2 * float(weighed @ (weights * m))
         beyond = stands_for * (slopes - 2 * self._squared * weights * m)

@@ -6,12 +6,16 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.solvers.arithmetic import all_but_each, moment
+from elastic_cp.model.solvers.arithmetic import all_but_each, moment, row_dots
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
-from elastic_cp.model.solvers.linear import Hessian
+from elastic_cp.model.solvers.linear import Hessian, conjugate_gradients
+from elastic_cp.model.solvers.lost_squares import LostSquares
 from elastic_cp.model.solvers.newton import NewtonSteps, Term
 from elastic_cp.model.solvers.steps import NO_VALUE
+
+ITERATIONS, TRUST = 3, 0.99
+"""Of conjugate gradients under a mask, and the part of the unobserved curvature that they take away."""
 
 
 class GaussianSteps(NewtonSteps):
@@ -31,7 +35,10 @@ class GaussianSteps(NewtonSteps):
         gradient += curvature[:, None] * (
             rows @ (self._squared * self._slice_hessian.moments).astype(np.float32)
         )
-        return np.asarray(rows - self._slice_hessian.solve(gradient, curvature))
+        return np.asarray(rows - self._slice_move(chunk, rows, gradient, curvature))
+
+    def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array, curvature: Array) -> Array:
+        return self._slice_hessian.solve(gradient, curvature)
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
         """The very matrices that the steps are solved with. Any others would merge them off the optimum."""
@@ -87,3 +94,47 @@ class ExactGaussianSteps(GaussianSteps):
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
         own = self._slice_hessian.times(np.eye(rows.shape[1]), self._each_slice_curvature())
         return [own, *NewtonSteps.curvatures(self, rows, others)[1:]]
+
+
+class MaskedGaussianSteps(GaussianSteps):
+    """Takes what was not observed out of the closed form. The whole Hessian still bounds the true one."""
+
+    full_refits = 3
+    private = False
+    """Then a slice is solved with its own Hessian."""
+
+    def begin(self, others: Sequence[Array]) -> None:
+        super().begin(others)
+        assert self._block.mask
+        self._lost = LostSquares(self._block.mask, self._block.slice_mode, others)
+        self._added: list[tuple[Array, Array]] = []
+
+    def lost_squares(self, chunk: Chunk, rows: Array) -> Array:
+        rows = rows[:, : self.others[0].shape[1]]
+        return row_dots(rows.astype(np.float64), self._lost.of_slices(chunk.first, rows))
+
+    def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array, curvature: Array) -> Array:
+        hessian, gradient = self._slice_hessian, gradient - 2 * self._lost.of_slices(chunk.first, rows)
+        if not self.private:
+            return hessian.solve(gradient, curvature)
+        return conjugate_gradients(
+            lambda move: hessian.times(move, curvature) - 2 * TRUST * self._lost.of_slices(chunk.first, move),
+            lambda rest: hessian.solve(rest, curvature),
+            gradient,
+            ITERATIONS,
+            row_dots,
+        )
+
+    def add(self, chunk: Chunk, rows: Array) -> None:
+        super().add(chunk, rows)
+        self._added.append((np.arange(chunk.first, chunk.first + len(rows)), rows))
+
+    def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
+        slices, rows = map(np.concatenate, zip(*self._added, strict=True))
+        for gradient, lost in zip(self._gradients, self._lost.of_others(slices, rows), strict=True):
+            gradient -= 2 * lost
+        return super().finish(fraction, rate, scale_shares)
+
+
+class ExactMaskedGaussianSteps(MaskedGaussianSteps, ExactGaussianSteps):
+    pass

@@ -58,7 +58,7 @@ class Steps:
     def __init__(self, ridge: float, block: Block, blocks: int, random: np.random.Generator) -> None:
         sizes = other_sizes(block)
         entries = len(block.values)
-        self.dense = entries == math.prod(block.sizes)
+        self._block, self.dense = block, block.has_no_zeros_to_add
         self.listed = lists_its_cells(block, blocks)
         self._ridge = ridge
         self._every_cell = EveryCell(sizes) if self.listed and not self.dense and entries else None
@@ -167,6 +167,15 @@ class Steps:
         drop_nonzeros(cells, stands_for, chunk.nonzeros)
         return cells, stands_for
 
+    def observed(self, chunk: Chunk, cells: Cells, numbers: Array) -> Array:
+        """A number for each of some cells of the chunk's slices, times that cell's weight."""
+        weights = self._block.observed_at(chunk.first, cells.starts, cells.indices)
+        return numbers if weights is None else numbers * weights
+
+    def lost_squares(self, chunk: Chunk, rows: Array) -> Array | float:
+        """Of each slice, where no `absent_cells` show what was not observed."""
+        return 0.0
+
     def _all_cells(self, chunk: Chunk, rows: Array, draws_per_entry: float) -> tuple[Cells, Array]:
         """Cells that stand for all those of the chunk, and how many each stands for."""
         if self.listed:
@@ -188,7 +197,7 @@ class Steps:
 
 
 def lists_its_cells(block: Block, blocks: int) -> bool:
-    return are_listed(block.sizes, len(block.values), blocks)
+    return block.has_no_zeros_to_add or are_listed(block.sizes, len(block.values), blocks)
 
 
 def are_listed(sizes: Sequence[int], entries: int, blocks: int = 1) -> bool:

@@ -23,9 +23,16 @@ AT_ONCE, MOST_NUMBERS = 1 << 20, 1 << 25
 
 
 def shares(
-    run: Block, shared: Sequence[Array], mean_patterns: Sequence[Array], stopped: Callable[[], bool]
+    run: Block,
+    shared: Sequence[Array],
+    mean_patterns: Sequence[Array],
+    observed: Array,
+    stopped: Callable[[], bool],
 ) -> Iterator[tuple[Array, Array]]:
-    """Some of the slices that need it, and their shares. A mean pattern sums to 1 over all labels."""
+    """Some of the slices that need it, and their shares. A mean pattern sums to 1 over all labels.
+
+    The shares are of what was observed, which is that part of each slice's patterns.
+    """
     rank, lengths = shared[0].shape[1], np.diff(run.starts)
     masses = math.prod(mean.take(at) for mean, at in zip(mean_patterns, run.indices.T, strict=True))
     owners, values = slice_of_entries(run), run.values.astype(np.float64)
@@ -44,6 +51,7 @@ def shares(
             for rows, at in zip(shared, run.indices.T, strict=True):
                 chances *= rows[at[entries]]
             x /= x.sum(axis=1, keepdims=True)
+            chances /= observed[slices, None]
             chances /= chances.mean(axis=2, keepdims=True)
             is_slow = np.linalg.eigvalsh(_gram(chances, x))[:, 0] < SLOW * rank
             yield slices[is_slow], _optimum(x[is_slow], chances[is_slow])

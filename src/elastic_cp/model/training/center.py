@@ -1,5 +1,6 @@
 """The center's rows: where they start, and how an owner applies a step to them."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -34,6 +35,10 @@ def initial_rows(problem: Problem, mode: int, margins: Array, hashes: Array, ear
     loss = loss_of(problem)
     if loss.by_counts:
         return _nonnegative_rows(problem, mode, margins, hashes, earlier)
+    if problem.settings.only_given:  # A margin then tells how often a label was observed, and not its size.
+        margins = np.full(len(margins), problem.totals.absolute / problem.shape[mode])
+        if loss.nonnegative and mode == problem.slice_mode:
+            margins *= math.prod(problem.shape) / problem.totals.nnz
     if not loss.nonnegative:
         rows = first_rows.signed_rows(problem, mode, margins, _noise(problem, mode, hashes), earlier)
     elif mode == problem.slice_mode:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.kernel import Inner, Kernel
+from elastic_cp.model.solvers.exposure import shares_of_columns
 from elastic_cp.model.training import alike_patterns
 from elastic_cp.model.training.slice_rows import CHUNK_ENTRIES, INNER, slice_of_entries, slice_totals
 
@@ -35,6 +36,7 @@ def divided(
     """By Poisson likelihood. `shared` has positive rows, and that sum over all labels, here or not.
 
     `zeros` takes the result in place of a new array.
+    Under a mask the counts are at full exposure.
     """
     rank, lengths = shared[0].shape[1], np.diff(block.starts)
     counts = np.zeros((len(lengths), rank), np.float32) if zeros is None else zeros
@@ -46,10 +48,12 @@ def divided(
     lender.set_chances(chances)
     del chances
     mean_patterns = [rows.mean(axis=1, dtype=np.float64) / column_sum for rows in shared]
+    observed = _observed(block, shared, column_sum)
     long = np.flatnonzero(lengths > LONG)
     evenly = np.searchsorted(block.starts, np.arange(0, len(block.values), CHUNK_ENTRIES))
     for first, end in itertools.pairwise(np.unique([*evenly, *long, *(long + 1), len(lengths)])):
         run = run_of_slices(block, first, end)
+        seen = observed[first:end] if len(observed) > 1 else observed
         if stopped() or not len(run.values):
             continue
         totals, is_long = slice_totals(run), lengths[first] > LONG
@@ -58,12 +62,26 @@ def divided(
         kernel.borrow_shared(lender)
         kernel.set_slices(own, np.ones(rank), own)
         kernel.set_inner(THOROUGH if is_long else CLOSE)
+        kernel.expose_slices(seen if block.mask else None)
         kernel.refit(len(run.values), drop_negligible=True)
+        own *= (seen := np.broadcast_to(seen, own.shape))
         if not is_long or len(run.values) * rank <= alike_patterns.MOST_NUMBERS:
-            for slices, shares in alike_patterns.shares(run, shared, mean_patterns, stopped):
+            for slices, shares in alike_patterns.shares(run, shared, mean_patterns, seen, stopped):
                 own[slices] = shares * (shares >= NEGLIGIBLE)
         counts[first:end] = own * (totals / np.maximum(own.sum(axis=1, dtype=np.float64), 1e-300))[:, None]
+    if block.mask:
+        counts /= observed
     return counts
+
+
+def _observed(block: Block, shared: Sequence[Array], column_sum: float) -> Array:
+    """The share of each slice's components, or one row for all."""
+    own, rank = block.slice_mode, shared[0].shape[1]
+    if block.mask is None:
+        return np.ones((1, rank), np.float32)
+    slices = np.broadcast_to(np.float32(0), (block.sizes[own], rank))
+    columns = [[*shared[:own], slices, *shared[own:]][m] / np.float32(column_sum) for m in block.mask.modes]
+    return shares_of_columns(block.mask, columns, [own])[0]
 
 
 def _keys(rows: Array) -> Array:

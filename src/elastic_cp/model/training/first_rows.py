@@ -31,7 +31,8 @@ def signed_rows(problem: Problem, mode: int, margins: Array, noise: Array, earli
     if own < terms:
         rows[:, own] = np.log(_relative(problem, mode, margins) + 0.01)
     if own == 0:
-        rows[:, 0] += math.log(problem.totals.absolute) - math.log(math.prod(problem.shape))
+        cells = problem.totals.nnz if problem.settings.only_given else math.prod(problem.shape)
+        rows[:, 0] += math.log(problem.totals.absolute) - math.log(cells)
     return rows
 
 

@@ -12,6 +12,7 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Gauge
 from elastic_cp.model.losses import NearZero, loss_of
+from elastic_cp.model.null_model import full_margins, full_total
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import ZERO
 from elastic_cp.model.solvers.arithmetic import column_sums, row_dots
@@ -36,8 +37,9 @@ class Gauger:
         unit, mode = values_unit(problem), block.slice_mode
         self._loss, self._ridge = loss_of(problem).in_units(unit), ridge_in_units(problem)
         self._draws_per_entry = max(1.0, LEAST_LOG_DRAWS * self._loss.log_link / problem.totals.nnz)
-        shares = [margin[:, None] / problem.totals.absolute for margin in margins]
-        level = 0.0 if self._loss.signed else problem.totals.absolute / unit
+        total = full_total(problem, block)
+        shares = [margin[:, None] / total for margin in full_margins(block, margins, problem)]
+        level = 0.0 if self._loss.signed else total / unit
         self._means = [level * shares.pop(mode), *shares]
         self._null, self._saturated, self._sizes = np.zeros((3, self._groups.slices))
         self._absent: dict[int, tuple[Cells, Array] | None] = {}
@@ -58,8 +60,8 @@ class Gauger:
                 of_null = self._slice_losses(self._means[1:], loss.null_near_zero, loss.model_for)
                 self._absent[run.start], self._null[run] = absent, of_null(chunk, self._means[0][run], absent)
                 x = chunk.x.astype(np.float64)
-                self._saturated[run] = chunk.nonzeros.per_slice(loss.saturated(x))
-                self._sizes[run] = chunk.nonzeros.per_slice(loss.sensitivity(x))
+                self._saturated[run] = chunk.nonzeros.per_slice(loss.least_of_entries(x, chunk.observed))
+                self._sizes[run] = chunk.nonzeros.per_slice((x != 0) * loss.sensitivity(x + (x == 0)))
             losses[run] = of_model(chunk, rows[run], self._absent[run.start])
             losses[run] += self._steps.prior_costs(rows[run])
         total = float(losses.sum())
@@ -82,21 +84,28 @@ class Gauger:
         def of_chunk(chunk: Chunk, rows: Array, absent: tuple[Cells, Array] | None) -> Array:
             rows = padded(rows)
             m = chunk.nonzeros.predict(rows, others, exactly=True)
-            losses = chunk.nonzeros.per_slice(loss.value(chunk.x.astype(np.float64), link(m)))
+            losses = chunk.nonzeros.per_slice(
+                loss.of_entries(chunk.x.astype(np.float64), link(m), chunk.observed)
+            )
             if self._steps.dense:
                 return losses
             cost = guess = np.zeros(len(rows))
             if absent:
                 cells, stands_for = absent
                 drawn = cells.predict(rows, others, exactly=True)
-                cost = cells.per_slice(stands_for * loss.value(ZERO, link(drawn)))
+                cost = cells.per_slice(self._steps.observed(chunk, *absent) * loss.value(ZERO, link(drawn)))
             if near_zero is None or (absent and self._steps.listed):
                 return np.asarray(losses + cost)
             # The sample tells only how the absent cells' cost compares with a closed form.
             if absent:
                 guess = near_zero.coefficient * cells.per_slice(stands_for * drawn**near_zero.power)
-            whole = row_dots(rows @ sums, rows) if squared else rows @ sums
-            closed = near_zero.coefficient * (whole - chunk.nonzeros.per_slice(m**near_zero.power))
+            whole = (
+                row_dots(rows @ sums, rows) - self._steps.lost_squares(chunk, rows)
+                if squared
+                else rows @ sums
+            )
+            own = m**near_zero.power * (1 if absent or chunk.observed is None else chunk.observed)
+            closed = near_zero.coefficient * (whole - chunk.nonzeros.per_slice(own))
             return np.asarray(losses + closed * np.divide(cost, guess, np.ones(len(rows)), where=guess > 0))
 
         return of_chunk

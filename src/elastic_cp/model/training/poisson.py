@@ -4,6 +4,9 @@ The slice mode's rows hold counts, and every other mode's columns sum to 1 over 
 is the sum of the blocks' latest counts. A worker remembers its own, and proposes how they have changed. So a
 step may leave out any blocks, and the fit still comes to rest exactly where synchronous EM does (Neal and
 Hinton, "A view of the EM algorithm that justifies incremental, sparse, and other variants", 1998).
+
+Under a mask, a block's counts include those that the model expects of what was not observed. So they still
+add up, on any grid, and the center is at full exposure. A private row is fitted to its observed share itself.
 """
 
 import functools
@@ -13,16 +16,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from elastic_cp.model.block import Array, Block
+from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.exchange import Gauge, Plan, Proposal, Report, Score
 from elastic_cp.model.kernel import Inner, Kernel, Term, column_sums, mixed
 from elastic_cp.model.losses import loss_of
+from elastic_cp.model.null_model import full_margins, full_total
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
 from elastic_cp.model.solvers import faint
 from elastic_cp.model.solvers.drowning import floor_lift, hubs_hide_patterns, is_drowned
+from elastic_cp.model.solvers.exposure import observed_shares
+from elastic_cp.model.solvers.steps import lists_its_cells
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.budget import Budget
+from elastic_cp.model.training.filling import filled
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
 from elastic_cp.model.training.scoring import poisson_null_losses, poisson_score
@@ -56,6 +63,9 @@ class Start(NamedTuple):
     """The column sums of the shared rows."""
     own_sums: Array
 
+    def with_own(self, own: Array, mode: int) -> list[Array]:
+        return [*self.shared[:mode], own, *self.shared[mode:]]
+
     @property
     def exposure(self) -> Array:
         """The part of a slice's counts that falls in this block, for each component."""
@@ -88,6 +98,8 @@ class PoissonReplica:
         """Private rows after a period on a share. Copying all of them would cost more than such a period."""
         self._started: list[Array] = []
         """A sample of the shared rows that the latest period started from."""
+        self._unobserved: Array | None = None
+        """What the held counts of replicated slices have beyond the observed ones."""
         self._tied: list[Array] = []
         """For `tied`: the replica's columns, which outlive an exchange."""
 
@@ -122,6 +134,7 @@ class PoissonReplica:
                 own[:] = (
                     self._refitted_exactly(center, center.own, FAINT_STEPS)[0] * self._unit * center.exposure
                 )
+            self._complete_replicated(center, own)
             finite = bool(np.isfinite(column_sums(own)).all())
             refitted = [Proposal(own) if each == mode else None for each in range(len(factors))]
             return refitted, Report(
@@ -137,6 +150,7 @@ class PoissonReplica:
         start = self._start(ahead)
         self._solve_faint(start, own)
         counts, looseness, weight = self._run_period(plan, budget, start, own)
+        self._unobserved = self._complete_replicated(start, own)
         self._started = _sampled(start.shared)
         weight *= SHARE_WEIGHT if plan.share < 1 else 1
         proposals, mass = self._propose(plan, start, counts, own, weight)
@@ -170,8 +184,41 @@ class PoissonReplica:
 
     def _replicated_counts(self, center: Start) -> Array:
         if (held := self._held.get(self._block.slice_mode)) is not None and self._settings.method != "tied":
-            return held.copy()
-        return np.asarray(center.own * (center.exposure * (self._total > 0)).astype(np.float32))
+            return held.copy() if self._unobserved is None else np.maximum(held - self._unobserved, 0)
+        exposure = center.exposure * self._slices_observed(center) * (self._total > 0)
+        return np.asarray(center.own * exposure.astype(np.float32))
+
+    def _observed(self, start: Start, own: Array, modes: list[int]) -> list[Array]:
+        if (mask := self._block.mask) is None:
+            return [np.ones((1, 1), np.float32)] * len(modes)
+        return observed_shares(mask, start.with_own(own, self._block.slice_mode), modes)
+
+    def _slices_observed(self, start: Start) -> Array:
+        return self._observed(start, start.own, [self._block.slice_mode])[0]
+
+    def _complete_replicated(self, start: Start, own: Array) -> Array | None:
+        """Adds to the counts of slices that blocks share, and returns what it has added."""
+        if self._private or not self._block.mask:
+            return None
+        added: Array = start.own * (start.exposure * (1 - self._slices_observed(start))).astype(np.float32)
+        own += added
+        return added
+
+    def _completed(self, start: Start, own: Array, counts: list[Array], observed: list[Array]) -> list[Array]:
+        """Each shared mode's counts, with those that are expected of the unobserved cells."""
+        if (mask := self._block.mask) is None:
+            return counts
+        scale, (of_slices, *observed) = self._scale_of(counts), observed
+        if not self._private:
+            mass = start.own_sums * start.exposure
+        elif self._ridge or self._block.slice_mode in mask.modes:
+            mass, observed = self._sums(own), self._observed(start, own, self._shared_modes)
+        else:  # The same, but right for a share of the slices too.
+            mass = scale * self._sums(min(counts, key=len)) / of_slices[0]
+        return [
+            self._mixed((seen, scale), (rows * (1 - shares), mass / (sums + 1e-30)))
+            for seen, rows, shares, sums in zip(counts, start.shared, observed, start.sums, strict=True)
+        ]
 
     def _load_slices(self, start: Start, own: Array | None, inner: Inner) -> None:
         """Gives the kernel the slices' rows to start from. It writes each slice's counts to `own`."""
@@ -186,12 +233,14 @@ class PoissonReplica:
     def _gauge(self, center: Start, own: Array) -> Gauge:
         slices = self._groups.slices
         if not self._total:
-            return Gauge(float(center.own[:slices].sum(axis=0) @ center.exposure) / self._unit, 0.0)
+            seen = center.own[:slices] * self._slices_observed(center)[:slices]
+            return Gauge(float(seen.sum(axis=0) @ center.exposure) / self._unit, 0.0)
         rows = own if self._private else center.own
         if not self._is_faint:
             # Private rows were fitted to other shared rows, which would hide the center's progress.
             self._load_slices(center, own if self._private else None, REFIT_INNER)
             self._kernel.set_shared(center.shared)
+            self._kernel.expose_slices_to(center.shared)
             if not self._private:
                 self._kernel.set_inner(Inner(0), self._own_ridge)
             losses = self._kernel.gauge(slices)
@@ -223,15 +272,16 @@ class PoissonReplica:
     @property
     def _is_below_float32(self) -> bool:
         """Whether the gauged slices differ too little from the null model for the kernel."""
-        return self._contrast < faint.FAINT
+        can_fill = not self._block.mask or lists_its_cells(self._block, self._problem.blocks)
+        return self._contrast < faint.FAINT and can_fill
 
     @functools.cached_property
     def _contrast(self) -> float:
         """The null model's deviance for each count of the gauged slices."""
-        values = self._block.values[: self._block.starts[self._groups.slices]]
-        if not (total := float(values.sum(dtype=np.float64))):
+        gauged = run_of_slices(self._block, 0, self._groups.slices)
+        if not (total := float(gauged.values.sum(dtype=np.float64))):
             return math.inf
-        saturated = saturated_loss(loss_of(self._problem), values) + total * math.log(self._unit)
+        saturated = saturated_loss(loss_of(self._problem), gauged) + total * math.log(self._unit)
         return float(self._rough_nulls.sum() * self._unit - saturated) / total
 
     @functools.cached_property
@@ -240,16 +290,28 @@ class PoissonReplica:
 
     @functools.cached_property
     def _nulls(self) -> Array:
-        sizes, total = self._groups.activity(self._unit), self._problem.totals.total
+        sizes, total = self._groups.activity(self._unit), full_total(self._problem, self._block)
         if not self._is_below_float32:
             return self._groups.raised(self._rough_nulls, sizes)
-        rows = self._margins[self._block.slice_mode][: self._groups.slices, None] / self._unit
-        shares = [(self._margins[mode][:, None] / total).astype(np.float32) for mode in self._shared_modes]
-        return self._groups.raised_exactly(faint.refitted(self._block, self._unit, rows, shares, 0)[1], sizes)
+        margins = full_margins(self._block, self._margins)
+        rows = margins[self._block.slice_mode][: self._groups.slices, None] / self._unit
+        shares = [(margins[mode][:, None] / total).astype(np.float32) for mode in self._shared_modes]
+        return self._groups.raised_exactly(self._by_newton(rows, shares, 0)[1], sizes)
 
     def _refitted_exactly(self, start: Start, rows: Array, steps: int) -> tuple[Array, Array]:
         rows, ridge = rows / np.float64(self._unit), self._own_ridge * self._unit
-        return faint.refitted(self._block, self._unit, rows, start.shared, steps, ridge)
+        return self._by_newton(rows, start.shared, steps, ridge)
+
+    def _by_newton(
+        self, rows: Array, shared: list[Array], steps: int, ridge: float = 0.0
+    ) -> tuple[Array, Array]:
+        if not self._block.mask:
+            return faint.refitted(self._block, self._unit, rows, shared, steps, ridge)
+        leading = run_of_slices(self._block, 0, len(rows))
+        for step in [1] * steps + [0]:
+            whole = filled(leading, rows, shared, self._unit)
+            rows, losses = faint.refitted(whole, self._unit, rows, shared, step, ridge)
+        return rows, losses
 
     def _solve_faint(self, start: Start, own: Array) -> None:
         if self._private and self._is_faint:
@@ -267,11 +329,15 @@ class PoissonReplica:
         entries, drops = len(self._block.values), final and self._lift == 1
         self._load_slices(center, own, REFIT_INNER)
         self._kernel.set_shared(center.shared)
+        self._expose_private(self._slices_observed(center))
         self._kernel.seek(0)
         while budget.done < entries and not stopped():
             budget.spend(self._kernel.refit(min(self._chunk(entries), entries - budget.done), drops))
         if self._private and not np.allclose(center.exposure, 1, rtol=1e-5):
             own /= np.maximum(center.exposure, 1e-30).astype(np.float32)
+
+    def _expose_private(self, observed: Array) -> None:
+        self._kernel.expose_slices(observed if self._private and self._block.mask else None)
 
     def _run_period(
         self, plan: Plan, budget: Budget, start: Start, own: Array
@@ -280,9 +346,12 @@ class PoissonReplica:
         replica went before it was pulled back, and the part of the way that the center is to go.
         """
         method, kernel = self._settings.method, self._kernel
+        observed = self._observed(start, start.own, [self._block.slice_mode, *self._shared_modes])
+        completed = functools.partial(self._completed, start, own, observed=observed)
         if not self._total:
-            return [np.zeros_like(rows) for rows in start.shared], 0.0, 1.0
+            return completed([np.zeros_like(rows) for rows in start.shared]), 0.0, 1.0
         self._load_slices(start, own, INNER)
+        self._expose_private(observed[0])
         first, memory = start.shared, MEMORY / plan.step / plan.caution
 
         def run() -> None:
@@ -294,7 +363,11 @@ class PoissonReplica:
             # A short period saw few slices, and counts for that much less. It is noisy until damped.
             if budget.passes < 1:
                 looseness = max(looseness, min(1.0, 1 / memory))
-            return counts, looseness, min(1.0, min(budget.passes, 1) * min(plan.caution, 1 / memory))
+            return (
+                completed(counts),
+                looseness,
+                min(1.0, min(budget.passes, 1) * min(plan.caution, 1 / memory)),
+            )
 
         if method in ("elastic", "sync") and budget.planned <= budget.batch:
             kernel.set_shared(first)
@@ -307,6 +380,8 @@ class PoissonReplica:
             kernel.start(first, [start.own_sums * start.exposure] * len(first))
         else:
             kernel.start(first, start.scales)
+        if self._block.mask:
+            kernel.expose_period(observed[1:])
         # The spring holds an entry of the mean size with the plan's pull, and a noisier, smaller one harder.
         pull = plan.pull if method == "elastic" else 0.0
         mean_entry = self._total / self._unit / (self._shared_rows * self._settings.rank)
@@ -318,12 +393,12 @@ class PoissonReplica:
 
         # Averaging and the tied rule propose the replica itself, in which its start has not yet faded.
         if method == "average":
-            return ending.averages, ending.weight, ending.weight
-        scale = self._scale_of(ending.averages) * ending.weight
+            return completed(ending.averages), ending.weight, ending.weight
+        scale = (1.0 if self._block.mask else self._scale_of(ending.averages)) * ending.weight
         mass = start.own_sums * start.exposure * (1 - ending.weight)
         counts = [
             self._mixed((new, scale), (_normalised(old), mass))
-            for new, old in zip(ending.averages, first, strict=True)
+            for new, old in zip(completed(ending.averages), first, strict=True)
         ]
         self._tied = [_normalised(rows) for rows in counts]
         return counts, ending.weight / (plan.pull + TINY), min(1.0, plan.pull * self._problem.blocks)
@@ -338,7 +413,7 @@ class PoissonReplica:
         """Moves the block's part of the center `weight` of the way to the counts."""
         mode = self._block.slice_mode
         proposals: list[Proposal | None] = [None] * (len(counts) + 1)
-        scale = 1.0 if self._tied else self._scale_of(counts)
+        scale = 1.0 if self._tied or self._block.mask else self._scale_of(counts)
         parts: dict[int, tuple[Term, Term, float]] = {
             each: ((new, scale), (rows, scales), weight)
             for each, new, rows, scales in zip(

@@ -10,10 +10,12 @@ from elastic_cp.model.exchange import Score
 from elastic_cp.model.kernel import Inner, column_sums
 from elastic_cp.model.losses import Loss, loss_of
 from elastic_cp.model.paged_kernel import kernel_for
+from elastic_cp.model.null_model import full_margins
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import CHUNK, AllCells, beyond_absent
 from elastic_cp.model.solvers.cells import Cells, padded
 from elastic_cp.model.solvers.chunks import slices_holding
+from elastic_cp.model.solvers.exposure import lost_mass
 
 LEAST_KERNEL_EPSILON = 1e-30
 
@@ -22,7 +24,7 @@ def score(loss: Loss, block: Block, all_cells: AllCells, factors: Sequence[Array
     factors = [padded(rows) for rows in factors]
     rows = factors[block.slice_mode]
     others = [other for mode, other in enumerate(factors) if mode != block.slice_mode]
-    dense = len(block.values) == math.prod(block.sizes)
+    dense = block.has_no_zeros_to_add
 
     def model(cells: list[Array]) -> Array:
         indices = np.column_stack(cells[: block.slice_mode] + cells[block.slice_mode + 1 :]).astype(
@@ -32,10 +34,14 @@ def score(loss: Loss, block: Block, all_cells: AllCells, factors: Sequence[Array
         return each_alone.predict(rows.take(cells[block.slice_mode], axis=0), others, exactly=True)
 
     absent = Score(0.0) if dense else all_cells.cost(loss, factors, np.ones(rows.shape[1]), model)
-    total = absent.loss
-    for _, _, x, m in predictions(block, factors):
-        total += beyond_absent(loss, x, m, dense)
-    return Score(total, absent.variance)
+    return Score(absent.loss + _beyond_absent(loss, block, factors, dense), absent.variance)
+
+
+def _beyond_absent(loss: Loss, block: Block, factors: Sequence[Array], dense: bool = False) -> float:
+    return math.fsum(
+        beyond_absent(loss, x, m, dense, block.observed_at(run.start, cells.starts, cells.indices))
+        for run, cells, x, m in predictions(block, factors)
+    )
 
 
 def poisson_score(problem: Problem, block: Block, factors: Sequence[Array]) -> Score:
@@ -44,6 +50,8 @@ def poisson_score(problem: Problem, block: Block, factors: Sequence[Array]) -> S
     It errs by about 1e-7 of each value, and only there is the deviance sure to be of the values' own size.
     """
     mass = float(np.prod([column_sums(rows) for rows in factors], axis=0).sum())
+    if block.mask:
+        mass -= lost_mass(block.mask, factors)
     if not len(block.values):
         return Score(mass)
     sparse = 2 * problem.totals.nnz < math.prod(problem.shape)
@@ -52,7 +60,7 @@ def poisson_score(problem: Problem, block: Block, factors: Sequence[Array]) -> S
         kernel = kernel_for(block, factors[0].shape[1], threads=problem.threads)
         return Score(mass - kernel.log_likelihood(factors[block.slice_mode], shared, problem.epsilon))
     loss, factors = loss_of(problem), _with_shared_padded(block, factors)
-    return Score(mass + math.fsum(beyond_absent(loss, x, m) for _, _, x, m in predictions(block, factors)))
+    return Score(mass + _beyond_absent(loss, block, factors))
 
 
 def _with_shared_padded(block: Block, factors: Sequence[Array]) -> list[Array]:
@@ -74,10 +82,13 @@ def poisson_null_losses(
     block: Block, margins: Sequence[Array], slices: int, total: float, unit: float
 ) -> Array:
     """Of the leading slices under the outer product of the margins, as `Kernel.gauge` gives them."""
+    if block.mask:
+        margins, total = full_margins(block, margins), total / block.mask.observed
     own = margins[block.slice_mode][:slices, None]
     shared = [margin[:, None] / total for mode, margin in enumerate(margins) if mode != block.slice_mode]
     kernel = kernel_for(block, 1, unit)
     kernel.set_slices(own, np.prod([column.sum(axis=0) for column in shared], axis=0))
     kernel.set_inner(Inner(0))
     kernel.set_shared(shared)
+    kernel.expose_slices_to(shared)
     return kernel.gauge(slices)

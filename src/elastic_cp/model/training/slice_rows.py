@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.kernel import Inner, Kernel
@@ -18,13 +19,17 @@ def expected_counts(
     inner: Inner = INNER,
     stopped: Callable[[], bool] = bool,
 ) -> Array:
-    """Each slice's total, divided among the components by Poisson EM from their `shares` of the tensor."""
+    """Each slice's total, divided among the components by Poisson EM from their `shares` of the tensor.
+
+    Under a mask they are at full exposure.
+    """
     totals = slice_totals(block)
     counts = np.outer(totals, shares).astype(np.float32)
     if entries := len(block.values):
         kernel = Kernel(block, len(shares), totals.sum() / entries)
         kernel.set_slices(counts, np.ones(len(shares)), counts)
         kernel.set_shared(shared)
+        kernel.expose_slices_to(shared)
         kernel.set_inner(inner)
         while entries > 0 and not stopped():
             entries -= kernel.refit(min(entries, CHUNK_ENTRIES), drop_negligible=True)
@@ -55,6 +60,16 @@ def margins_of(block: Block) -> list[Array]:
 def selected(block: Block, kept: Array) -> Block:
     """The same slices, with only the entries for which `kept` is true."""
     starts = np.concatenate([[0], np.cumsum(kept)])[block.starts]
-    return Block(
-        block.sizes, block.slice_mode, starts, block.indices.compress(kept, axis=0), block.values[kept]
+    return replace(
+        block, starts=starts, indices=block.indices.compress(kept, axis=0), values=block.values[kept]
     )
+
+
+def with_zeros(block: Block) -> Block:
+    """With an entry for every cell."""
+    sizes = list(block.sizes)
+    slices, values = sizes.pop(block.slice_mode), np.zeros(block.sizes, block.values.dtype)
+    np.add.at(values, tuple(cells_of(block)), block.values)  # A sample may have a cell twice.
+    indices = np.indices(sizes, block.indices.dtype).reshape(len(sizes), -1).T
+    starts, values = np.arange(slices + 1) * len(indices), np.moveaxis(values, block.slice_mode, 0)
+    return replace(block, starts=starts, indices=np.tile(indices, (slices, 1)), values=values.ravel())

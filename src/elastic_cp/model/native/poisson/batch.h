@@ -34,6 +34,13 @@ INLINE void scale_row(const struct state *s, const struct mode *m, int64_t at, v
 }
 ROW_SWEEP(scale)
 
+INLINE void expose_row(const struct state *s, const struct mode *m, int64_t at, vector *sums, int64_t n) {
+    (void)m;
+    vector *row = (vector *)s->rows + at;
+    EACH(v) sums[v] += row[v] /= ((const vector *)s->rows_observed)[at + v];
+}
+ROW_SWEEP(expose)
+
 /* Folds the mini-batch's counts into the running average. */
 INLINE void fold_row(const struct state *s, const struct mode *m, int64_t at, vector *sums, int64_t n) {
     vector *counts = (vector *)s->counts + at, *average = (vector *)s->average + at;
@@ -105,6 +112,10 @@ static TARGET void rebuild_mode(struct state *s, int m, struct mode mode) {
         for (int64_t r = 0; r < s->width; r++) all += sums[r] + 1e-25, mode.scales[r] = 1 / (sums[r] + 1e-25);
         mode.share = 1 / all;
         sweep.work = soften;
+        share_out(s, &sweep, sums);
+    }
+    if (s->rows_observed) {
+        sweep.work = expose;
         share_out(s, &sweep, sums);
     }
     for (int64_t r = 0; r < s->width; r++) mode.scales[r] = sqrt(size) / (sums[r] + 1e-25);

@@ -66,6 +66,11 @@ struct state {
 
     /* Progress through the first `slices` slices, which repeat. */
     int64_t slices, batch, cursor, in_batch, unspilled;
+
+    /* Under a mask, and otherwise NULL: the observed share of what each slice, and each shared row, has of each
+     * component, in `width` floats. Rows are at full exposure, and counts are those that were observed. */
+    const float *slices_observed, *rows_observed;
+    int64_t observed_stride; /* From one slice's shares to the next one's. With 0, all have the same. */
 };
 
 /* Works on a run of slices or rows, and may add to `width` sums. */

@@ -215,6 +215,11 @@ INLINE float total(const vector *row, int64_t n) {
     return sum(lanes);
 }
 
+/* A slice is fitted in its observed counts. The model at its entries is made of those over `observed`. */
+INLINE const vector *observed_of(const struct state *s, int64_t slice) {
+    return s->slices_observed ? (const vector *)(s->slices_observed + slice * s->observed_stride) : NULL;
+}
+
 /* Reads a row of the slice mode, times the exposure. */
 INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int64_t n) {
     if (!s->slice_rows) {
@@ -239,9 +244,10 @@ INLINE void write_own_row(const struct state *s, int64_t slice, const vector *ow
     if (out == padded) memcpy(row, padded, s->rank * sizeof(float));
 }
 
-/* Minimises row - counts * log(row) + ridge * row^2, entry by entry. */
-static TARGET __attribute__((noinline)) vector shrink(vector counts, double ridge) {
-    for (int64_t lane = 0; lane < LANES; lane++) counts[lane] *= 2 / (1 + sqrt(1 + 8 * ridge * counts[lane]));
+/* Minimises row - counts * log(row) + ridge * (lift * row)^2, entry by entry. */
+static TARGET __attribute__((noinline)) vector shrink(vector counts, vector lift, double ridge) {
+    for (int64_t lane = 0; lane < LANES; lane++)
+        counts[lane] *= 2 / (1 + sqrt(1 + 8 * ridge * counts[lane] * lift[lane] * lift[lane]));
     return counts;
 }
 
@@ -271,22 +277,30 @@ INLINE float stride(const vector *row, const vector *growth, const vector *last_
     return steps > 1 ? steps : 1;
 }
 
-/* Takes EM steps on a slice's row until it settles. `before` is the row before the last step. */
+/* Takes EM steps on a slice's row until it settles. `before` is the row before the last step. Both are left at
+ * full exposure. */
 INLINE void fit_own_row(struct state *s, int64_t slice, vector *own, vector *before, int64_t n) {
     const int64_t first = s->starts[slice], end = s->starts[slice + 1];
     const vector *exposure = (const vector *)s->exposure;
     vector growth[MOST_VECTORS], last_row[MOST_VECTORS], last_growth[MOST_VECTORS];
     read_own_row(s, slice, own, n);
+    const vector *observed = observed_of(s, slice);
+    vector lifts[MOST_VECTORS], exposed[MOST_VECTORS];
+    EACH(v) lifts[v] = splat(1);
+    if (observed) EACH(v) own[v] *= observed[v], lifts[v] /= observed[v];
     EACH(v) before[v] = last_row[v] = last_growth[v] = own[v];
     for (int step = 0; step < s->most_inner; step++) {
         /* Padding has no exposure, and stays at zero. */
         EACH(v) before[v] = larger((vector)((mask)splat(1e-12f) & (exposure[v] > 0)), own[v]);
-        find_growth(s, first, end, step > 0, before, growth, n);
+        EACH(v) exposed[v] = before[v];
+        if (observed) EACH(v) exposed[v] *= lifts[v];
+        find_growth(s, first, end, step > 0, exposed, growth, n);
+        if (observed) EACH(v) growth[v] *= lifts[v];
         vector change = splat(0);
         EACH(v) {
             own[v] = before[v] * growth[v];
             if (s->ridge > 0) {
-                own[v] = shrink(own[v], s->ridge * s->unit);
+                own[v] = shrink(own[v], lifts[v], s->ridge * s->unit);
                 growth[v] = own[v] / (before[v] + 1e-30f);
             }
             change += magnitude(own[v] - before[v]);
@@ -306,6 +320,7 @@ INLINE void fit_own_row(struct state *s, int64_t slice, vector *own, vector *bef
         EACH(v) own[v] *= rescale;
         if (settled) break;
     }
+    if (observed) EACH(v) own[v] *= lifts[v], before[v] *= lifts[v];
 }
 
 INLINE void visit_slice(struct state *s, int64_t slice, int64_t n) {
@@ -358,6 +373,8 @@ INLINE double gauge_slice(struct state *s, int64_t slice, int64_t n) {
     fit_own_row(s, slice, own, before, n);
     write_own_row(s, slice, own, n);
     EACH(v) cost += own[v] * (1 + (float)(s->ridge * s->unit) * own[v]);
+    const vector *observed = observed_of(s, slice);
+    if (observed) EACH(v) cost -= own[v] * (1 - observed[v]);
     double loss = sum(cost);
     for (int64_t piece = first; piece < end; piece += s->buffered) {
         int64_t count = smaller(end - piece, s->buffered);

@@ -1,0 +1,51 @@
+"""How much of a model with no negative entries lies on what was observed."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.mask import Mask
+from elastic_cp.model.solvers.arithmetic import column_sums
+from elastic_cp.model.solvers.cells import MOST_RANK, Cells
+
+LEAST_SHARE = np.float32(1e-4)
+"""A share is 1 less a float32 sum, which resolves little less."""
+
+
+def observed_shares(mask: Mask, factors: Sequence[Array], modes: Sequence[int]) -> list[Array]:
+    """For each of these modes: the observed share of what each row has of each component.
+
+    A mode that is not masked gets one row for all. Only the masked modes' factors are read, at any scale.
+    """
+    columns = [factors[mode] / (column_sums(factors[mode]) + 1e-37).astype(np.float32) for mode in mask.modes]
+    return shares_of_columns(mask, columns, modes)
+
+
+def shares_of_columns(mask: Mask, columns: Sequence[Array], modes: Sequence[int]) -> list[Array]:
+    """The same, from the masked modes' rows as shares of their columns."""
+    if columns[0].shape[1] > MOST_RANK:
+        halves = zip(*(np.array_split(each, 2, axis=1) for each in columns), strict=True)
+        return list(map(np.hstack, zip(*(shares_of_columns(mask, h, modes) for h in halves), strict=True)))
+    starts, indices, lost = mask.by_first_mode
+    cells, columns = Cells(starts, indices), [columns[0][: len(starts) - 1], *columns[1:]]
+    if len(columns) == 1:
+        by_row = [np.broadcast_to(cells.per_slice(lost)[:, None], columns[0].shape)]
+    else:
+        by_row = [cells.sum_into_slices(lost, columns[1:])]
+    if not set(modes).isdisjoint(mask.modes[1:]):
+        by_row += cells.sum_into_others(lost, columns[0], columns[1:])
+    overall = column_sums(columns[0] * by_row[0])[None].astype(np.float32)
+    losses = (by_row[mask.modes.index(mode)] if mode in mask.modes else overall for mode in modes)
+    return [np.maximum(1 - each, LEAST_SHARE) for each in losses]
+
+
+def lost_mass(mask: Mask, factors: Sequence[Array]) -> float:
+    """The model's sum over what was not observed, in float64."""
+    sums = [rows.sum(axis=0, dtype=np.float64) for mode, rows in enumerate(factors) if mode not in mask.modes]
+    rest = np.prod([np.ones(factors[0].shape[1]), *sums], axis=0)
+    (starts, indices, lost), scale = mask.by_first_mode, rest.max() or 1.0
+    # The modes that are not masked count as one more, of one row.
+    cells = Cells(starts, np.column_stack([indices, np.zeros(len(indices), np.uint32)]))
+    first, *others = (factors[mode] for mode in mask.modes)
+    return float(cells.predict(first, [*others, rest[None] / scale], exactly=True) @ lost * scale)
