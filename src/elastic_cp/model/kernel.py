@@ -10,6 +10,7 @@ import numpy as np
 
 from elastic_cp import libraries
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.paging.paged import is_paged, pieces_of
 from elastic_cp.model.solvers.exposure import observed_shares
 
 _VALUE_TYPES = ("uint8", "uint16", "float32", "float64")
@@ -112,6 +113,8 @@ def most_lanes() -> int:
 
 def column_sums(rows: Array, threads: int = 1) -> Array:
     """In float64."""
+    if is_paged(rows):
+        return np.asarray(sum(column_sums(piece, threads) for piece in pieces_of(rows)))
     rows, sums = _readable(rows), np.zeros(rows.shape[1])
     _library().poisson_column_sums(*_place(rows), *rows.shape, threads, sums.ctypes.data)
     return sums
@@ -182,7 +185,8 @@ class Kernel:
         self._first_row = np.cumsum([0, *sizes]).tolist()
         large = [size * width > _CACHED_FLOATS for size in sizes]
         self._rank, self.unit = rank, unit
-        self._mask, self._slice_mode, self._unexposed = block.mask, block.slice_mode, 0
+        self._mask, self._slice_mode, self._starts = block.mask, block.slice_mode, block.starts
+        self._unexposed = 0
         self._arrays: dict[str, Array] = {}
         self._state = _State(
             wide_indices=block.indices.itemsize == 4,
@@ -271,6 +275,11 @@ class Kernel:
             padded[:, : self._rank], padded[:, self._rank :] = observed, 1
             self._state.observed_stride = self._state.width * (len(observed) > 1)
 
+    def _expose_from(self, first: int) -> None:
+        """Where the native code is shown the slices from this one on."""
+        if self._state.slices_observed and self._state.observed_stride:
+            self._state.slices_observed = self._arrays["slices_observed"][first:].ctypes.data
+
     def expose_slices_to(self, shared: Sequence[Array]) -> None:
         """As the block's mask says, if it has one."""
         if self._mask:
@@ -291,7 +300,7 @@ class Kernel:
         """Observed, in these modes or all. The slices' lengths stand in for their rows."""
         mask, own = self._mask, self._slice_mode
         assert mask
-        lengths = np.diff(self._arrays["starts"]) if own in mask.modes else np.zeros(0)
+        lengths = np.diff(self._starts) if own in mask.modes else np.zeros(0)
         rows = np.repeat(lengths.astype(np.float32)[:, None], self._rank, axis=1)
         return observed_shares(mask, [*shared[:own], rows, *shared[own:]], modes or range(len(shared) + 1))
 
@@ -424,4 +433,7 @@ class Kernel:
         """The sum of value * log(model + guard) over the nonzeros. Ends any period under way."""
         self._put("rows", [(rows, 1) for rows in shared])
         self.set_slices(own, np.full(self._rank, self.unit))
+        return self._likelihood(guard)
+
+    def _likelihood(self, guard: float) -> float:
         return float(_library().poisson_likelihood(self._state, guard))

@@ -11,6 +11,7 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.losses import Loss, loss_of
 from elastic_cp.model.null_model import full_margins, full_total
+from elastic_cp.model.paging.paged import pieces_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import CHUNK, ZERO, AllCells, beyond_absent, in_float64
 
@@ -91,6 +92,10 @@ def saturated_loss(loss: Loss, block: Block) -> float:
 
 
 def _of_whole_cells(loss: Loss, values: Array) -> float:
+    return math.fsum(_of_piece(loss, piece) for piece in pieces_of(values))
+
+
+def _of_piece(loss: Loss, values: Array) -> float:
     if loss.binary or loss.signed:
         return 0.0
     if values.dtype != np.uint8:

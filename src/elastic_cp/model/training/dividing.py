@@ -68,9 +68,8 @@ def divided(
         if not is_long or len(run.values) * rank <= alike_patterns.MOST_NUMBERS:
             for slices, shares in alike_patterns.shares(run, shared, mean_patterns, seen, stopped):
                 own[slices] = shares * (shares >= NEGLIGIBLE)
-        counts[first:end] = own * (totals / np.maximum(own.sum(axis=1, dtype=np.float64), 1e-300))[:, None]
-    if block.mask:
-        counts /= observed
+        scales = totals / np.maximum(own.sum(axis=1, dtype=np.float64), 1e-300)
+        counts[first:end] = own / seen * scales[:, None]
     return counts
 
 

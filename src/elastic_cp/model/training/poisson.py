@@ -18,9 +18,10 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.exchange import Gauge, Plan, Proposal, Report, Score
-from elastic_cp.model.kernel import Inner, Kernel, Term, column_sums, mixed
+from elastic_cp.model.kernel import Inner, Term, column_sums, mixed
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.null_model import full_margins, full_total
+from elastic_cp.model.paging.kernel import kernel_for
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
 from elastic_cp.model.solvers import faint
@@ -87,7 +88,7 @@ class PoissonReplica:
         self._shared_modes = [mode for mode in range(len(block.sizes)) if mode != block.slice_mode]
         self._shared_rows = sum(block.sizes[mode] for mode in self._shared_modes)
         self._unit = problem.totals.total / problem.totals.nnz
-        self._kernel = Kernel(block, self._settings.rank, self._unit, threads=problem.threads)
+        self._kernel = kernel_for(block, self._settings.rank, self._unit, threads=problem.threads)
         self._total = float(block.values.sum(dtype=np.float64))
         self._groups = Groups(problem, index, block, margins)
         self._tolerance = 1.0
