@@ -100,6 +100,8 @@ class Loss:
 
     def least_of_entries(self, x: Array, observed: Array | None) -> Array:
         """The least that any `m` makes of that. An entry may be zero."""
+        if observed is None and x.all():
+            return self.saturated(x)
         x, weights = self.exposed(x, observed)
         return np.asarray(np.where(x == 0, 0, weights) * self.saturated(np.where(x == 0, 1, x)))
 

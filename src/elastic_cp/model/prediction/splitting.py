@@ -1,6 +1,5 @@
 """Which entries are held out. Where values count events, single events are."""
 
-import math
 from collections.abc import Callable
 from typing import NamedTuple, TypeAlias
 

@@ -15,6 +15,8 @@ from elastic_cp import libraries
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.losses import Loss, loss_named
+from elastic_cp.model.mask import Mask
+from elastic_cp.model.null_model import LEAST_SHARE, MOST_SWEEPS, SETTLED
 from elastic_cp.model.problem import EPSILON, Sampling, Settings
 from elastic_cp.model.scoring.anchors import Anchors
 from elastic_cp.model.scoring.baseline import null_needs_only_margins
@@ -33,13 +35,19 @@ class EntrySums:
     """What a loss needs of the nonzeros. Takes them in one pass, in any order."""
 
     def __init__(
-        self, loss: Loss, factors: Sequence[Array], weights: Sequence[float] | Array, anchors: Anchors
+        self,
+        loss: Loss,
+        factors: Sequence[Array],
+        weights: Sequence[float] | Array,
+        anchors: Anchors,
+        mask: Mask | None = None,
+        only_given: bool = False,
     ) -> None:
         if len(factors) > MOST_MODES or any(rows.shape[1] != len(weights) for rows in factors):
             raise ValueError("the factors and the weights do not make a model")
         self.nnz, self.anchors = 0, anchors
         self.margins = [np.zeros(len(rows)) for rows in factors]
-        self._loss = loss
+        self._loss, self._mask, self._only_given = loss, mask, only_given
         number = np.float32 if all(rows.dtype == np.float32 for rows in factors) else np.float64
         self._factors = [np.ascontiguousarray(rows, number) for rows in factors]
         self._weights = np.ascontiguousarray(weights, dtype=np.float64)
@@ -52,7 +60,7 @@ class EntrySums:
         """Adds cells that no other call names. Several threads may call this at once."""
         cells = [np.ascontiguousarray(rows, np.int64) for rows in indices]
         x = np.ascontiguousarray(values, np.float64)
-        if not x.all():
+        if not (x.all() or self._only_given):
             cells, x = [rows[x != 0] for rows in cells], x[x != 0]
         if not len(x):
             return
@@ -62,15 +70,18 @@ class EntrySums:
         if loss.log_link:
             self.anchors.offer(cells)
         m = _evaluate(self._factors, self._weights, cells)
-        own = float(loss.value(x, m).sum())
-        beyond = own if loss.positive else own - float(loss.value(ZERO, m).sum())
-        reference = loss.value(x, ZERO) if loss.signed else loss.saturated(x)
+        own = float(loss.of_entries(x, m, observed := self._observed(cells)).sum())
+        beyond = own if loss.positive else own - float(loss.of_entries(ZERO, m, observed).sum())
+        reference = loss.of_entries(x, ZERO, observed) if loss.signed else loss.least_of_entries(x, observed)
 
         with self._lock:
             self.nnz += len(x)
             self._terms.append((own, beyond, float(reference.sum())))
         if self._kept is not None:
             self._kept.add(x, cells)
+
+    def _observed(self, cells: Cells) -> Array | None:
+        return self._mask.at([cells[mode] for mode in self._mask.modes]) if self._mask else None
 
     def terms(self) -> Terms:
         own, beyond, reference = (math.fsum(terms[i] for terms in self._terms) for i in range(3))
@@ -104,9 +115,15 @@ class Recomputation(EntrySums):
         expected_nnz: int = 0,
         epsilon: float = EPSILON,
         sampling: Sampling = "model",
+        mask: Mask | None = None,
     ) -> None:
         super().__init__(
-            loss_named(settings.loss, epsilon), factors, weights, Anchors(layer_sizes, expected_nnz)
+            loss_named(settings.loss, epsilon),
+            factors,
+            weights,
+            Anchors(layer_sizes, expected_nnz),
+            mask,
+            settings.only_given,
         )
         self.knows_null = True
         """If not, the null loss in `result` means nothing."""
@@ -118,7 +135,10 @@ class Recomputation(EntrySums):
         ]
         # The null loss may need the entries again once the margins are known.
         shape = [len(rows) for rows in factors]
-        if not (self._loss.signed or null_needs_only_margins(self._loss, shape, expected_nnz)):
+        by_entry = settings.only_given or (mask and self._loss.binary)
+        if not self._loss.signed and (
+            by_entry or not null_needs_only_margins(self._loss, shape, expected_nnz)
+        ):
             self._kept = _KeptEntries(shape)
 
     def add_sums(
@@ -136,15 +156,21 @@ class Recomputation(EntrySums):
         """Call it once, after the last `add`. `map_with` may be a thread pool's `map`."""
         loss = self._loss
         own, _, reference = self.terms()
-        total = float(self.margins[0].sum())
+        self._null = self._null_margins()
+        total = float(self._null[0].sum())
         blocks = self._all_cells(self._seed, LEAST_BLOCK_SAMPLE)
-        is_dense = self.nnz == math.prod(map(len, self._factors))
+        shape = list(map(len, self._factors))
+        dark = self._mask.dark_cells(shape) if self._mask else 0
+        is_dense = self._only_given or self.nnz + dark == math.prod(shape)
         score = Score(own) if is_dense else self._score(blocks, map_with)
         if loss.signed:
             baseline = Baseline(reference, 0.0)
         else:
             null = sum(
-                map_with(lambda block: block[0]().null_cost(loss, total), [] if loss.positive else blocks)
+                map_with(
+                    lambda block: block[0]().null_cost(loss, total),
+                    [] if loss.positive or self._only_given else blocks,
+                )
             )
             baseline = Baseline(null + self._null_at_nonzeros(total, map_with), reference)
         return baseline.possible(score) if self._guided else score, baseline
@@ -155,14 +181,41 @@ class Recomputation(EntrySums):
         draws = cells if cells <= MOST_CELLS_SUMMED else LEAST_BLOCK_SAMPLE
         return self._score(self._all_cells(self._seed + 1, draws), map_with)
 
+    def _null_margins(self) -> list[Array]:
+        """Those of the null model over all cells. Under a mask, each mode is fitted to the data's in turn."""
+        total, mask = self.margins[0].sum(), self._mask
+        if self._only_given:
+            total *= math.prod(map(len, self.margins)) / self.nnz
+            return [np.full(len(margin), total / len(margin)) for margin in self.margins]
+        if mask is None:
+            return self.margins
+        shares, cells = (
+            [margin / total for margin in self.margins],
+            dict(zip(mask.modes, mask.cells.T, strict=True)),
+        )
+        for _ in range(MOST_SWEEPS):
+            before = list(shares)
+            for mode, rows in cells.items():
+                others = math.prod(shares[other][cells[other]] for other in cells if other != mode)
+                lost = np.bincount(rows, (1 - mask.weights.astype(np.float64)) * others, len(shares[mode]))
+                full = self.margins[mode] / np.maximum(1 - lost, LEAST_SHARE)
+                total, shares[mode] = full.sum(), full / full.sum()
+            if all(np.allclose(shares[mode], before[mode], SETTLED, 0) for mode in cells):
+                break
+        return [share * total for share in shares]
+
     def _all_cells(self, seed: int, least_draws: int) -> list[_BlockCells]:
         """Each block's are made when they are needed, since they keep their sample."""
         fullness = self.nnz / math.prod(map(len, self._factors))
 
         def make(block: int, layers: tuple[slice, ...]) -> AllCells:
-            margins = [margin[layer] for margin, layer in zip(self.margins, layers, strict=True)]
+            margins = [margin[layer] for margin, layer in zip(self._null, layers, strict=True)]
+            mask = self._mask
+            for mode, layer in enumerate(layers):
+                if mask and mode in mask.modes and len(self._layers[mode]) > 1:
+                    mask = mask.taken(mode, np.arange(layer.start, layer.stop))
             guidance = Guidance(fullness, lambda: self.anchors.within(layers)) if self._guided else None
-            return AllCells(seed, block, self._blocks, margins, least_draws, guidance=guidance)
+            return AllCells(seed, block, self._blocks, margins, least_draws, guidance=guidance, mask=mask)
 
         every = enumerate(itertools.product(*self._layers))
         return [(functools.partial(make, block, layers), layers) for block, layers in every]
@@ -179,14 +232,16 @@ class Recomputation(EntrySums):
 
     def _null_at_nonzeros(self, total: float, map_with: Map) -> float:
         if (kept := self._kept) is None:
-            used = np.concatenate([margin[margin > 0] for margin in self.margins])
-            return -total * math.log(total) - float(used @ np.log(used / total))
-        shares = [margin / total for margin in self.margins]
+            own, null = np.concatenate(self.margins), np.concatenate(self._null)
+            logs = np.log(null[own > 0] / total)
+            return float(-self.margins[0].sum() * math.log(total) - own[own > 0] @ logs)
+        shares = [margin / total for margin in self._null]
 
         def of_batch(extent: tuple[int, int]) -> float:
             x, cells = kept.read(*extent)
             mean = total * math.prod(share[rows] for share, rows in zip(shares, cells, strict=True))
-            return beyond_absent(self._loss, x, self._loss.model_for(np.asarray(mean)))
+            m = self._loss.model_for(np.asarray(mean))
+            return beyond_absent(self._loss, x, m, self._only_given, self._observed(cells))
 
         with kept.file:
             return math.fsum(map_with(of_batch, kept.extents))

@@ -21,7 +21,7 @@ from elastic_cp.model.exchange import Gauge, Plan, Proposal, Report, Score
 from elastic_cp.model.kernel import Inner, Term, column_sums, mixed
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.null_model import full_margins, full_total
-from elastic_cp.model.paging.kernel import kernel_for
+from elastic_cp.model.paged_kernel import kernel_for
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
 from elastic_cp.model.solvers import faint

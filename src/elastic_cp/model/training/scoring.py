@@ -9,8 +9,8 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Score
 from elastic_cp.model.kernel import Inner, column_sums
 from elastic_cp.model.losses import Loss, loss_of
-from elastic_cp.model.paged_kernel import kernel_for
 from elastic_cp.model.null_model import full_margins
+from elastic_cp.model.paged_kernel import kernel_for
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import CHUNK, AllCells, beyond_absent
 from elastic_cp.model.solvers.cells import Cells, padded
