@@ -93,9 +93,12 @@ class Lanes:
         """Makes a tile of each bucket's lane, and forgets the rows."""
         slabs = _Slabs() if self.held_bytes >= SLAB_BYTES else None
         tiles = [self.tile(bucket, slabs) for bucket in range(self.buckets)]
+        self.forget()
+        return tiles
+
+    def forget(self) -> None:
         call("lanes_empty", self._native)
         self.held_bytes = 0
-        return tiles
 
     def labels(self, field: int) -> Labels:
         """Those of a coded field of the body, in the order of their codes."""

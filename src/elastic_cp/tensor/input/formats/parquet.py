@@ -59,6 +59,7 @@ class ParquetTable(Table):
                 f"the table has a column for each {axis!r}, where a row for each is needed; "
                 "in pandas, fit its .stack()"
             )
+        lakes.check_snapshot(self._schema, options)
         self.is_cut_from_memory = PART_KEY in (self._schema.metadata or {})
         self.own_value = (self._schema.metadata or {}).get(VALUE_KEY, b"").decode(errors="replace") or None
         # Some writers leave the footer's own count at 0.
