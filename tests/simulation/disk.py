@@ -75,6 +75,7 @@ class Platter:
     def delete(self, name):
         for file in [file for file in self.files.values() if f"{file.name}/".startswith(f"{name}/")]:
             self._world.checker.deleting(file)
+            self._world.datasets.deleting(file)
             self.files.pop(file.name).deleted = True
 
     def names_in(self, folder):

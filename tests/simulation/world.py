@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core import tree
+from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import DataFolder, Declaration, FolderRecord
 from elastic_cp.protocol.core.ports import Host, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
@@ -23,6 +24,7 @@ from elastic_cp.protocol.node import Node
 from tests.simulation import counting, inputs
 from tests.simulation.checkers import Violation
 from tests.simulation.checkers.center import CenterChecker
+from tests.simulation.checkers.datasets import DatasetChecker
 from tests.simulation.checkers.records import RecordChecker
 from tests.simulation.checkers.stalls import StallChecker
 from tests.simulation.disk import Disk, Platter, Threads
@@ -185,6 +187,7 @@ class World:
         self.wires, self.ledger = Wires(self), Store(self)
         self.center = CenterChecker(self.random("serials"), self.complain)
         self.checker = RecordChecker(self.center, self.written, self.complain)
+        self.datasets = DatasetChecker(self)
         self.places = []
         for machine in range(machines):
             for _ in range(nodes_a_machine):
@@ -282,6 +285,8 @@ class World:
                 f"version {record.version}, {record.reason}"
             )
             self.checker.wrote(record)
+        elif key.startswith("datasets/"):
+            self.datasets.wrote(registry.decode(entry, DatasetRecord))
         self.happen("swap", key, place, record)
 
     def run(self, story):

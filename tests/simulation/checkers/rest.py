@@ -54,6 +54,7 @@ def unfinished(world, without=None):
 def litter(world):
     """Files that no record keeps."""
     kept = {name for record in world.records.values() for name in kept_files(record)}
+    kept |= world.datasets.kept().keys()
     for place in running(world):
         if extra := place.platter.files.keys() - kept:
             return f"cleanup: {place} still has {min(extra)}"
@@ -64,8 +65,7 @@ def wanting_copies(world):
     """Kept files that could be on more machines, or in two zones. Damage shows only when a file is read."""
     usable = [place for place in running(world) if not world.roster.is_drained(place.member)]
     wanted = min(2 if world.one_host else 3, len({place.machine for place in usable}))
-    for record in world.records.values():
-        files = kept_files(record)
+    for files in (*map(kept_files, world.records.values()), world.datasets.kept()):
         for name in sorted(files.keys() - lost(world, files)):
             machines = {place.machine for place in usable if name in place.platter.files}
             if len(machines) < wanted:
