@@ -1,6 +1,7 @@
 """Runs many seeds: `python -m tests.simulation --seeds 0:1000 --jobs 8`."""
 
 import argparse
+import functools
 import gc
 import multiprocessing
 import sys
@@ -8,15 +9,16 @@ import time
 import traceback
 from collections import Counter
 
-from tests.simulation import inputs, seeds
+from tests.simulation import dataset_seeds, feeds, inputs, seeds
 from tests.simulation.checkers import Violation
 
 
-def run_seed(seed, log=None):
+def run_seed(seed, log=None, datasets=False):
     """Returns the seed, its counts, its digest, and why it failed, if it did."""
-    began, world, failure = time.process_time(), seeds.make_world(seed, log), None
+    kind = dataset_seeds if datasets else seeds
+    began, world, failure = time.process_time(), kind.make_world(seed, log), None
     try:
-        world.run(seeds.story)
+        world.run(kind.story)
     except Violation as violation:
         failure = str(violation)
     except Exception:
@@ -32,15 +34,18 @@ def main():
     parser.add_argument("--jobs", type=int, default=1, help="processes")
     parser.add_argument("--log", action="store_true", help="print what happens, for the first seed alone")
     parser.add_argument("--digests", action="store_true", help="print a hash of each run")
+    parser.add_argument("--datasets", action="store_true", help="users change and fit a dataset")
     options = parser.parse_args()
+    run = functools.partial(run_seed, datasets=options.datasets)
     start, _, stop = options.seeds.partition(":")
     wanted = range(int(start), int(stop or int(start) + 1))
 
     inputs.folder()
+    feeds.feeds()
     gc.freeze()
     counts, failed = Counter(), []
     with multiprocessing.get_context("fork").Pool(options.jobs) as pool:
-        results = [run_seed(wanted[0], print)] if options.log else pool.imap_unordered(run_seed, wanted)
+        results = [run(wanted[0], print)] if options.log else pool.imap_unordered(run, wanted)
         for seed, its_counts, digest, failure in results:
             counts.update(its_counts, seeds=1)
             if options.digests:

@@ -124,7 +124,7 @@ class Replica:
     def train(self, plan, factors, stopped):
         if not self._checked_entries:
             self._checked_entries = True
-            self._witness.block_holds(self._index, factors, self._cells, self._values)
+            self._witness.block_holds(self._problem, self._index, factors, self._cells, self._values)
         increments = self._witness.exchanging(self._problem, self._index, factors, plan.passes < 1)
         self._spend(self._problem.settings.batch / 1000)
         proposals = [None] * len(factors)

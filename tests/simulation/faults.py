@@ -218,10 +218,12 @@ class Faults:
     def clock_jump(self, victim):
         self._draw.choice((victim, self._world.client)).wall_skew_s += self._draw.uniform(-7200, 7200)
 
+    def _point(self):
+        what = self._draw.choice(("request", "request", "reply", "reply", "write", "swap"))
+        return what, {"write": "", "swap": "jobs/"}.get(what, self._draw.choice(REQUESTS))
+
     def _strike_at_a_point(self, kind):
-        draw = self._draw
-        what = draw.choice(("request", "request", "reply", "reply", "write", "swap"))
-        name = {"write": "", "swap": "jobs/"}.get(what, draw.choice(REQUESTS))
+        draw, (what, name) = self._draw, self._point()
         skipped = iter(range(draw.choice((0, 0, 1, 3, 8))))
 
         def is_due(happening):

@@ -3,22 +3,11 @@
 import itertools
 from dataclasses import dataclass
 
-import numpy as np
+from tests.simulation import counting
+from tests.simulation.checkers.tensors import OF_FILES
+from tests.simulation.checkers.tensors import as_labels as as_labels
 
-from elastic_cp.tensor.labels import Labels
-from tests.simulation import counting, inputs
-
-
-def as_labels(labels):
-    return Labels.from_strings(labels) if isinstance(labels[0], str) else Labels(np.array(labels, np.int64))
-
-
-LABELS = [sorted(set(column)) for column in zip(*inputs.ENTRIES, strict=True)]
-MARKS = [dict(zip(each, counting.marks(as_labels(each).hashes()).tolist(), strict=True)) for each in LABELS]
-MARKED_ENTRIES = sorted(
-    (*(marks[label] for marks, label in zip(MARKS, cell, strict=True)), value)
-    for cell, value in inputs.ENTRIES.items()
-)
+LABELS, MARKS = OF_FILES.labels, OF_FILES.marks
 
 
 @dataclass(frozen=True, eq=False)
@@ -47,12 +36,21 @@ class CenterChecker:
         self._serial = ORIGIN.serial
         self._random = random
         self._complain = complain
+        self.tensors = {}
+        """By their seeds, those of the jobs that fit a dataset."""
 
-    def block_holds(self, index, factors, cells, values):
+    def tensor_of(self, problem):
+        return self.tensors.get(problem.settings.seed, OF_FILES)
+
+    def block_holds(self, problem, index, factors, cells, values):
         marks = [factor[:, 0] for factor in factors]
         columns = [each[indices].tolist() for each, indices in zip(marks, cells, strict=True)]
         rows, modes = [set(each.tolist()) for each in marks], range(len(marks))
-        wanted = [entry for entry in MARKED_ENTRIES if all(entry[mode] in rows[mode] for mode in modes)]
+        wanted = [
+            entry
+            for entry in self.tensor_of(problem).marked_entries
+            if all(entry[mode] in rows[mode] for mode in modes)
+        ]
         if sorted(zip(*columns, values.tolist(), strict=True)) != wanted:
             self._complain(f"loading: block {index} does not hold exactly the entries of its layers")
 

@@ -16,7 +16,7 @@ from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.protocol.train.predicting import GRACE_S
 from elastic_cp.tensor.dictionary import Dictionary
 from tests.simulation import counting, inputs
-from tests.simulation.checkers.center import LABELS, MARKS, ORIGIN
+from tests.simulation.checkers.center import ORIGIN
 from tests.simulation.checkers.numbers import kept_numbers
 
 FINISHED = ("converged", "stopped")
@@ -54,6 +54,8 @@ class RecordChecker:
         self._center, self._written, self._complain = center, written, complain
         self._records = {}
         self.most_at_once = 0
+        self.tensor_of_dataset = None
+        """Gives the tensor that a job must find in its dataset."""
         self._last_exchanges = {}
         """By line of descent: each block's, in the latest version."""
         self._versions = {}
@@ -74,6 +76,8 @@ class RecordChecker:
         if at_once > 1 and allocation.ROWS_A_NODE < 1:
             self._complain("queue: one leader works on two large jobs at once")
         if record.layout and not old.layout:
+            if record.layout.dataset:
+                self._center.tensors[record.spec.settings.seed] = self.tensor_of_dataset(record)
             self._check_layout(record.layout)
         if record.layout and old.layout and record.layout.blocks:
             self._check_new_copies(old.layout.blocks, record.layout.blocks)
@@ -89,7 +93,7 @@ class RecordChecker:
         kept = {each.shards.path for each in record.manifests}
         if any(each.shards.path not in kept for each in self._finals[record.id, record.run].values()):
             self._complain("P1: a rank's final version was given up")
-        if record.state in FINISHED and record.state != old.state:
+        if record.state in FINISHED and record.state != old.state and not record.spec.change:
             self._check_finish(record, record.state)
             self._check_choice(record)
 
@@ -113,9 +117,9 @@ class RecordChecker:
             table = pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False)
             found[path.split("/")[1]] += zip(*(column.to_pylist() for column in table.columns), strict=True)
         for mode, name in enumerate(inputs.MODES):
-            rows = sorted(found[name])
-            wanted = (np.array([center[mode][label] for label in LABELS[mode]]) / sums[mode])[:, order]
-            if [row[0] for row in rows] != LABELS[mode] or not _close([row[1:] for row in rows], wanted):
+            rows, labels = sorted(found[name]), self._center.tensor_of(problem).labels[mode]
+            wanted = (np.array([center[mode][label] for label in labels]) / sums[mode])[:, order]
+            if [row[0] for row in rows] != labels or not _close([row[1:] for row in rows], wanted):
                 self._complain(f"P4: the exported rows of {name} are not those of version {version}")
         if not _close(exported.weights, weights[order]):
             self._complain(f"P4: the exported weights are not those of version {version}")
@@ -150,8 +154,8 @@ class RecordChecker:
     def _check_layout(self, layout):
         totals = layout.problem.totals
         found = (totals.nnz, totals.total, layout.repeats, layout.problem.shape)
-        repeats = len(inputs.ROWS) - len(inputs.ENTRIES)
-        wanted = (len(inputs.ENTRIES), sum(inputs.ENTRIES.values()), repeats, tuple(map(len, LABELS)))
+        tensor = self._center.tensor_of(layout.problem)
+        wanted = (len(tensor.entries), tensor.entries.total(), tensor.repeats, tuple(map(len, tensor.labels)))
         if found != wanted:
             self._complain(f"loading: found {found} (nonzeros, total, repeats, shape), and not {wanted}")
         self._check_durable(layout.dictionaries, "a dictionary")
@@ -163,6 +167,8 @@ class RecordChecker:
 
     def _check_loaded(self, record):
         """The job says on how many machines its blocks are. Its labels and warm start must be too."""
+        if record.layout.dataset and not record.layout.blocks:  # They can be opened from it again.
+            return
         promised = int(re.fullmatch(r"loaded: .* (\d) machines", record.events[-1].text)[1])
         if not all(stored.size for stored in record.layout.blocks.files):
             self._complain("loading: the job is loaded, and a block has no copy")
@@ -194,14 +200,14 @@ class RecordChecker:
         shards, dictionaries = self._load(manifest.shards, Shard), self._load(layout.dictionaries, Dictionary)
         if None in shards:
             return
-        pieces, center = [], [[] for _ in LABELS]
+        pieces, center = [], [[] for _ in inputs.MODES]
         for index, (shard, dictionary) in enumerate(zip(shards, dictionaries, strict=True)):
             for mode, rows in shard.rows.items():
                 pieces.append((mode, layout.sharding.layer_of(index, mode), rows))
                 center[mode] += zip(dictionary.labels[mode].to_list(), rows, strict=True)
             if any(manifest.sequences[block] != sequence for block, sequence in shard.sequences.items()):
                 self._complain(f"P2: shard {index} of {what} is of another step than its manifest")
-        for rows, marks in zip(center, MARKS, strict=True):
+        for rows, marks in zip(center, self._center.tensor_of(layout.problem).marks, strict=True):
             if sorted((label, row[0]) for label, row in rows) != list(marks.items()):
                 self._complain(f"loading: {what} does not have each label's row once")
                 return
@@ -224,10 +230,9 @@ class RecordChecker:
         self._last_exchanges[line] = last
 
     def _check_fit(self, record, manifest, center):
-        cell_rows = [
-            np.array([rows[cell[mode]] for cell in inputs.ENTRIES]) for mode, rows in enumerate(center)
-        ]
-        loss, line = counting.loss(cell_rows, np.array(list(inputs.ENTRIES.values()))), record.history[-1]
+        entries = self._center.tensor_of(record.layout.problem).entries
+        cell_rows = [np.array([rows[cell[mode]] for cell in entries]) for mode, rows in enumerate(center)]
+        loss, line = counting.loss(cell_rows, np.array(list(entries.values()))), record.history[-1]
         if (manifest.score.loss, line.loss, line.version) != (loss, loss, manifest.version):
             self._complain(f"P3: version {line.version} reports a loss of {line.loss}; its rows give {loss}")
         if abs(line.fit - (1 - loss / counting.NULL_LOSS)) > 1e-14:

@@ -1,0 +1,135 @@
+"""D1 to D4 for a dataset's rows. A plain list follows each commit, and is what every fit must find."""
+
+import dataclasses
+import re
+from collections import Counter
+from datetime import date
+
+from tests.simulation.checkers.datasets import version_files
+from tests.simulation.checkers.tensors import Tensor
+
+
+@dataclasses.dataclass(frozen=True)
+class Contents:
+    rows: tuple = ()
+    """Each with its file and its line."""
+    files: frozenset = frozenset()
+    before: date = date.min
+    erased: frozenset = frozenset()
+
+    def after(self, feed, files=(), before=None, erased=()):
+        new = sorted(set(files) - self.files)
+        rows = [*self.rows, *((path, line, row) for path in new for line, row in enumerate(feed.files[path]))]
+        if feed.has_key:
+            rows = {(each[2].rider, each[2].transaction): each for each in sorted(rows)}.values()
+        before, erased = max(self.before, before or date.min), self.erased | set(erased)
+        kept = (each for each in rows if each[2].time.date() >= before and each[2].rider not in erased)
+        return Contents(tuple(sorted(kept)), self.files | set(new), before, erased)
+
+    def serves(self, day):
+        return any(row.time.date() == day and row.time.hour >= 12 for *_, row in self.rows)
+
+    def window(self, since, until):
+        days = since or date.min, until or date.max
+        return [row[:4] for *_, row in self.rows if days[0] <= row.time.date() <= days[1]]
+
+
+class ChangeChecker:
+    """A watcher of the world, for one dataset."""
+
+    def __init__(self, world, name, feed):
+        self._world, self._name, self._feed = world, name, feed
+        self.versions = [Contents()]
+        self.erasures = {}
+        """By the seed in a job's settings, the riders that its user has named."""
+        self._files = [set()]
+        self._submitted = {}
+        """By job: its spec, and the version then."""
+        self._made = {}
+        self._confirmed = set()
+        self._purged_in = 0
+
+    def __call__(self, happening):
+        if happening.what == "swap" and happening.name == f"datasets/{self._name}":
+            self._wrote_dataset(self._world.datasets.records[self._name])
+        elif happening.what == "swap" and happening.detail and happening.detail.spec:
+            self._wrote_job(happening.detail)
+
+    def tensor_of(self, job):
+        version, options = job.layout.dataset.version, job.spec.options
+        if version < self._submitted[job.id][1]:
+            self._world.complain(f"D2: job {job.id} reads version {version}, and began after a later one")
+        return Tensor(self.versions[version].window(options.since, options.until))
+
+    def _after(self, contents, job):
+        spec = self._submitted[job][0]
+        return contents.after(
+            self._feed, spec.inputs, spec.change.before, self.erasures.get(spec.settings.seed, ())
+        )
+
+    def _wrote_dataset(self, record):
+        complain = self._world.complain
+        if record.version == len(self.versions):
+            self._files.append(set(version_files(record)))
+            self.versions.append(self._committed(record) if record.schema else Contents())
+        days = Counter((row.time.date() - date(1970, 1, 1)).days for *_, row in self.versions[-1].rows)
+        if record.rows_by_day != days:
+            complain(
+                f"D3: version {record.version} has {record.rows} rows, not {days.total()}, or other days"
+            )
+        version = max(record.erased_in, record.deleted_in)
+        if self._purged_in < version == record.purged_in and not record.unpurged:
+            self._purged_in = version
+            self._check_purged(set().union(*self._files[:version]) - self._files[version])
+
+    def _committed(self, record):
+        job, world = record.changes[-1].job, self._world
+        if job in self._made:
+            world.complain(f"D1: job {job} has made two versions")
+        if self._feed.bad_file in self._submitted[job][0].inputs:
+            world.complain(f"D1: job {job} has made a version with a bad file")
+            return self.versions[-1]
+        self._made[job] = record.version
+        world.counts["versions of datasets"] += 1
+        return self._after(self.versions[-1], job)
+
+    def _wrote_job(self, job):
+        self._submitted.setdefault(job.id, (job.spec, len(self.versions) - 1))
+        if job.state == "failed":
+            self._check_failure(job)
+        if job.spec.change and job.state == "converged" and job.id not in self._confirmed:
+            self._confirmed.add(job.id)
+            version = job.changed.version
+            is_known = self._submitted[job.id][1] <= version < len(self.versions)
+            if not (is_known and self._after(self.versions[version], job.id) == self.versions[version]):
+                self._world.complain(f"D1: job {job.id} is confirmed, and version {version} lacks its change")
+            elif job.changed.rows != len(self.versions[version].rows):
+                self._world.complain(f"D1: job {job.id} tells of {job.changed.rows} rows")
+
+    def _check_failure(self, job):
+        spec, since = self._submitted[job.id]
+        versions = self.versions[since:]
+        if job.id in self._made:
+            has_cause = False
+        elif not spec.change:
+            has_cause = not all(each.window(spec.options.since, spec.options.until) for each in versions)
+            if empty := re.match(r"the input has no rows on \w+ ([-0-9]+)", job.reason):
+                has_cause = not all(each.serves(date.fromisoformat(empty[1])) for each in versions)
+        elif self._feed.bad_file in spec.inputs and "torn.parquet" in job.reason:
+            has_cause = True
+        else:
+            has_cause = not all(each.files for each in versions[bool(spec.inputs) :])
+        if not (has_cause and job.bad_input):
+            self._world.complain(f"D1: job {job.id} has failed without cause: {job.reason}")
+
+    def _check_purged(self, names):
+        """But for copies that an old disk has brought back."""
+        world = self._world
+        world.counts["erasures and deletions completed"] += 1
+        for name in sorted(names):
+            for file in world.written[name]:
+                is_there = (
+                    file.place.platter.files.get(name) is file and file.place.id in world.roster.members
+                )
+                if is_there and not (file.deleted or file.lost_at <= world.now):
+                    world.complain(f"D4: the erasure is no longer pending, and {file.place} has {name}")

@@ -1,0 +1,128 @@
+"""Users who add to a dataset, drop from it, erase from it and fit it, through the production client."""
+
+import functools
+import secrets
+
+import numpy as np
+
+from elastic_cp.model.problem import Settings
+from elastic_cp.protocol.access.datasets import dataset_record, delete_dataset
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.datasets import Change
+from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.windows.parts import span_of_index
+from elastic_cp.tensor.input import files, reading
+from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.stored import erasures, schemas
+from elastic_cp.tensor.stored.batches import batches
+from elastic_cp.tensor.stored.window import Holding, Question
+from tests.simulation import counting, inputs, users
+from tests.simulation.checkers import rest
+from tests.simulation.checkers.changes import ChangeChecker
+from tests.simulation.feeds import feeds
+from tests.simulation.stored_datasets import NAME
+
+_read_piece = reading.read_piece
+_batches = functools.cache(lambda *arguments: list(_read_piece(*arguments)))
+
+
+class Taps:
+    """One dataset in a world that has not begun to run."""
+
+    def __init__(self, world, feed=1):
+        self._world, self.feed = world, feeds()[feed]
+        self.checker = ChangeChecker(world, NAME, self.feed)
+        world.watchers.append(self.checker)
+        world.checker.tensor_of_dataset = self.checker.tensor_of
+        world.limits += [
+            (reading, "read_piece", lambda *arguments: (each for each in _batches(*arguments))),
+            (secrets, "token_bytes", world.random("salts").randbytes),
+        ]
+
+    @property
+    def record(self):
+        return self._world.datasets.records.get(NAME)
+
+    async def add(self, paths, *, upload=False):
+        uploads = files.list_share(tuple(paths), None, str, slice(None))[1] if upload else ()
+        return await self._submit(tuple(paths), self.feed.options, uploads, change=Change(dataset=NAME))
+
+    async def drop(self, before):
+        return await self._submit((), {}, change=Change(dataset=NAME, before=before))
+
+    async def erase(self, riders):
+        salt = (await dataset_record(self._world.control, NAME)).salt
+        erases = (("rider", erasures.digests(list(map(str, riders)), salt)),)
+        self.checker.erasures[self._world.counts["jobs"] + 1] = riders
+        return await self._submit((), {}, change=Change(dataset=NAME, erases=erases, salt=salt))
+
+    async def fit(self, grid=None, **window):
+        return await self._submit((f"dataset:{NAME}",), {"modes": inputs.MODES, **window}, grid=grid)
+
+    async def see_through(self):
+        """Without further faults, every job ends, the last version is right, and no other rows are left."""
+        world = self._world
+        await users.eventually(world, self._unfinished, 2 * users.PATIENCE_S)
+        await self._delete_jobs()
+        if self.checker.versions[-1].rows and not rest.lost(world, world.datasets.kept()):
+            await self.fit()
+            await users.eventually(world, self._unfinished)
+        if rest.lost(world, world.datasets.kept()) and self.record.schema:
+            world.counts["outcome: every copy of a dataset's file is gone"] += 1
+            await delete_dataset(world.control, NAME)
+        await self._delete_jobs()
+        await users.eventually(world, lambda _: self._unsettled() or rest.litter(world))
+        self._check_stored_rows()
+        await users.see_through(world)
+
+    async def _submit(self, paths, options, uploads=(), **spec):
+        world = self._world
+        world.counts["jobs"] += 1
+        settings = Settings(
+            rank=counting.RANK, period=2, batch=100, pull=0, ridge=0.0, seed=world.counts["jobs"]
+        )
+        spec = Spec(inputs=paths, options=InputOptions.for_new_job(options), settings=settings, **spec)
+        return await world.control.submit(spec, uploads)
+
+    def _unfinished(self, world):
+        """A change that has lost every copy of a file holds up those behind it."""
+        jobs = [job for job in world.records.values() if not (job.ended or job.uploading)]
+        stalled = [job for job in jobs if job.state == "stalled"]
+        if stalled and rest.lost(world, world.datasets.kept()):
+            return None
+        if jobs and not any(rest.is_stalled_for_good(world, job, None) for job in stalled):
+            return f"progress: job {jobs[0].id} is {jobs[0].state} ({jobs[0].reason})"
+        return None
+
+    async def _delete_jobs(self):
+        """All but the fits that have a result."""
+        for job in list(self._world.records.values()):
+            if not job.deleted and (job.spec.change or job.state != "converged"):
+                self._world.counts[f"outcome: {'change' if job.spec.change else 'fit'} {job.state}"] += 1
+                await self._world.control.delete(job.id)
+
+    def _unsettled(self):
+        if (record := self.record) and (record.retired or record.claimed_by or record.is_purging):
+            return "cleanup: the dataset has retired files, a claim or a pending erasure"
+        return None
+
+    def _check_stored_rows(self):
+        """Also the superseded ones, which no fit would show."""
+        record, contents = self.record, self.checker.versions[-1]
+        for tiles in record.tile_files if record else ():
+            for rider, day in _stored_rows(record, tiles, self._world.written[tiles.file.name][0].data):
+                if rider in contents.erased or str(day) < str(contents.before):
+                    self._world.complain(f"D4: {tiles.file.name} still has a row of {rider} on {day}")
+
+
+def _stored_rows(record, tiles, data):
+    given = InputOptions.for_new_job({"modes": ("rider", "time:date")})
+    options = schemas.options_of_job(NAME, given, record.options, record.schema)
+    holding = Holding(NAME, record.schema, record.long_mode, record.options.day_starts_s)
+    question = Question(holding, schemas.for_job(NAME, record.schema, options), options, "poisson")
+
+    def read(span):
+        return packing.as_array(data[span.offset :][: sum(span.sizes)])
+
+    for batch in batches(read, span_of_index(tiles), np.empty(0, np.int64), question, 0):
+        yield from zip(*(column.to_pylist() for column in batch.labels), strict=True)

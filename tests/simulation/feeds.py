@@ -1,0 +1,64 @@
+"""Tiny nightly files for datasets, with late rows, and repeated and corrected ones if they have a key."""
+
+import functools
+import random
+from datetime import datetime, timedelta
+from pathlib import Path
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from tests.simulation import inputs
+
+FIRST_DAY, DAYS = datetime(2025, 3, 3), 18
+FEEDS, FILES, TAPS = 8, 6, 150
+
+
+class Row(NamedTuple):
+    rider: int | str
+    station: str
+    fare: int
+    count: int
+    time: datetime
+    transaction: int
+
+
+class Feed(NamedTuple):
+    files: dict[str, list[Row]]
+    """By path, in order."""
+    has_key: bool
+    bad_file: str
+    """Its last row has no rider."""
+
+    @property
+    def options(self):
+        key = {"key": ("rider", "transaction")} if self.has_key else {}
+        return {"modes": (*inputs.MODES, "time"), "value": "count"} | key
+
+
+@functools.cache
+def feeds():
+    return [_write(Path(inputs.top(), f"feed-{number}"), number) for number in range(FEEDS)]
+
+
+def _write(folder, number):
+    draw, has_key, files = random.Random(number), number % 4 > 0, [[] for _ in range(FILES)]
+    for tap in range(TAPS):
+        rider, time = draw.randrange(30), FIRST_DAY + timedelta(seconds=tap * DAYS * 86400 // TAPS + tap)
+        rider = f"card {rider}" if number % 2 else 7 * rider
+        row = Row(rider, f"stop {draw.randrange(8)}", draw.randrange(3), draw.randint(1, 5), time, tap)
+        place = min(tap * FILES // TAPS + draw.choice([0] * 9 + [2]), FILES - 1)
+        files[place].append(row)
+        while has_key and draw.random() < 0.25:
+            moved = time + timedelta(hours=draw.randint(-80, 80))
+            change = draw.choice([{}, {"time": moved}, {"station": f"rare {tap}"}, {"count": 9}])
+            place = min(place + draw.choice([0, 1, 1, 3]), FILES - 1)
+            files[place].append(row._replace(**change))
+    folder.mkdir()
+    named = {str(folder / f"night-{index}.parquet"): rows for index, rows in enumerate(files)}
+    unseen = [row._replace(time=row.time + timedelta(seconds=1)) for row in files[-1]]
+    bad = {str(folder / "torn.parquet"): [*unseen, unseen[0]._replace(rider=None, transaction=TAPS)]}
+    for path, rows in (named | bad).items():
+        pq.write_table(pa.Table.from_pylist([row._asdict() for row in rows]), path)
+    return Feed(named, has_key, *bad)
