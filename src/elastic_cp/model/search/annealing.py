@@ -57,12 +57,14 @@ class AnnealingSearcher:
         nulls = self._common.null_losses(validation)
         self._null = float(nulls.sum())
         x = validation.values[validation.values > 0].astype(np.float64)
-        self.unexplained = unexplained = float((self._null - x @ (1 - np.log(x))) / (x.sum() + 1e-30))
+        observed = validation.observed_at(0, validation.starts, validation.indices)
+        best = x if observed is None else x / observed[validation.values > 0]
+        self.unexplained = unexplained = float((self._null - x @ (1 - np.log(best))) / (x.sum() + 1e-30))
         self._common.contrast = self.contrast = float(np.clip(unexplained, 1e-9, 1))
         self._plain = _Oven(problem, Grouping(training, margins, None), self.contrast)
         self._scoring_memory = 2 * self._plain.memory
         self._alternating = None
-        may_be_faint = len(x) and len(training.values) and unexplained < FAINT
+        may_be_faint = len(x) and len(training.values) and unexplained < FAINT and not validation.mask
         if may_be_faint and most_are_faint(validation, 1.0, nulls) and not _seems_faint(validation):
             self._alternating = AlternatingSearcher(problem, training, validation, margins)
 

@@ -15,6 +15,7 @@ from elastic_cp.model.search.samples import COUNTED, Sample
 from elastic_cp.model.search.tournament import RENAMING_GAIN
 from elastic_cp.model.solvers import faint
 from elastic_cp.model.training.assigning import UNKNOWN
+from elastic_cp.model.training.masked_samples import shared_lifts
 from elastic_cp.model.training.scoring import poisson_null_losses
 from elastic_cp.model.training.slice_rows import INNER, slice_totals
 
@@ -44,6 +45,8 @@ class Counted(msgspec.Struct, frozen=True, eq=False):
     gain: float
     distance: float
     """The largest between a mode's margins and those of the earlier result. The same for every sample."""
+    unobserved: float = 0.0
+    """What a mask has added to the counts, which are at full exposure."""
 
 
 def counted(
@@ -61,22 +64,24 @@ def counted(
     unit, rank = problem.totals.absolute / problem.totals.nnz, problem.settings.rank
     block, shared = sample.weighed(), [np.fmax(each, np.float32(UNKNOWN)) for each in rows]
     shares = np.array(earlier.weights) / sum(earlier.weights)
+    lifted = list(map(np.multiply, margins, shared_lifts(block)))
     overlaps = [
-        np.sqrt((each @ shares) * (m / m.sum())).sum() for each, m in zip(shared, margins, strict=True)
+        np.sqrt((each @ shares) * (m / m.sum())).sum() for each, m in zip(shared, lifted, strict=True)
     ]
     distance = float(np.sqrt(max(0.0, 1 - min(overlaps))))
     if not len(block.values):
         return Counted(np.zeros(rank + 1), np.zeros(rank + 1), 0.0, distance)
     rows = [own if dated is None else dated for own, dated in zip_longest(rows, by_days)]
     own, gain = _divided(problem, block, margins, [np.fmax(each, np.float32(UNKNOWN)) for each in rows])
-    if _has_changed(earlier, gain * unit / own.sum(dtype=np.float64), distance) and (
-        more := with_new_patterns(block, unit, rows, margins, np.array(earlier.weights), problem.threads)
+    observed = float(block.values.sum(dtype=np.float64)) / unit
+    if _has_changed(earlier, gain / observed, distance) and (
+        more := with_new_patterns(block, unit, rows, lifted, np.array(earlier.weights), problem.threads)
     ):
         own = np.add.reduceat(_divided(problem, block, margins, more)[0], np.arange(rank + 1), axis=1)
     chances = np.minimum(min(1, COUNTED / problem.totals.nnz) / sample.scales, 1)
     sums = own.sum(axis=0, dtype=np.float64) / unit, (1 - chances) @ np.square(own / unit, dtype=np.float64)
     counts, variances = (np.pad(each, (0, rank + 1 - len(each))) for each in sums)
-    return Counted(counts, variances, gain, distance)
+    return Counted(counts, variances, gain, distance, float(counts.sum()) - observed if block.mask else 0.0)
 
 
 def _divided(
@@ -90,7 +95,7 @@ def _divided(
     sizes = tuple(size + (mode != block.slice_mode) for mode, size in enumerate(block.sizes))
     own: Array = np.repeat(totals[:, None] / rank, rank, 1).astype(np.float32)
     nulls = [(each / each.sum())[:, None].astype(np.float32) for each in margins]
-    if faint.is_faint(block, nulls):
+    if not block.mask and faint.is_faint(block, nulls):
         null = faint.refitted(block, unit, totals[:, None] / unit, nulls, 0)[1].sum()
         rows_in_units, losses = faint.refitted(block, unit, own / np.float64(unit), shared, FAINT_STEPS)
         own, loss = rows_in_units * np.float64(unit), losses.sum()
@@ -98,6 +103,7 @@ def _divided(
         kernel = Kernel(replace(block, sizes=sizes), rank, unit, threads=problem.threads)
         kernel.set_slices(own, np.ones(rank), own)
         kernel.set_shared(shared)
+        kernel.expose_slices_to(shared)
         kernel.set_inner(INNER)
         loss = kernel.gauge(len(own)).sum()
         all_margins = [*margins[: block.slice_mode], totals, *margins[block.slice_mode :]]
@@ -116,9 +122,10 @@ def judge(
     whether a search could pay.
     """
     counts = np.sum([term.counts for term in terms], axis=0)
-    gain = sum(term.gain for term in terms) / counts.sum()
+    observed = counts.sum() - sum(term.unobserved for term in terms)
+    gain = sum(term.gain for term in terms) / observed
     has_changed = _has_changed(earlier, gain, terms[0].distance)
-    scale, errors = problem.totals.total / counts.sum(), np.sqrt(sum(term.variances for term in terms))
+    scale, errors = problem.totals.total / observed, np.sqrt(sum(term.variances for term in terms))
     return tuple((counts * scale).tolist()), tuple((errors * scale).tolist()), has_changed
 
 

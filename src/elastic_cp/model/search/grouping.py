@@ -42,6 +42,9 @@ class Grouping:
             self.margins[mode] = np.bincount(groups, margin)
             parts = margin / (self.margins[mode][groups] + 1e-30)
             self._groups[mode] = groups, parts.astype(np.float32)[:, None]
+            if sample.mask:
+                mask = sample.mask.grouped(mode + (mode >= sample.slice_mode), groups, parts)
+                sample = replace(sample, mask=mask)
             sample.indices[:, mode] = groups.astype(sample.indices.dtype)[sample.indices[:, mode]]
         sizes = list(map(len, self.margins))
         sizes.insert(sample.slice_mode, len(sample.starts) - 1)

@@ -124,8 +124,7 @@ class _Divider:
             np.column_stack([_columns((own + self._priors) * level[:, None]), _columns(more)])
             for own, level, more in zip(self._fixed, levels, free, strict=True)
         ]
-        self._kernel.set_shared(rows)
-        counts, rank = self._kernel.count(visit_all), len(self._shares)
+        counts, rank = self._kernel.count_in_full(visit_all, rows), len(self._shares)
         old, new = ([each[:, part].copy() for each in counts] for part in (slice(rank), slice(rank, None)))
         return _Division(levels, rows, old, new)
 
@@ -142,6 +141,7 @@ class _Divider:
 
     def loss(self, division: _Division) -> float:
         self._kernel.set_shared(division.rows)
+        self._kernel.expose_slices_to(division.rows)
         return float(self._kernel.gauge(self._slices).sum())
 
     def with_one_more(self, start: _Division) -> _Division | None:

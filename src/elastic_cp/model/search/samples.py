@@ -13,9 +13,12 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.losses import loss_named, loss_of
+from elastic_cp.model.mask import Mask
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search.giants import giants_in
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
+from elastic_cp.model.solvers.chunks import other_sizes
+from elastic_cp.model.training.masked_samples import for_a_trial
 
 TRAINING = (16, 2_000_000, 6_000_000)
 SIGNED_TRAINING = (10, 1_000_000, 4_000_000)
@@ -141,6 +144,7 @@ def counting_cuts(problem: Problem, alike: bool, blocks: Sequence[int]) -> list[
 def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: Cut) -> Sample:
     """Nothing but the slice mode's margins decides which slices come, how often, and where."""
     margins = all_margins[problem.slice_mode]
+    block = block if cut.whole else for_a_trial(problem, block)
     if cut.leading:
         count = math.ceil(cut.part * len(margins))
         return Sample(run_of_slices(block, 0, count), np.ones(count), _middles(margins[:count]))
@@ -187,7 +191,8 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     entries[is_event] = events
     values = block.values.take(entries)
     values[is_event] = 1
-    taken_block = _block(block, block.sizes, taken, block.indices.take(entries, axis=0), values)
+    mask = block.mask and block.mask.taken(block.slice_mode, slices)
+    taken_block = _block(block, block.sizes, taken, block.indices.take(entries, axis=0), values, mask)
     scales = np.sqrt(scales) if loss.signed else scales
     return Sample(taken_block, scales, places, lighter[slices] if lighter.min(initial=1) < 1 else None)
 
@@ -239,7 +244,10 @@ def assemble(
         parts = [np.ones(len(each.scales)) if each.lighter is None else each.lighter for _, each in excerpts]
         lighter = np.concatenate(parts)
     if alike and problem.has_private_slices:
-        return Sample(_block(blocks[0], problem.shape, lengths, indices, values), scales, lighter=lighter)
+        mask = _joined_mask(problem, blocks, offsets, np.arange(len(lengths)))
+        return Sample(
+            _block(blocks[0], problem.shape, lengths, indices, values, mask), scales, lighter=lighter
+        )
 
     # The layers' slices are interleaved, and the parts of one slice are joined.
     places = np.concatenate([each.places for _, each in excerpts])
@@ -250,10 +258,30 @@ def assemble(
     entries, lengths = _runs((np.cumsum(lengths) - lengths)[order], lengths[order]), lengths[order]
     begins = np.flatnonzero(np.diff(visits[order], prepend=-1))
     indices, values = indices.astype(kind, copy=False).take(entries, axis=0), values.take(entries)
-    sample = _block(blocks[0], problem.shape, np.add.reduceat(lengths, begins), indices, values)
+    slices = np.empty_like(order)
+    slices[order] = np.repeat(np.arange(len(begins)), np.diff(begins, append=len(order)))
+    mask = _joined_mask(problem, blocks, offsets, slices)
+    sample = _block(blocks[0], problem.shape, np.add.reduceat(lengths, begins), indices, values, mask)
     # A giant keeps its weight if any part of it has a pattern of its own.
     lighter = None if lighter is None else np.minimum.reduceat(lighter[order], begins)
     return Sample(sample, np.maximum.reduceat(scales[order], begins), lighter=lighter)
+
+
+def _joined_mask(
+    problem: Problem, blocks: Sequence[Block], offsets: Sequence[Sequence[int]], slices: Array
+) -> Mask | None:
+    """`slices` has the sample's slice for each of the blocks', one block after another."""
+    if not (masks := [block.mask for block in blocks if block.mask]):
+        return None
+    own, rows = problem.slice_mode, []
+    if own not in masks[0].modes and all(problem.grid[mode] == 1 for mode in masks[0].modes):
+        return masks[0]
+    by_block = np.split(slices, np.cumsum([block.sizes[own] for block in blocks])[:-1])
+    for block, firsts, numbers in zip(blocks, offsets, by_block, strict=True):
+        others = [first + np.arange(size) for first, size in zip(firsts, other_sizes(block), strict=True)]
+        rows.append([*others[:own], numbers, *others[own:]])
+    sizes = [*problem.shape[:own], int(slices.max(initial=-1)) + 1, *problem.shape[own + 1 :]]
+    return Mask.joined(masks, rows, sizes)
 
 
 def wanted_entries(shared_rows: int, rank: int, per_parameter: int, least: int, most: int) -> int:
@@ -292,6 +320,9 @@ def _cuts(
     return tuple(Cut(block, min(1.0, part), seed, **options) for block in blocks)
 
 
-def _block(like: Block, sizes: Sequence[int], lengths: Array, indices: Array, values: Array) -> Block:
+def _block(
+    like: Block, sizes: Sequence[int], lengths: Array, indices: Array, values: Array, mask: Mask | None
+) -> Block:
     sizes = tuple(len(lengths) if mode == like.slice_mode else size for mode, size in enumerate(sizes))
-    return Block(sizes, like.slice_mode, np.concatenate([[0], np.cumsum(lengths)]), indices, values)
+    starts = np.concatenate([[0], np.cumsum(lengths)])
+    return Block(sizes, like.slice_mode, starts, indices, values, mask, like.only_given)

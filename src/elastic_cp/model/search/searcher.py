@@ -19,6 +19,7 @@ from elastic_cp.model.search.restarting import RestartingSearcher
 from elastic_cp.model.search.samples import Sample, searches_as_poisson
 from elastic_cp.model.search.tournament import DECLINED, RENAMING_GAIN, Trial
 from elastic_cp.model.solvers import faint
+from elastic_cp.model.training import masked_samples
 from elastic_cp.model.training.center import around
 
 HANDICAP = 1.5 * RENAMING_GAIN
@@ -36,6 +37,20 @@ class Searcher(Protocol):
 
 
 def make_searcher(problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> Searcher:
+    if problem.settings.only_given:
+        return _Declining(problem.settings.rank, [np.full((len(each), 1), 1 / len(each)) for each in margins])
+    if not validation.block.mask:
+        return _for_loss(problem, training, validation, margins)
+    before, after = masked_samples.lifts(problem, validation.block)
+    training, validation = (
+        replace(each, block=masked_samples.as_searched(problem, each.block, margins))
+        for each in (training, validation)
+    )
+    searcher = _for_loss(problem, training, validation, list(map(np.multiply, margins, before)))
+    return _AtFullExposure(searcher, after, loss_of(problem).nonnegative)
+
+
+def _for_loss(problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> Searcher:
     if loss_of(problem).positive:
         return _for_positive(problem, training, validation, margins)
     general = OvergrowingSearcher if loss_of(problem).signed else RestartingSearcher
@@ -97,6 +112,23 @@ class _BothWays:
             return found
         rows = self._lightened(trial, parent, stopped)
         return max(found, self._true.run(replace(trial, heat=0.0), rows, stopped), key=itemgetter(0))
+
+
+class _AtFullExposure:
+    """Around a searcher whose rows are as much too low as the `lifts` say."""
+
+    def __init__(self, searcher: Searcher, lifts: list[Array], nonnegative: bool) -> None:
+        self._searcher, self._norm = searcher, 1 if nonnegative else 2
+        self._lifts = [each.astype(np.float32)[:, None] for each in lifts]
+
+    def run(
+        self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
+    ) -> tuple[float, list[Array]]:
+        score, rows = self._searcher.run(trial, parent and list(map(np.divide, parent, self._lifts)), stopped)
+        lifted = map(np.multiply, rows, self._lifts)
+        return score, [
+            each / (np.linalg.norm(each, self._norm, axis=0) + np.float32(1e-30)) for each in lifted
+        ]
 
 
 class _MakingRoom:

@@ -13,7 +13,6 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.faint import FAINT
-from elastic_cp.model.training.slice_rows import margins_of, selected
 
 DWARFED = 1e-5
 """Of a block's counts: what its slices that have any would hold if each were the median one."""
@@ -72,7 +71,7 @@ def hubs_that_hide(block: Block, contrast: float) -> list[Hub]:
     return hubs if contrast < 1 - sum(hub.share * math.log(hub.share) for hub in hubs) else []
 
 
-def _rest(hubs: Sequence[Hub]) -> float:
+def rest_beside(hubs: Sequence[Hub]) -> float:
     return max(1 - sum(hub.share for hub in hubs), 1e-12)
 
 
@@ -103,7 +102,7 @@ def floor_lift(block: Block, margins: Sequence[Array], contrast: float) -> float
     if rest < SWAMPED and contrast < SWAMPED:
         return rest
     hubs = hubs_that_hide(block, contrast)
-    return _rest(hubs) if rest == 1 or len({hub.mode for hub in hubs}) > 1 else 1.0
+    return rest_beside(hubs) if rest == 1 or len({hub.mode for hub in hubs}) > 1 else 1.0
 
 
 def hubs_hide_patterns(block: Block, margins: Sequence[Array], total: float) -> bool:
@@ -133,9 +132,6 @@ def is_drowned(problem: Problem, block: Block, margins: Sequence[Array]) -> bool
     if any(_is_drowned_by_label(problem, block, margins, mode) for mode in shared):
         return True
     median = np.median(own[own > 0])
-    giants = own > max(own.sum() / MOST_HUBS, MOST_HUBS * median)
-    if _is_drowned_by_several_modes(block, giants, min(rest_beside_hubs(margins[mode]) for mode in shared)):
-        return True
     if median * np.count_nonzero(own) >= DWARFED * own.sum():
         return False
     deviances, light = null_deviances(block, margins, total), own <= median
@@ -149,31 +145,10 @@ def _is_drowned_by_label(problem: Problem, block: Block, margins: Sequence[Array
     if problem.grid[mode] * rest_beside_hubs(margins[mode]) >= LEAST_REST:
         return False
     light = _hidden_labels(block, margins, total, mode)
-    return bool(light.any()) and not _is_noise(block, margins, total, mode, light)
+    return bool(light.any()) and not is_noise(block, margins, total, mode, light)
 
 
-def _is_drowned_by_several_modes(block: Block, giants: Array, alone: float) -> bool:
-    """Whether these slices and the hubs leave next to no counts, and those are more than noise.
-
-    `alone` is the least that one mode's hubs leave.
-    """
-    if giants.any():
-        others = selected(block, np.repeat(~giants, np.diff(block.starts)))
-        left = others.values.sum(dtype=np.float64) / block.values.sum(dtype=np.float64)
-    elif block.values[:PEELED].mean(dtype=np.float64) > LEAST_GAP * float(block.values[:PEELED].min()):
-        others, left = block, 1.0
-    else:
-        return False  # So few counts would be a handful of entries.
-    hubs = hubs_of(others)
-    modes = len({hub.mode for hub in hubs}) + bool(giants.any())
-    if modes < 2 or left * _rest(hubs) >= min(2 * modes * LEAST_REST, alone / LEAST_GAP):
-        return False
-    rest = selected(others, beside(hubs, others.indices))
-    margins = margins_of(rest)
-    return not _is_noise(rest, margins, float(margins[0].sum()), 0, np.ones(len(margins[0]), bool))
-
-
-def _is_noise(block: Block, margins: Sequence[Array], total: float, mode: int, labels: Array) -> bool:
+def is_noise(block: Block, margins: Sequence[Array], total: float, mode: int, labels: Array) -> bool:
     """Whether these labels hold whole counts that are no further from the null model than chance puts them.
 
     Under that model, `((x - m)**2 - x) / m` has a mean of 0 and a variance of 2 in any cell, however sparse.

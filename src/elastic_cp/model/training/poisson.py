@@ -34,6 +34,7 @@ from elastic_cp.model.training.filling import filled
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
 from elastic_cp.model.training.scoring import poisson_null_losses, poisson_score
+from elastic_cp.model.training.several_hubs import is_drowned_by_several_modes
 
 INNER = Inner(30, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
@@ -254,7 +255,10 @@ class PoissonReplica:
 
     @functools.cached_property
     def _is_drowned(self) -> bool:
-        return is_drowned(self._problem, self._block, self._margins)
+        if self._settings.rank == 1 or not self._total:
+            return False
+        block, margins = self._block, self._margins
+        return is_drowned(self._problem, block, margins) or is_drowned_by_several_modes(block, margins)
 
     @functools.cached_property
     def _rough_nulls(self) -> Array:

@@ -1,0 +1,40 @@
+"""Giants of several modes that drown the other patterns together, though none does alone (`drowning.py`)."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.model.solvers.drowning import (
+    LEAST_GAP,
+    LEAST_REST,
+    MOST_HUBS,
+    PEELED,
+    beside,
+    hubs_of,
+    is_noise,
+    rest_beside,
+    rest_beside_hubs,
+)
+from elastic_cp.model.training.slice_rows import margins_of, selected
+
+
+def is_drowned_by_several_modes(block: Block, margins: Sequence[Array]) -> bool:
+    """Whether giant slices and hubs leave next to no counts, and those are more than noise."""
+    own = margins[block.slice_mode]
+    giants = own > max(own.sum() / MOST_HUBS, MOST_HUBS * np.median(own[own > 0][:PEELED]))
+    if giants.any():
+        others = selected(block, np.repeat(~giants, np.diff(block.starts)))
+        left = others.values.sum(dtype=np.float64) / block.values.sum(dtype=np.float64)
+    elif block.values[:PEELED].mean(dtype=np.float64) > LEAST_GAP * float(block.values[:PEELED].min()):
+        others, left = block, 1.0
+    else:
+        return False  # So few counts would be a handful of entries.
+    alone = min(rest_beside_hubs(each) for mode, each in enumerate(margins) if mode != block.slice_mode)
+    hubs = hubs_of(others)
+    modes = len({hub.mode for hub in hubs}) + bool(giants.any())
+    if modes < 2 or left * rest_beside(hubs) >= min(2 * modes * LEAST_REST, alone / LEAST_GAP):
+        return False
+    rest = selected(others, beside(hubs, others.indices))
+    margins = margins_of(rest)
+    return not is_noise(rest, margins, float(margins[0].sum()), 0, np.ones(len(margins[0]), bool))
