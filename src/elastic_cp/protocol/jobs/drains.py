@@ -21,6 +21,8 @@ from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.storage.inventory import is_whole
 
 LOOKING = "the leader is looking at the jobs"
+LAST_COPIES = 2
+"""A machine that has been told to stop waits only for so many. The third can be made without it."""
 
 
 @dataclass(frozen=True)
@@ -65,7 +67,7 @@ class Drains:
 
     async def look(self) -> None:
         """Reads what the catalog does not hold."""
-        if not self._members.roster.drained:
+        if not self._drained():
             self._counts.clear()
             return
         if (serial := self._members.drain_serial) != self._looked_at:
@@ -86,7 +88,7 @@ class Drains:
 
     def closed_to(self, record: JobRecord | DatasetRecord) -> Closed:
         serial = self._members.drain_serial
-        if not self._members.roster.drained or serial != self._looked_at or self._may_write_anywhere(record):
+        if not self._drained() or serial != self._looked_at or self._may_write_anywhere(record):
             return Closed(serial, frozenset())
         return Closed(serial, frozenset(node.id for node in self._drained()) - {*self._nodes_of(record.id)})
 
@@ -160,6 +162,8 @@ class Drains:
         copies: int,
         topology: Topology,
     ) -> str | None:
+        if node.incarnation in self._members.roster.leaving:
+            copies = LAST_COPIES
         closed, held = self._counts.get(record.id, (None, {}))
         if closed and closed.drain_serial == self._looked_at and node.id in held:
             if all(is_whole(group & usable, copies, topology) for group in held[node.id]):
