@@ -6,7 +6,7 @@ import contextlib
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.core import mesh, tree
 from elastic_cp.protocol.epochs import allocation
-from elastic_cp.protocol.load import loading, shuffler
+from elastic_cp.protocol.load import gridding, loading, shuffler
 from elastic_cp.protocol.search import teams
 from tests.simulation import inputs, users
 from tests.simulation.checkers.zones import declare
@@ -55,7 +55,7 @@ def make_world(seed, log=None):
     if seed % 11 < 3:
         world.limits.append((loading, "TWINS_AFTER_FAILURES", seed % 11))
     if seed % 13 < 3:
-        world.limits.append((loading, "NODES_A_SPARE", 3))
+        world.limits.append((gridding, "NODES_A_SPARE", 3))
     if seed % 5 == 4 and len(world.places) > 6:
         world.limits += SMALL_TEAMS
     if seed % CROWDED_FROM >= ZONED_FROM and not world.one_host:

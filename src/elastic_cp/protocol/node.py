@@ -9,6 +9,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
 
 from elastic_cp.protocol.access import keys
+from elastic_cp.protocol.access.leaving import leave
 from elastic_cp.protocol.access.rendering import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
 from elastic_cp.protocol.changes import messages as changes
@@ -41,6 +42,8 @@ from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.following import Following
 from elastic_cp.protocol.nodes.greeting import keep_greeting
 from elastic_cp.protocol.nodes.heartbeats import Heartbeat, Probe, Rouse
+from elastic_cp.protocol.nodes.messages import GetSpeed, Leave
+from elastic_cp.protocol.nodes.speeds import tell_speed
 from elastic_cp.protocol.search import messages as search
 from elastic_cp.protocol.search.searcher import Searches, Searching
 from elastic_cp.protocol.storage import messages as storage
@@ -201,6 +204,8 @@ class Node:
             TryPath: _send_back,
             Open: self._open,
             GetRoom: self._room,
+            GetSpeed: functools.partial(tell_speed, host),
+            Leave: functools.partial(leave, host),
             train.StageAndRead: self._stage_and_read,
             **self._store.handlers(),
             storage.PutPiece: Pieces(self._store, host.me).put,

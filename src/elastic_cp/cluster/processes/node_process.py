@@ -91,12 +91,13 @@ async def _note_mounts(host: Host) -> None:
 
 
 def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:
+    threads = ThreadPools()
     return Host(
         me=me,
         network=network,
         ledger=ledger,
         disk=disk.FolderDisk(Path(me.data_dir), plan.nodes_on_host, plan.lacks_disk),
-        threads=ThreadPools(),
+        threads=threads,
         data_folders=config.data_folders,
         wall_clock=time.time,
         cores=resources.cores(),
@@ -104,5 +105,6 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         disk_bytes=shutil.disk_usage(me.data_dir).total,
         declared=config.file.declaration(),
         mounts=mounts.table,
+        speed=threads.speedometer.read,
         pools=Pools(SpillFolder(Path(me.data_dir, "scratch")), me.memory_bytes, plan.nodes_on_host),
     )

@@ -70,29 +70,27 @@ async def _speeds(
     return {node: speed for node, speed in zip(nodes, found, strict=True) if speed is not None}
 
 
+def lags(view: View, node: Member) -> bool:
+    """Lateness alone would be no ground, since its cause may be a full link, to which a second call adds."""
+    members = view.cluster.members
+    return members.is_slow(node) or members.speeds.lags(node.machine, members.clock)
+
+
 async def twice_if_late(
     view: View,
     node: Member,
     sources: Sequence[Source],
     call: Callable[[Member], Awaitable[T]],
-    is_waited_for: Callable[[], bool] = lambda: True,
 ) -> T:
-    """Calls the node, and another reader of the sources too if its machine lags. The first answer stands.
-
-    Lateness alone is no ground, since the cause may be a full link, to which a second call would add.
-    """
-    members = view.cluster.members
-
-    def lags(each: Member) -> bool:
-        return members.is_slow(each) or members.speeds.lags(each.machine, members.clock)
+    """Calls the node, and another reader of the sources too if it lags. The first answer stands."""
 
     def quick_readers() -> list[Member]:
         able = set(view.members).intersection(*(readers(view, source) for source in sources))
-        return [each for each in view.members if each in able and not lags(each)]
+        return [each for each in view.members if each in able and not lags(view, each)]
 
     async def again() -> T:
         await asyncio.sleep(LATE_S)
-        while not (is_waited_for() and lags(node) and (others := quick_readers())):
+        while not (lags(view, node) and (others := quick_readers())):
             await asyncio.sleep(TICK_S)
         other = others[next(view.second_calls) % len(others)]
         log.info("job %s: %s lags, so %s does its task too", view.epoch.job, node.id, other.id)

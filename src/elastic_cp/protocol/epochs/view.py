@@ -91,6 +91,8 @@ class Blind:
     false_alarms: int = 0
     hung: dict[str, set[str]] = field(default_factory=dict)
     """By machine: the job's files and patterns whose reads hang there."""
+    lagging: set[str] = field(default_factory=set)
+    """Machines whose reads have held up a shuffle. They then read only what no other can."""
 
 
 class JobWriter:

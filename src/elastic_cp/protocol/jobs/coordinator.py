@@ -34,8 +34,9 @@ from elastic_cp.protocol.epochs.view import (
 )
 from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.jobs.attempt import MOST_FRUITLESS_EPOCHS, Attempt
+from elastic_cp.protocol.jobs.moving import is_past_input
 from elastic_cp.protocol.jobs.upgrading import upgraded
-from elastic_cp.protocol.jobs.watching import Watch, is_past_input
+from elastic_cp.protocol.jobs.watching import Watch
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
 from elastic_cp.protocol.train import ranks
 from elastic_cp.protocol.train.messages import Ready, Sealed
@@ -210,11 +211,11 @@ class Coordinator:
 
         So it fails or stalls without waiting for its turn. That epoch goes on if its share is those nodes.
         """
-        writer, claim, members = self._writer, self._claim, self._cluster.members
+        writer, claim = self._writer, self._claim
         share = await self._take_share() if claim.rows < math.inf else None
         if share is None and claim.memory:
             share = await self._queue()
-        attempt = await self._open(share or Share.of_all(members.usable()))
+        attempt = await self._open(share or self._cluster.allocation.everyone(claim))
         if share is None and not ranks.are_fitted(writer.record):
             share = await self._take_share()
             if share is None or self._with_readers(share) != attempt.view.share:

@@ -14,6 +14,7 @@ import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
+from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
@@ -64,6 +65,8 @@ class Labeller:
 
             def merge() -> tuple[Dictionary, dict[int, bool]]:
                 merged = merge_offers(plan.form.schema, plan.form.grid, request.sharding, shard, offers)
+                if request.expected and packing.checksum(packing.pack(merged)) != request.expected[shard]:
+                    raise InputError("the input has other labels than when it was first read")
                 return merged, {mode: labels.all_plain_integers() for mode, labels in merged.labels.items()}
 
             dictionary, integers = await session.threads.compute(merge)
@@ -109,7 +112,9 @@ class Labeller:
             mesh, me = self._shuffler.plan.mesh, session.host.me.address
             by_hop = grouped(owners, lambda shard: mesh.next_hop(me, owners[shard]))
             replies = await every(self._ask(address, owners, shards) for address, shards in by_hop.items())
-        return await self._finish(sharding, {s: found for reply in replies for s, found in reply.items()}, {})
+        return await self._finish(
+            sharding, {s: found for reply in replies for s, found in reply.items()}, request.expected or {}
+        )
 
     async def rebuild(self, request: m.Rebuild) -> list[m.BuiltBlock]:
         files = request.dictionaries

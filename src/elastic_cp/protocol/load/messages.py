@@ -147,6 +147,8 @@ class SaveDictionaries(Request[dict[int, SavedDictionary]], frozen=True):
     sharding: Sharding
     shards: tuple[int, ...]
     folder: str
+    expected: dict[int, int] | None = None
+    """The dictionaries' checksums, if they were saved before."""
 
 
 class BuiltBlock(msgspec.Struct, frozen=True):
@@ -165,6 +167,8 @@ class Build(Request[list[BuiltBlock]], frozen=True):
     epoch: Epoch
     sharding: Sharding
     owners: dict[int, str]
+    expected: dict[int, int] | None = None
+    """The blocks' hashes, if they were built before."""
 
 
 class Rebuild(Request[list[BuiltBlock]], frozen=True):

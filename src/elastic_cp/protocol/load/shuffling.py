@@ -1,7 +1,6 @@
 """The coordinator's side of the shuffle: finding what the blocks still lack, and having it read."""
 
 import asyncio
-import contextlib
 import itertools
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
@@ -11,11 +10,11 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
-from elastic_cp.protocol.core.tasks import both, every
-from elastic_cp.protocol.epochs.stragglers import twice_if_late
+from elastic_cp.protocol.core.tasks import both, every, first
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load.late_pieces import UnderWay
 from elastic_cp.protocol.load.room import bundles_at_once
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.labels import Labels
@@ -132,7 +131,7 @@ async def _complete(
     sizes = [source.file.rows / source.file.pieces for source, _ in pieces]
     total_rows = max(1.0, sum(sizes[each.piece] for each in work))
     bundle_rows = min(BUNDLE_ROWS, total_rows / max(1, len(queues_of) * BUNDLES_IN_FLIGHT))
-    bundles, read = itertools.count(), 0
+    bundles, read, under_way = itertools.count(), 0, UnderWay(view)
     room = {
         host: asyncio.Semaphore(max(BUNDLES_IN_FLIGHT, most)) for host, most in bundles_at_once(view).items()
     }
@@ -143,28 +142,18 @@ async def _complete(
         wanting = taken[0].blocks if len(taken[0].blocks) < len(placed) else None
         return m.Shuffle(view.epoch, next(bundles), orders, wanting, form.is_of_keys)
 
-    async def have_read(node: Member, queue: deque[Owed]) -> int:
-        """Two readers of a bundle cut it into the same chunks, and a block takes each from the first."""
-        request = next_request(queue)
-        sources = [order.source for order in request.orders]
-
-        async def call(reader: Member) -> int:
-            async with contextlib.nullcontext() if reader == node else room[reader.host]:
-                return await view.call(reader, request)
-
-        return await twice_if_late(view, node, sources, call, lambda: not (queue or prepare.compares))
-
     async def feed(node: Member) -> None:
         nonlocal read
         async with room[node.host]:
             for queue in queues_of[node]:
                 while queue:
-                    rows = await have_read(node, queue)
+                    with under_way.reading(node, request := next_request(queue)):
+                        rows = await view.call(node, request)
                     read += rows
                     view.writer.done = min(1.0, read / total_rows)
 
     feeding = (feed(node) for _ in range(BUNDLES_IN_FLIGHT) for node in queues_of)
-    await both(view.each(view.members, lambda _: prepare), every(feeding))
+    await both(view.each(view.members, lambda _: prepare), first(every(feeding), under_way.leave_the_late()))
 
 
 def _queues(
@@ -177,6 +166,8 @@ def _queues(
         source = pieces[each.piece][0]
         if source.name not in queue_by_path:
             able = readers(view, source)
+            if lagging := view.blind.lagging:
+                able = [node for node in able if node.machine not in lagging] or able
             queue_by_path[source.name] = queues[None if able is view.workers else tuple(able)]
         queue_by_path[source.name].append(each)
     queues_of = defaultdict(list)
