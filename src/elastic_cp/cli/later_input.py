@@ -7,4 +7,7 @@ from typer import Option
 Since = Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The first date to read.")]
 Until = Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The last date to read.")]
 Closed = Annotated[str | None, Option(metavar="DATES", help="Dates or weekdays that rightly have no rows.")]
+Unknown = Annotated[
+    str | None, Option(metavar="FILE", help="What was not observed of INPUT, such as outages.")
+]
 Multiline = Annotated[bool, Option("--multiline", help="Quoted CSV cells of INPUT may hold line breaks.")]

@@ -145,6 +145,8 @@ def announce(summary: "Summary", folder: str, as_json: bool) -> None:
         doubts = [event.text for event in summary.events if "so the fit may rest" in event.text]
         if doubts and not summary.converged:
             answer(f"note: {doubts[-1]}")
+        for note in summary.notes_on_unknown_cells:
+            answer(f"note: {note}")
         if summary.copies_on_one_host:
             answer("note: both saved copies were on one host")
         answer(f"result: {folder}")

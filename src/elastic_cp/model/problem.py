@@ -67,8 +67,6 @@ class Problem(msgspec.Struct, frozen=True, kw_only=True):
     """Whether only the slice mode is fitted, and the earlier rows stay as they are."""
     fixed: tuple[int, ...] = ()
     """The modes of `settings.fix`. Every block has them whole, and the slice mode is not among them."""
-    masked: bool = False
-    """Whether the blocks have a mask."""
     threads: int = 1
     """For each block, and for each searcher."""
 

@@ -1,4 +1,4 @@
-"""Between `--since` and `--until` every date must have rows, unless `--closed` names it."""
+"""Between `--since` and `--until` every date must have rows, unless `--closed` or `--unknown` names it."""
 
 from collections.abc import Iterable
 from datetime import date, timedelta
@@ -29,6 +29,7 @@ MOST_NAMED = 40
 LEAST_ROWS = 50
 """Beside a date with fewer, another may lack its daytime by chance."""
 _RANGE = ".."
+_DAY_S = 86_400
 
 
 def spelled_out(given: Iterable[object], since: date | None, until: date | None) -> list[object]:
@@ -87,6 +88,9 @@ def missing_days(days: DayHours, options: InputOptions) -> list[int]:
     if are_months(day for day, _ in days):
         following = (absent + (date_of(days[0][0]).day > 1)).astype("datetime64[D]")
         absent = absent[following.astype("datetime64[M]") == following]
+    if options.unknown:  # A fit, which knows the labels, also requires that it names the date for each.
+        firsts, lasts = (options.unknown.rows().times - [[0], [1]]) // _DAY_S
+        return [day for day in absent.tolist() if not ((firsts <= day) & (day <= lasts)).any()]
     return list(absent.tolist())
 
 

@@ -13,6 +13,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.tensor.calendar import (
     DAYS_A_WEEK,
@@ -22,6 +23,7 @@ from elastic_cp.tensor.calendar import (
     Day,
     DayHours,
     WeekdayHours,
+    date_of,
     day_of,
     ends_make_one_day,
     joined_hours,
@@ -46,10 +48,18 @@ class Period(NamedTuple):
     weekday_hours: WeekdayHours = ()
 
 
-def checked_period(days: DayHours, options: InputOptions) -> Period:
-    """Of a whole input, which is refused if it lacks a date."""
-    require_dates(days, options)
-    return period_of(days, options)
+def checked_period(days: DayHours, options: InputOptions, unknown: Iterable[int] = ()) -> Period:
+    """Of a whole input, which is refused if it lacks a date other than those that are `unknown`.
+
+    The factors are at full exposure, so such a date is one of their days if its weekday has any rows.
+    """
+    dark = set(unknown).difference(dict(days), map(day_of, options.closed or ()))
+    options = replace(options, closed=(*(options.closed or ()), *map(date_of, dark))) if dark else options
+    require_dates(days, replace(options, unknown=None))
+    period, weekdays = period_of(days, options), {weekday_of(day) for day, _ in days}
+    return period._replace(
+        days=tuple(sorted([*period.days, *(d for d in dark if weekday_of(d) in weekdays)]))
+    )
 
 
 def period_of(days: DayHours, options: InputOptions) -> Period:

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from elastic_cp.client.anomalies import outages
 from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut, date_of, partial_days
 from elastic_cp.client.anomalies.judging import Judged, judge
 from elastic_cp.client.anomalies.lengths import length_ratio
@@ -62,7 +63,11 @@ def findings(
     for summed, result in zip(inputs, results, strict=True):
         ratio = 1.0 if clock else length_ratio(margin, options, result)
         fitted = modelled(result, axes, clock, now, unit)
-        true = count(summed, msgspec.convert(result.summary.options, InputOptions)) if summed else fitted
+        true = fitted
+        if summed:  # The model fills in for the earlier period's outages.
+            true = count(summed, its := msgspec.convert(result.summary.options, InputOptions))
+            lost = (1 - outages.observed(result, its, summed, axes, fitted)) * fitted.cells
+            true = dataclasses.replace(true, cells=true.cells + lost)
         for periods, each in ((models, fitted), (earlier, true)):
             periods.append(each if ratio == 1 else dataclasses.replace(each, cells=ratio * each.cells))
     is_judged, are_whole = _whole_days(now, earlier)
@@ -70,8 +75,8 @@ def findings(
         pairs = zip(earlier, models, strict=True)
         earlier = [own if _has_the_days_of(own, now) else model for own, model in pairs]
     seen = now.cells * is_judged[:, None]
-    expected = _median(earlier, are_whole, now) * is_judged[:, None]
-    model = _median(models, are_whole, now) * is_judged[:, None]
+    exposure = is_judged[:, None] * outages.observed(results[0], options, margin, axes, models[0])
+    expected, model = (_median(each, are_whole, now) * exposure for each in (earlier, models))
     has_counts = [each.is_counted for each in earlier]
     units = label_units([margin, *filter(None, inputs)], axes, seen, expected)
     judged = judge(

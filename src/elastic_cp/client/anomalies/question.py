@@ -35,6 +35,10 @@ class Question:
             raise InputError(
                 f"{result.location} has the {summary.loss_name} loss, and anomalies need poisson"
             )
+        if summary.only_given:
+            raise InputError(
+                f"{result.location} was fitted with --absent unknown; anomalies need a fit without"
+            )
         if not summary.has_counts:
             raise InputError(
                 f"{result.location} was fitted with --ridge, which shrinks its counts; "

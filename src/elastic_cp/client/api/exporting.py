@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from elastic_cp.client.api import public, warm_start
-from elastic_cp.client.api.previous import keep_previous
+from elastic_cp.client.api.previous import keep_previous, with_earlier_shares
 from elastic_cp.client.api.unused_labels import unused_labels
 from elastic_cp.client.results.changes import with_told_changes
 from elastic_cp.client.results.comparison import with_similarities
@@ -87,7 +87,8 @@ async def export_into(
             long, size = summary.modes[summary.slice_mode], summary.shape[summary.slice_mode]
             has_long = warm_start.is_compared_though_long(long, size, summary.public)
             kept = [name for name in summary.modes if name not in omit and (name != long or has_long)]
-            await patience.during(keep_previous(control, record, kept, folder, patience))
+            left = await patience.during(keep_previous(control, record, kept, folder, patience))
+            summary = with_earlier_shares(summary, left)
             summary.write(folder)
             summary = await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)))
 
@@ -244,5 +245,6 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
             for number, after in enumerate(found.counts[: len(before)])
         ],
         unexplained=found.counts[-1] if len(found.counts) > len(before) else None,
+        unknown_in=layout.schema if spec.options.unknown and not spec.settings.only_given else None,
         date_orders={mode.name: mode.date_order for mode in layout.schema.modes if mode.date_order},
     )

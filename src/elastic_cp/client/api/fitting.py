@@ -1,6 +1,7 @@
 """The whole job in one call: submit, wait and export, on a cluster of its own if none is given."""
 
 import contextlib
+import os
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -84,7 +85,14 @@ def fit(
             work = stack.enter_context(working_folder(work))
             if (paths := paths_in(data)) is None:
                 from elastic_cp.client.tables import as_paths
+                from elastic_cp.client.unknown import given_cells
 
+                if isinstance(warm_start, str | os.PathLike):
+                    from elastic_cp.client.api.result import Result
+
+                    warm_start = Result(warm_start)
+                absent = options.get("absent") or (warm_start and warm_start.summary.options.get("absent"))
+                data = given_cells(data) if absent == "unknown" else data
                 paths = stack.enter_context(as_paths(data, work))
             count = sizing.nodes_for(paths, options.get("grid"), memory) if nodes is None else nodes
             starting = stack.enter_context(local.starting(count, work, memory=memory))

@@ -132,7 +132,7 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
         each for mode in compared for each in _turnover(mode, nouns[mode.mode], np.abs(now), np.abs(before))
     ]
     total, groups, uncompared = None, [], dict(nouns)
-    totals = summary.total or now.sum(), origin.total or before.sum()
+    totals = summary.full_total or now.sum(), origin.total or before.sum()
     counted = [
         Change(
             result.components[c.component],
@@ -162,7 +162,7 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
             del uncompared[mode.mode]
     return Changes(
         total,
-        None not in (summary.total, origin.total),
+        None not in (summary.total, origin.total) and summary.unknown_in is None,
         days,
         {each.name: each.by for each in counted},
         doubtful,

@@ -194,7 +194,7 @@ class ResultFolder:
 
         It gives no label that has counts a rate of zero. Only non-negative factors are smoothed.
         """
-        if not self.nonnegative:
+        if not self.nonnegative or self.summary.only_given:
             return self.predict(cells)
         loss, nnz = loss_named(self.summary.loss_name), self.summary.nnz
         if loss.binary and not is_sparse(nnz, self.shape):

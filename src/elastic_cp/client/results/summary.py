@@ -18,7 +18,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
 from elastic_cp.tensor.calendar import EPOCH, Time, WeekdayBounds, WeekdayHours, are_months
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
-from elastic_cp.tensor.source import Filter, InputOptions
+from elastic_cp.tensor.source import Filter, InputOptions, Schema
 
 T = TypeVar("T")
 
@@ -67,6 +67,8 @@ class Event(msgspec.Struct, frozen=True):
 
 def without_paths(text: str) -> str:
     """Of an event or a reason. A file's name can be a card's, and why a run failed may quote a label."""
+    if text.startswith("--unknown"):  # Its dates and labels may be private too.
+        return re.sub(r"(?s) from [\d-]+ to [\d-]+|: the input has no .*", "", text)
     return "failed" if text.startswith("failed: ") else re.sub(r"(?s)\S*/.*", "a file ...", text)
 
 
@@ -197,6 +199,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     events: list[Event]
     inputs: list[Fingerprint]
     dataset: DatasetVersion | None = None
+    unknown_in: Schema | None = None
+    """The modes that `--unknown` was matched to."""
     date_orders: dict[str, DateOrder] = {}
     dates: list[datetime.date] = []
     dated_by: str | None = None
@@ -219,7 +223,22 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def has_counts(self) -> bool:
         """Whether the model's sums are the input's, as only under the Poisson loss with no ridge."""
-        return self.loss_name == "poisson" and not self.options.get("ridge")
+        return self.loss_name == "poisson" and not (self.options.get("ridge") or self.only_given)
+
+    @property
+    def full_total(self) -> float | None:
+        """The input's total, with what the model expects of any cells that `--unknown` names."""
+        if self.unknown_in is None:
+            return self.total
+        return sum(self.weights) if self.has_counts and not self.omitted_components else None
+
+    @property
+    def only_given(self) -> bool:
+        return self.options.get("absent") == "unknown"
+
+    @property
+    def notes_on_unknown_cells(self) -> list[str]:
+        return list(dict.fromkeys(event.text for event in self.events if event.text.startswith("--unknown")))
 
     @property
     def weekdays(self) -> list[int]:
@@ -236,6 +255,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         """How another week's input is read: as this one's was, but for its dates."""
         options = msgspec.convert(self.options, InputOptions)
         options = replace(options, value=self.value, since=None, until=None, closed=None)
+        options = replace(options, unknown=options.unknown and options.unknown.for_other_input())
         said = {name: bool(self.options.get(name)) for name in ("multiline", "trust_quotes")}
         options = replace(options, **said)
         options = replace(options, where=tuple(replace(own, is_inherited=True) for own in options.where))
@@ -305,9 +325,10 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         # A list of cards that were left out can be guessed from its hashes.
         withheld = [(mode, "") for mode, _ in self.options.get("leave_out", ())]
         summary, filters = self.without_dates_of(omit), msgspec.to_builtins(self.filters_without(omit))
+        unknown = self.options.get("unknown") and self.options["unknown"] | {"packed": None}
         return replace(
             summary,
-            options=summary.options | {"leave_out": withheld, "where": filters},
+            options=summary.options | {"leave_out": withheld, "where": filters, "unknown": unknown},
             omitted_modes=[mode for mode in self.modes if mode in omit],
             events=self.events_without_paths(),
             inputs=[],

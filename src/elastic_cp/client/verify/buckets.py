@@ -86,7 +86,7 @@ class CellBuckets:
         return values.dtype.kind != "f" or np.array_equal(values, np.floor(values))
 
     def cells(self, batches: "Batches", bucket: int) -> Iterator[tuple[list[Array], Array]]:
-        """The bucket's nonzero cells, some at a time: one array of indices a mode, and their values."""
+        """The bucket's cells, some at a time: one array of indices a mode, and their sums, which may be 0."""
         records = self._summed_records(batches, bucket)
         for start in range(0, len(records), CELLS_AT_ONCE):
             some = records[start : start + CELLS_AT_ONCE]

@@ -34,6 +34,7 @@ from elastic_cp.client.verify.entries import (
 from elastic_cp.client.verify.key_files import KeyFile, write_keys
 from elastic_cp.client.verify.part_files import Margin, Part, check_coverage, check_replaceable, digest_of
 from elastic_cp.client.verify.verification import Verification, judge, recomputation_of, second_sum
+from elastic_cp.client.verify.weights import mask_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
@@ -195,7 +196,7 @@ def _cells_are_split(summary: Summary, nnz: int, nonzero_rows: int) -> bool:
     # Where values cannot cancel, each nonzero row was reported as a cell or as a repeat.
     if nnz <= summary.nnz or not (loss.signed or nonzero_rows == summary.nnz + summary.repeats):
         return False
-    if loss.binary or not loss.log_linear or summary.nnz == math.prod(summary.shape):
+    if loss.binary or not loss.log_linear or summary.only_given or summary.nnz == math.prod(summary.shape):
         raise InputError(
             f"this result cannot be verified from these parts: they have {nnz:,} nonzeros and it reports "
             f"{summary.nnz:,}, as when cells have rows in several parts, and then its {loss.name} loss is "
@@ -208,12 +209,15 @@ def _with_sums(
     part: Part, result: ResultFolder, source: Input, memory_bytes: int | None, tell: OnStep
 ) -> Part:
     labels, nonzero_rows = _distinct_labels(source, tell)
-    if not nonzero_rows:
+    if not (len(labels[0]) if result.summary.only_given else nonzero_rows):
         return part
     tell("reading the factors", 0.0)
     found = [_rows_of(result, mode, each) for mode, each in zip(source.schema.modes, labels, strict=True)]
     anchors = Anchors(result.summary.layer_sizes, result.summary.nnz, [positions for positions, _ in found])
-    sums = EntrySums(source.loss, [rows for _, rows in found], result.weights, anchors)
+    mask, only_given = mask_of(result), result.summary.only_given
+    for mode, (positions, _) in enumerate(found):
+        mask = mask and mask.taken(mode, positions)
+    sums = EntrySums(source.loss, [rows for _, rows in found], result.weights, anchors, mask, only_given)
     Entries(source, labels).add_to(sums, memory_bytes, tell)
     margins = []
     for (positions, _), margin in zip(found, sums.margins, strict=True):

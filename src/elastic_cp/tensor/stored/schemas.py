@@ -12,6 +12,8 @@ from elastic_cp.tensor.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS
 from elastic_cp.tensor.input.columns.agreement import merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.formats.table import Chunk, Table
+from elastic_cp.tensor.input.unknown.declared import joined
+from elastic_cp.tensor.input.unknown.matching import matched
 from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema
 
 _OF_ONE_ADD = ("allow_overlap", "multiline", "trust_quotes", "drop_incomplete", "reader_edition")
@@ -20,7 +22,7 @@ _OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "ke
 """They decided what the stored rows are."""
 _OF_THE_FILES = ("date_order", "time_format", "missing", "thousands", "columns", *_OF_ONE_ADD)
 _OF_ONE_JOB = ("modes", "leave_out", "where", "keeps_times")
-_GATHERED = ("closed",)
+_GATHERED = ("closed", "unknown")
 _SOME_TIME_S = 1_700_000_001
 
 
@@ -29,7 +31,7 @@ def options_of_add(name: str, given: InputOptions, stored: InputOptions | None) 
         raise InputError("an add takes all the rows of its files; --since and --until are for the fit")
     given = replace(given, modes=given.modes and tuple(_by_column(given.modes).values()), keeps_times=True)
     if stored is None:
-        return given
+        return replace(given, unknown=joined(None, given.unknown, ()))
     if given.modes and _by_column(given.modes).keys() == _by_column(stored.modes or ()).keys():
         given = replace(given, modes=stored.modes)
     _refuse_differences(name, given, stored, set(given.__struct_fields__) - {*_OF_ONE_ADD, *_GATHERED})
@@ -59,6 +61,8 @@ def as_stored(schema: Schema) -> Schema:
 
 def options_to_keep(options: InputOptions, columns: Schema) -> InputOptions:
     """They name the modes, so that a column which later files bring along does not become one."""
+    if options.unknown:
+        matched(columns, options)  # A list that no fit could use is refused before it is kept.
     return replace(options, modes=options.modes or tuple(mode.source for mode in columns.modes))
 
 
@@ -119,7 +123,8 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
     if (options.since or options.until) and not columns.dated_mode:
         raise InputError(f"{sample.path}: --since and --until need a column of dates or timestamps")
     modes, filters = (tuple(map(of_the_dataset, own)) for own in (found.modes, found.filters))
-    return Schema(modes=modes, filters=filters, value=options.value)
+    others = {mode.source.lower() for mode in columns.modes} - {mode.source.lower() for mode in modes}
+    return Schema(modes=modes, filters=filters, value=options.value, others=tuple(sorted(others)))
 
 
 class _Sample(Table):
@@ -176,4 +181,7 @@ def _refuse_differences(
 
 def _completed(given: InputOptions, stored: InputOptions) -> InputOptions:
     closed = tuple(sorted({*(given.closed or ()), *(stored.closed or ())})) or None
-    return replace(stored, **_stated(given) | {"closed": closed})
+    unknown = given.unknown or stored.unknown
+    if given.unknown and stored.unknown and given.unknown != stored.unknown:
+        unknown = joined(stored.unknown, given.unknown, _by_column(stored.modes or ()))
+    return replace(stored, **_stated(given) | {"closed": closed, "unknown": unknown})

@@ -103,7 +103,7 @@ static inline int same_cell(const Field *a, const Field *b, int64_t words) {
     return 1;
 }
 
-/* Adds each record's value to the first record of the same cell, and leaves zero in its place.
+/* Adds each record's value to the first record of the same cell, and leaves NaN in its place.
  * `slots` is scratch space for `slots_a_row` pointers for each record of the largest group. */
 void sum_repeats(const Grouping *grouping, const int64_t *group_starts, Field *records, int64_t slots_a_row,
                  Field **slots) {
@@ -117,7 +117,7 @@ void sum_repeats(const Grouping *grouping, const int64_t *group_starts, Field *r
             while (slots[at] && !same_cell(slots[at], record, words)) at = at + 1 < slot_count ? at + 1 : 0;
             if (slots[at]) {
                 slots[at][words].value += record[words].value;
-                record[words].value = 0;
+                record[words].value = __builtin_nan("");
             } else {
                 slots[at] = record;
             }
@@ -125,7 +125,7 @@ void sum_repeats(const Grouping *grouping, const int64_t *group_starts, Field *r
     }
 }
 
-/* Writes the records whose value is not zero, and returns how many. `indices` is (modes, count). */
+/* Writes the records whose value is not NaN, and returns how many. `indices` is (modes, count). */
 int unpack(const Place *places, int64_t modes, int64_t words, const Field *records, int64_t count,
            int64_t *restrict indices, double *restrict values) {
     int cells = 0;
@@ -136,7 +136,7 @@ int unpack(const Place *places, int64_t modes, int64_t words, const Field *recor
             indices[mode * count + cells] = record[place.word].word >> place.shift & mask;
         }
         values[cells] = record[words].value;
-        cells += record[words].value != 0;
+        cells += !__builtin_isnan(record[words].value);
     }
     return cells;
 }

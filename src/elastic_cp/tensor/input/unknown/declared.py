@@ -3,6 +3,7 @@
 import base64
 import functools
 import zlib
+from collections.abc import Collection
 from typing import NamedTuple
 
 import msgspec
@@ -88,8 +89,12 @@ def _unpacked(columns: tuple[str, ...], packed: str) -> Rows:
     return Rows(columns, labels, table[5:], table[:2].cumsum(axis=0), table[2:4] > 0, table[4].view(float))
 
 
-def joined(first: Unknown | None, second: Unknown | None) -> Unknown | None:
-    """One list with the rows of both, for a dataset or a fit of it. It need not match anything."""
+def joined(first: Unknown | None, second: Unknown | None, modes: Collection[str]) -> Unknown | None:
+    """One list with the rows of both, for a dataset or a fit of it. It need not match anything.
+
+    A row of the second replaces those of the first with its start and its labels in the columns `modes`. So
+    an outage that was still going on gets its end, and a weight of 1 takes one back.
+    """
     if not (lists := [own.rows() for own in (first, second) if own]):
         return None
     names = {name.lower(): name for own in lists for name in own.columns}
@@ -103,4 +108,8 @@ def joined(first: Unknown | None, second: Unknown | None) -> Unknown | None:
     rows = Rows(
         tuple(names.values()), list(map(list, labels.values())), np.hstack(codes), times, is_utc, weights
     )
-    return Unknown.of(rows, is_inherited=True)
+    keys = np.vstack([times[0], rows.codes[[name in modes for name in names]].clip(WHOLE)])
+    order, is_later = np.lexsort(keys), np.arange(len(weights)) >= len(lists[0].weights)
+    alike = np.cumsum(np.diff(keys[:, order], prepend=0).any(axis=0))
+    is_replaced = np.isin(alike, alike[is_later[order]]) & ~is_later[order]
+    return Unknown.of(rows.chosen(order[~is_replaced]), is_inherited=True)

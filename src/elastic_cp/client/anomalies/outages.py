@@ -1,0 +1,93 @@
+"""How much of each cell of a margin was observed, by a list of `--unknown`."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from elastic_cp.client.anomalies.periods import Axis, Period
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import decoded
+from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
+from elastic_cp.tensor.input.columns.timestamps import time_labels
+from elastic_cp.tensor.input.unknown.folding import Folding
+from elastic_cp.tensor.input.unknown.matching import matched, modes_of_time
+from elastic_cp.tensor.margins import Margin
+from elastic_cp.tensor.source import InputOptions, Mode, Schema
+
+_WEEK = "(the week's hours)"
+
+
+def observed(
+    result: ResultFolder, options: InputOptions, margin: Margin, axes: Sequence[Axis], like: Period
+) -> Array:
+    """In the shape of the cells of `like`, the result's model. Other modes' labels weigh as they do there."""
+    if options.unknown is None:
+        return np.ones((1, 1, 1))
+    schema = _schema(result, options)
+    folding = Folding(schema, options, list(dict(margin.days)))
+    if not folding.modes:
+        return np.ones((1, 1, 1))
+    numbers, clock = {axis.mode: number for number, axis in enumerate(axes)}, margin.clock
+
+    def labels_of(mode: Mode) -> pa.Array:
+        if mode.name in numbers:
+            return axes[numbers[mode.name]].texts
+        if mode.time_part and margin.days:
+            hours = np.arange(margin.days[0][0] * HOURS_A_DAY, (margin.days[-1][0] + 1) * HOURS_A_DAY, 0.25)
+            return decoded(time_labels((hours * 3600).astype(np.int64), mode.time_part)).unique()
+        return result.labels(mode.name)
+
+    labels = {number: labels_of(schema.modes[number]) for number in folding.modes}
+    found, day, hour = folding.folded(labels), len(axes), len(axes) + 1
+    times: dict[str | None, Time] = {clock.hours: "hour", clock.days: clock.time} if clock else {}
+    times[_WEEK] = "hour-of-week"
+    lost, indices = 1 - found.weights, {}
+    for (number, own), rows in zip(labels.items(), found.cells.T, strict=True):
+        name = schema.modes[number].name
+        time = times.get(name)
+        if name in numbers:
+            indices[numbers[name]] = rows
+        elif time and (hours := hours_of(own, time)) is not None:
+            hours %= HOURS_A_WEEK
+            lost = lost / np.bincount(hours)[hours[rows]]
+            indices |= {} if time == "hour" else {day: hours[rows] // HOURS_A_DAY}
+            indices |= {hour: hours[rows] % HOURS_A_DAY} if time.startswith("hour") else {}
+        elif schema.modes[number].time_part:
+            lost = lost / len(own)
+        else:
+            lost = lost * (result.matrix(name) @ result.weights / result.weights.sum())[rows]
+    shape = [*(len(axis.labels) for axis in axes), DAYS_A_WEEK, HOURS_A_DAY]
+    shares = np.ones([size if axis in indices else 1 for axis, size in enumerate(shape)])
+    np.subtract.at(
+        shares, tuple(indices.get(axis, np.zeros(len(lost), int)) for axis in range(len(shape))), lost
+    )
+    return _as_cells(shares.clip(0), shape, like)
+
+
+def _as_cells(shares: Array, shape: list[int], like: Period) -> Array:
+    """Where days or hours are not told apart, they weigh as they do in the whole model."""
+    folded = tuple(axis for axis in (-2, -1) if like.cells.shape[axis] == 1)
+    week = like.timeline.week() + 1e-30 if like.timeline else np.ones(shape[-2:])
+    shares = (shares * week).sum(folded, keepdims=True) / week.sum(folded, keepdims=True)
+    return np.broadcast_to(shares, [*shape[:-2], *like.cells.shape[1:]]).reshape(like.cells.shape)
+
+
+def _schema(result: ResultFolder, options: InputOptions) -> Schema:
+    """The result's modes. Ranges of time are to be folded into the hours of a week alone."""
+
+    def described(name: str) -> Mode:
+        column, part = result.summary.made_from(name)
+        is_named = options.unknown and name.lower() in map(str.lower, options.unknown.columns)
+        is_integer = is_named and pa.types.is_integer(result.labels(name).type)
+        mode = Mode(name=name, kind="integer" if is_integer else "text", label_type="auto", column=column)
+        return replace(mode, time_part=part, has_service_days=bool(part and options.day_starts_s))
+
+    schema = result.summary.unknown_in or Schema(modes=tuple(map(described, result.modes)), value=None)
+    if not (schema.dated_mode and (rows := matched(schema, options)).is_timed):
+        return schema
+    idle = set(modes_of_time(schema)) - rows.codes.keys()
+    week = replace(schema.dated_mode, name=_WEEK, column=schema.dated_mode.source, time_part="hour-of-week")
+    return replace(schema, modes=(*(own for n, own in enumerate(schema.modes) if n not in idle), week))

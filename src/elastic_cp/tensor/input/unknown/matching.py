@@ -1,0 +1,135 @@
+"""What a list of unknown cells says of one tensor's modes.
+
+Rules:
+- A column counts if it is named like a mode. An empty cell there stands for all labels.
+- A row that names a label of another of the input's columns is passed over: no cell tells its share.
+- Any other column holds remarks. But a row must then say enough without it, or a misspelled name would
+  darken far more than was meant.
+"""
+
+import functools
+import re
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.tensor import left_out
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, text_array
+from elastic_cp.tensor.calendar import TIME_PARTS
+from elastic_cp.tensor.input.columns import cells, timestamps
+from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, WHOLE, Rows
+from elastic_cp.tensor.source import InputOptions, Mode, Schema
+from elastic_cp.tensor.spellings import as_read, without_comma_and_zeros, without_idle_zeros
+
+
+class Matched(NamedTuple):
+    """The rows that can be used."""
+
+    labels: dict[int, pa.Array]
+    """By mode: distinct texts, spelled as the readers spell that mode's labels."""
+    codes: dict[int, Array]
+    """By mode: each row's place among them, or WHOLE."""
+    times: Array
+    """(2, rows), by the local clock."""
+    weights: Array
+    notes: list[str]
+
+    @property
+    def is_timed(self) -> bool:
+        return bool((abs(self.times) < FOREVER).any())
+
+    def chosen(self, rows: Array) -> "Matched":
+        """Without the modes in which these rows name no label."""
+        codes = {mode: own[rows] for mode, own in self.codes.items() if (own[rows] != WHOLE).any()}
+        return Matched(self.labels, codes, self.times[:, rows], self.weights[rows], self.notes)
+
+
+@functools.lru_cache(maxsize=2)
+def matched(schema: Schema, options: InputOptions) -> Matched:
+    assert options.unknown
+    rows, labels, codes, notes = options.unknown.rows(), {}, {}, []
+    others = {*schema.others, *(mode.source.lower() for mode in (*schema.filters, *schema.key))}
+    is_usable, said = (rows.weights < 1), (abs(rows.times) < FOREVER).any(axis=0).astype(int)
+    remarks = {}
+    for name, texts, own in zip(rows.columns, rows.labels, rows.codes, strict=True):
+        if mode := schema.mode_called(name):
+            coded, number = (
+                _spelled(text_array(texts), mode, options).dictionary_encode(),
+                schema.modes.index(mode),
+            )
+            labels[number], codes[number] = (
+                coded.dictionary,
+                np.append(as_numpy(coded.indices), [WHOLE] * 2)[own],
+            )
+        elif name.lower() not in others:
+            remarks[name] = own >= 0
+            continue
+        elif count := np.count_nonzero(own >= 0):
+            notes.append(f"{count:,} of its rows had no effect, since {name} is not a mode")
+            is_usable = is_usable & (own < 0)
+        said += own != NO_COLUMN
+    for name in (name for name, is_filled in remarks.items() if (is_filled & (said < 2)).any()):
+        raise InputError(
+            f"--unknown has the column {name!r}, which is none of the modes "
+            f"({', '.join(mode.name for mode in schema.modes)}), nor start, end or weight; "
+            "rename or remove it"
+        )
+    if remarks:
+        notes.append(f"its column{'s' * (len(remarks) > 1)} {', '.join(remarks)} had no effect")
+    return Matched(labels, codes, _local(rows, options), rows.weights, notes).chosen(is_usable)
+
+
+def places(labels: pa.Array, among: pa.Array) -> Array:
+    """Where each of a mode's labels is among distinct texts, or -1."""
+    if pa.types.is_dictionary(labels.type):
+        return places(labels.dictionary, among).take(as_numpy(labels.indices))
+    if pa.types.is_integer(labels.type):
+        coded = labels.dictionary_encode()
+        return places(coded.dictionary.cast(pa.string()), among).take(as_numpy(coded.indices))
+    return as_numpy(
+        pc.index_in(labels, among.cast(labels.type)).fill_null(as_arrow(np.array([-1], np.int32))[0])
+    )
+
+
+def modes_of_time(schema: Schema) -> list[int]:
+    """Those that `start` and `end` stand for."""
+    sources = schema.dated_mode.sources if schema.dated_mode else ()
+    return [number for number, mode in enumerate(schema.modes) if mode.time_part and mode.sources == sources]
+
+
+def _local(rows: Rows, options: InputOptions) -> Array:
+    if not rows.is_utc.any():
+        return rows.times
+    if not options.timezone:
+        raise InputError(
+            "--unknown: its times carry a zone; name the local one, as in --timezone Europe/London"
+        )
+    times = rows.times.copy()
+    stamps = as_arrow(times[rows.is_utc]).view(pa.timestamp("s", "UTC"))
+    times[rows.is_utc] = timestamps.local_seconds(stamps, "date", None, options)
+    return times
+
+
+def _spelled(texts: pa.Array, mode: Mode, options: InputOptions) -> pa.Array:
+    if not len(texts):
+        return texts
+    try:
+        if mode.time_part and TIME_PARTS[mode.time_part] is None:
+            order = timestamps.shown_date_order(texts, [texts], options) or options.date_order
+            seconds = timestamps.written_seconds(texts, order, options)[0]
+            return decoded(timestamps.time_labels(seconds, mode.time_part))
+        if mode.label_type == "bool":
+            return cells.truths(texts).cast(pa.int64()).cast(pa.string())
+    except cells.BadCell as bad:
+        raise InputError(f"--unknown, column {mode.name!r}: {bad}") from None
+    if mode.kind == "integer" or not options.labels_as_written:
+        left_out.refuse_rounded(f"--unknown, column {mode.name!r}", texts.to_pylist())
+        texts = as_read(texts)
+    if mode.kind == "integer":
+        plain = without_comma_and_zeros(texts).to_pylist()
+        return text_array([str(int(own)) if re.fullmatch("[-+]?[0-9]{1,99}", own) else own for own in plain])
+    return without_idle_zeros(texts) if options.strip_zeros and not mode.as_hex else texts

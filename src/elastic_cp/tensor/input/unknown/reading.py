@@ -1,0 +1,146 @@
+"""Reads the list of `--unknown`, in the formats and spellings that the input may have."""
+
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from elastic_cp import objects
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, plain_text
+from elastic_cp.tensor.input.columns import cells, timestamps
+from elastic_cp.tensor.input.formats import open_table, suffix_of
+from elastic_cp.tensor.input.formats.delimited import is_unnamed
+from elastic_cp.tensor.input.formats.lines import TextFile
+from elastic_cp.tensor.input.formats.table import Chunk, Table
+from elastic_cp.tensor.input.unknown.declared import FOREVER, WHOLE, Rows, Unknown
+from elastic_cp.tensor.source import InputOptions
+
+_START, _END, _WEIGHT = _SPECIAL = "start", "end", "weight"
+
+
+def read_list(given: "str | os.PathLike[str] | pa.Table", options: InputOptions) -> Unknown:
+    """Of the `options`, only those count that say how times and missing cells are written."""
+    if isinstance(given, pa.Table):
+        columns = {name: given[name].combine_chunks() for name in given.column_names}
+        return _List("--unknown", given.column_names, [Chunk(columns, "row {}".format)], options).read()
+    try:
+        table = _opened(objects.absolute(given), replace(options, columns=None, multiline=True))
+        chunks = [each for piece in range(table.pieces) for each in table.chunks(piece, list(table.types))]
+    except OSError as error:
+        raise InputError(f"--unknown: cannot read {given}: {error.strerror or error}") from None
+    except InputError as error:
+        raise InputError(f"--unknown {error}") from None
+    return _List(f"--unknown {table.path}", table.types, chunks, options).read()
+
+
+def _opened(path: str, options: InputOptions) -> Table:
+    """The readers need two columns, so a list of one gets a second."""
+    if suffix_of(path) in (".csv", ".tsv", ".txt"):
+        text = TextFile.of(path, None)
+        if text.head.strip() and set(text.head).isdisjoint(b",;\t|"):
+            header, *lines = filter(None, (line.strip() for line, _ in text.first_lines()))
+            content = "".join([f"{header},{_WEIGHT}\n", *(f"{line},0\n" for line in lines)])
+            return open_table(f"{path}.csv", options, content.encode())
+    return open_table(path, options)
+
+
+class _List:
+    def __init__(self, name: str, columns: Iterable[str], chunks: list[Chunk], options: InputOptions) -> None:
+        self._name, self._chunks, self._options = name, chunks, options
+        self._lengths = [len(next(iter(chunk.columns.values()), ())) for chunk in chunks]
+        self._count = sum(self._lengths)
+        modes = {mode.strip().lower() for mode in options.modes or ()}
+        named = [own for own in columns if not is_unnamed(own) and not own.startswith("__index_level_")]
+        self._special = {own.lower(): own for own in named if own.lower() in set(_SPECIAL) - modes}
+        self._others = tuple(own for own in named if own not in self._special.values())
+
+    def read(self) -> Unknown:
+        if (_START in self._special) != (_END in self._special):
+            raise InputError(f"{self._name}: it needs both of the columns `start` and `end`, or neither")
+        labels, codes = [], np.full((len(self._others), self._count), WHOLE)
+        for name, out in zip(self._others, codes, strict=True):
+            with self._cells(name) as (column, rows):
+                coded = _as_text(column).dictionary_encode()
+                labels.append(coded.dictionary.to_pylist())
+                out[rows] = as_numpy(coded.indices)
+        return Unknown.of(Rows(self._others, labels, codes, *self._times(), self._weights()))
+
+    def _times(self) -> tuple[Array, Array]:
+        times, is_utc = np.repeat([[-FOREVER], [FOREVER]], self._count, 1), np.zeros((2, self._count), bool)
+        if _START not in self._special:
+            return times, is_utc
+        names, options = [self._special[_START], self._special[_END]], self._options
+        texts = [own for name in names if is_text((own := self._filled(name)[0]).type) and len(own)]
+        shown = timestamps.shown_date_order(texts[0], texts, options) if texts else None
+        for side, name in enumerate(names):
+            for chosen in _alike(self._filled(name)[0]):
+                with self._cells(name, chosen) as (column, rows):
+                    found = timestamps.written_seconds(column, shown or options.date_order, options)
+                    times[side, rows], is_utc[side, rows] = found
+        starts, ends = times
+        is_empty = (ends < starts) | ((ends == starts) & (starts % timestamps.DAY_S == 0))
+        for row in np.flatnonzero(is_empty & (is_utc[0] == is_utc[1]))[:1]:
+            cause = "it is not after the start; the end is excluded, so a whole day ends on the next date"
+            raise self._error(row, names[1], cause)
+        return times, is_utc
+
+    def _weights(self) -> Array:
+        weights = np.zeros(self._count)
+        if _WEIGHT in self._special:
+            with self._cells(self._special[_WEIGHT]) as (column, rows):
+                if len(rows):
+                    is_comma = cells.has_decimal_comma(column)
+                    weights[rows] = own = cells.values(column, None, decimal_comma_likely=is_comma)
+                    cells.refuse(
+                        column, ~((own >= 0) & (own <= 1)), "is no share that was observed, from 0 to 1"
+                    )
+        return weights
+
+    def _filled(self, name: str) -> tuple[pa.Array, Array]:
+        """A column's cells that are not empty, and their rows."""
+        if not self._count:
+            return pa.nulls(0, pa.string()), np.zeros(0, int)
+        column = pa.concat_arrays([plain_text(decoded(chunk.columns[name])) for chunk in self._chunks])
+        empty = cells.missing_cells(column, self._options, nan_is_empty=True)
+        if empty is None:
+            return column, np.arange(self._count)
+        for row, cell in zip(np.flatnonzero(empty), column.filter(as_arrow(empty)).to_pylist(), strict=True):
+            if str(cell).startswith("#"):
+                raise self._error(row, name, f"{cell!r} is a formula's error; correct it, or empty the cell")
+        return column.filter(as_arrow(~empty)), np.flatnonzero(~empty)
+
+    @contextmanager
+    def _cells(self, name: str, chosen: Any = slice(None)) -> Iterator[tuple[pa.Array, Array]]:
+        column, rows = self._filled(name)
+        try:
+            yield column.take(as_arrow(np.arange(len(rows))[chosen])), rows[chosen]
+        except cells.BadCell as bad:
+            raise self._error(rows[chosen][bad.row], name, str(bad)) from None
+        except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+            raise self._error(0, name, cells.unusable(column, error)) from None
+
+    def _error(self, row: int | np.integer[Any], name: str, cause: str) -> InputError:
+        number = int(np.searchsorted(np.cumsum(self._lengths), row, "right"))
+        place = self._chunks[number].place(int(row) - sum(self._lengths[:number]))
+        return InputError(f"{self._name}, {place}, column {name!r}: {cause}")
+
+
+def _alike(times: pa.Array) -> list[Array]:
+    """The rows with a time of day, and those with only a date. A list that people keep has both."""
+    has_clock = np.ones(len(times), bool)
+    if is_text(times.type):
+        has_clock = as_numpy(pc.match_substring(times, ":"))
+    return [rows for rows in (has_clock, ~has_clock) if rows.any()]
+
+
+def _as_text(column: pa.Array) -> pa.Array:
+    if pa.types.is_floating(column.type) and not (as_numpy(column) % 1).any():
+        column = cells.integer_labels(column)
+    return column.cast(pa.string())
