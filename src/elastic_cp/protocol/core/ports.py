@@ -181,6 +181,8 @@ class Host:
     """That the host's nodes may use together."""
     release_memory: Callable[[], None] = lambda: None
     """Gives freed memory back to the system."""
+    resident_bytes: Callable[[], int] = int
+    """The memory that the node's process has, without files that are mapped."""
     disk_bytes: int = 1 << 60
     """The size of the file system that holds the node's files, when the node started."""
     declared: Declaration = field(default_factory=Declaration)

@@ -1,0 +1,45 @@
+"""The scikit-learn estimator. ELASTIC_CP_ALL_CHECKS=1 adds the checks that take three minutes."""
+
+import os
+
+import numpy as np
+import pytest
+import scipy.sparse
+from sklearn.utils.estimator_checks import estimator_checks_generator
+
+from elastic_cp.client.api.estimator import ElasticCP
+
+SLOW = (
+    "dtype",
+    "sparse_array",
+    "sparse_matrix",
+    "pipeline",
+    "transformer_general",
+    "not_an_array",
+    "idempotent",
+)
+CHECKS = [
+    pytest.param(check, id=check.func.__name__)
+    for _, check in estimator_checks_generator(ElasticCP())
+    if os.environ.get("ELASTIC_CP_ALL_CHECKS")
+    or not (check.keywords or any(word in check.func.__name__ for word in SLOW))
+]
+
+
+@pytest.mark.parametrize("check", CHECKS)
+def test_scikit_learns_own_check(cluster, check):
+    check(ElasticCP(cluster=str(cluster.config.path)))
+
+
+@pytest.mark.parametrize("loss", ["poisson", "gaussian"])
+def test_new_samples_are_rebuilt_from_their_weights(cluster, loss):
+    patterns = np.array([np.outer([9, 1, 0], [1, 0]), np.outer([0, 1, 9], [0, 1])])
+    tensor = np.tensordot(np.random.default_rng(0).integers(9, size=(50, 2)), patterns, 1)
+    tensor[45] = 0
+    model = ElasticCP(loss=loss, cluster=cluster.config.path).fit(tensor[:40])
+    weights = model.transform(scipy.sparse.coo_array(tensor[40:]))
+    np.testing.assert_allclose(model.inverse_transform(weights), tensor[40:], atol=0.05)
+    assert model.score(tensor[40:]) > 0.999 > 0.5 > model.score(tensor[40:, ::-1])
+    assert not model.transform(tensor[45:46]).any() and cluster.jobs() == []
+    with pytest.raises(ValueError, match=r"shape \(3, 1\)"):
+        model.transform(tensor[..., :1])
