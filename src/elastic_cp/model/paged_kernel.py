@@ -105,6 +105,7 @@ class PagedKernel(Kernel):
             self._attach(slice_counts=counts[first:end] if pages is None else pages.writable(first, end))
         if rows is not None:
             self._attach(slice_rows=np.ascontiguousarray(rows[first:end], np.float32))
+        self._expose_from(first)
         self._state.slices, self._state.cursor = end - first, 0
         return end
 

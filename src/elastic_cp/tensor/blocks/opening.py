@@ -27,6 +27,7 @@ from elastic_cp.tensor.source import MOST_MODES, Mode
 from elastic_cp.tensor.tiles.tile import Tile
 
 _CARRIED, _COMPARED = 1, 2
+_BINARY, _WITH_ZEROS = 1, 2
 _KEYED_USES = {"void": _CARRIED, "piece": _CARRIED, "row": _CARRIED, "key": _COMPARED}
 _USES = {
     Settling.ADD_EQUALS: {},
@@ -70,7 +71,7 @@ class _Native(ctypes.Structure):
     """As in open.h."""
 
     _fields_ = (
-        *_integers("modes", "slice_mode", "binary", "index_bytes", "settling", "dated_field"),
+        *_integers("modes", "slice_mode", "entries", "index_bytes", "settling", "dated_field"),
         ("uses", ctypes.c_int64 * MOST_FIELDS),
         *((name, ctypes.c_int64 * MOST_MODES) for name in ("mode_fields", "sizes")),
         *((name, ctypes.c_void_p * MOST_MODES) for name in ("rows_by_code", "margins", "has_zeros")),
@@ -159,7 +160,8 @@ class BlockOpener(_Opener):
 
         others, kind = len(self._labels) - 1, np.dtype(index_type(native.sizes, self._slice_mode))
         self.entries = Entries(pool or Pool(), rows, others, kind)
-        native.binary, native.index_bytes = binary, kind.itemsize
+        native.entries = _BINARY * binary + _WITH_ZEROS * form.schema.keeps_zeros
+        native.index_bytes = kind.itemsize
         self._with_equals, self._shares = np.zeros(form.pieces, np.int64), np.zeros(form.pieces, np.bool_)
         native.rows_with_equals, native.shares_rows = address(self._with_equals), address(self._shares)
         self._quarters: Array = np.empty(0, np.int64)
