@@ -26,6 +26,7 @@ class PagedKernel(Kernel):
     def __init__(self, block: Block, rank: int, unit: float = 1.0, *, threads: int = 1) -> None:
         leading = run_of_slices(block, 0, int(np.searchsorted(block.starts[:-1], _GLIMPSE)))
         super().__init__(leading, rank, unit, threads=threads)
+        self._mask = block.mask
         # Copies have read-ahead of their own.
         self._starts, self._indices, self._values = block.starts, block.indices.copy(), block.values.copy()
         self._rows: Array | None = None
@@ -107,6 +108,7 @@ class PagedKernel(Kernel):
             self._attach(slice_rows=np.ascontiguousarray(rows[first:end], np.float32))
         self._expose_from(first)
         self._state.slices, self._state.cursor = end - first, 0
+        self._state.unshown = int(starts[self._slices]) - (entries.stop - begin)
         return end
 
 

@@ -142,7 +142,7 @@ class Paged(np.lib.mixins.NDArrayOperatorsMixin):
 
     def __getattr__(self, name: str) -> Any:
         """No attribute that gives an address, which would outlive its array."""
-        if name not in ("T", "all", "any", "astype", "compress", "mean", "ravel", "reshape"):
+        if name not in ("T", "all", "any", "astype", "compress", "mean", "ravel", "reshape", "tolist"):
             raise AttributeError(name)
         return getattr(np.asarray(self), name)
 

@@ -14,6 +14,8 @@ from typing import Any, TypeVar, overload
 import msgspec
 import numpy as np
 
+from elastic_cp.model.paging.paged import is_paged
+
 T = TypeVar("T")
 
 FORMAT = 1
@@ -39,6 +41,7 @@ def buffers(value: object) -> list[memoryview]:
 
     def set_aside(item: object) -> object:
         nonlocal end
+        item = np.asarray(item) if is_paged(item) else item
         if not isinstance(item, np.ndarray):
             if isinstance(item, np.generic) and item.dtype in _DTYPE_NAMES:
                 return item.item()

@@ -85,8 +85,7 @@ def cut_for_spilling(
     if grid.counts[mode] < grid.blocks or is_shared_out or not needs.pages_rows(settings):
         return sharding
     extent = needs.Extent(each, each, 4, tuple(layer_rows), (0,) * len(layer_rows))
-    by_host = _by_host(view, [needs.block_memory(extent, grid, settings)] * grid.blocks)
-    if all(needs.fitting_bytes(by_host[host]) <= has for host, has in host_memory(view).items()):
+    if _all_fits(view, [needs.block_memory(extent, grid, settings)] * grid.blocks):
         return sharding
     count = _files(view, 4 * settings.rank * layer_rows[mode] / _least_budget(view), grid)
     per_layer = (
@@ -94,6 +93,11 @@ def cut_for_spilling(
         for parts, own in zip(grid.counts, sharding.per_layer, strict=True)
     )
     return replace(sharding, per_layer=tuple(per_layer))
+
+
+def _all_fits(view: View, by_block: Sequence[needs.Memory]) -> bool:
+    by_host = _by_host(view, by_block)
+    return all(needs.fitting_bytes(by_host[host]) <= has for host, has in host_memory(view).items())
 
 
 def files_a_block(view: View, layout: Layout) -> int:

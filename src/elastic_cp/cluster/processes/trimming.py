@@ -1,0 +1,30 @@
+"""Keeps what the allocator holds on to from taking a node over its memory.
+
+Freed pages are kept since fresh ones cost more than most work on them, but they can add up to 200 MB.
+"""
+
+import asyncio
+import os
+from collections.abc import Callable
+from pathlib import Path
+
+from elastic_cp import resources
+
+TRIMMED_SHARE = 0.6
+"""Of the node's memory. The rest is for what it takes between two looks."""
+BUSY_S, IDLE_S = 0.05, 1.0
+_SIZES = Path("/proc/self/statm")
+
+
+async def keep_within(memory_bytes: int, is_needed: Callable[[], bool]) -> None:
+    while _SIZES.exists():
+        await asyncio.sleep(IDLE_S)
+        while is_needed():
+            if _own_bytes() > TRIMMED_SHARE * memory_bytes:
+                await asyncio.to_thread(resources.trim_heap)
+            await asyncio.sleep(BUSY_S)
+
+
+def _own_bytes() -> int:
+    _, resident, shared, *_ = map(int, _SIZES.read_bytes().split())
+    return (resident - shared) * os.sysconf("SC_PAGE_SIZE")

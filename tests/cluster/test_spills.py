@@ -1,0 +1,46 @@
+"""The files that a node spills to, and a real fit within `--memory`."""
+
+import os
+import threading
+
+import numpy as np
+import pytest
+
+from elastic_cp import resources
+from elastic_cp.cluster.storage.spills import SpillFolder
+from elastic_cp.errors import InputError
+from elastic_cp.model.paging.paged import paged
+from elastic_cp.model.paging.pool import SpillError
+from tests.simulation.spills import small_pool
+
+
+def test_spills_have_no_names(tmp_path):
+    array = paged(pool := small_pool(disk=SpillFolder(tmp_path)), plain := np.arange(10_000))
+    assert pool.spilled_bytes == plain.nbytes and np.array_equal(array, plain)
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_hung_disk_is_given_up(tmp_path, monkeypatch):
+    array, ended = paged(small_pool(disk=SpillFolder(tmp_path, 1.0)), np.arange(10)), threading.Event()
+    monkeypatch.setattr(os, "preadv", lambda *_: ended.wait() and 0)
+    with pytest.raises(SpillError, match="does not answer"):
+        array.sum()
+    ended.set()
+
+
+@pytest.mark.parametrize(
+    ("given", "count"), [("8GB", 8 * 10**9), ("1.5 GiB", 3 << 29), ("500m", 5 * 10**8), (10**9, 10**9)]
+)
+def test_sizes_of_memory(given, count):
+    assert resources.parse_memory(given) == count
+
+
+@pytest.mark.parametrize("given", ["8", "", "lots", "-1GB", "8 GB RAM", 0, True])
+def test_what_is_no_size_of_memory_is_refused(given):
+    with pytest.raises(InputError, match="--memory must be"):
+        resources.parse_memory(given)
+
+
+def test_little_memory_starts_fewer_nodes():
+    assert resources.usual_nodes(600 * 10**6) == 1
+    assert 4 * resources.node_bytes(4, 10**9) + resources.LAUNCHER_BYTES == 10**9
