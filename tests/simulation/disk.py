@@ -1,5 +1,6 @@
 """A node's disk and threads. A file is visible first and durable later, as with a rename and an fsync."""
 
+import asyncio
 import errno
 import functools
 import math
@@ -166,6 +167,8 @@ class Threads:
         self._held_by = waiting
 
     async def mounted(self, work):
+        if self._place.mount_slowness > 1:
+            await asyncio.sleep(0.005 * self._place.mount_slowness)
         return await self._run(work, 0.005)
 
     async def compute(self, work):

@@ -19,7 +19,7 @@ from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import DataFolder, Declaration, FolderRecord
 from elastic_cp.protocol.core.ports import Host, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
-from elastic_cp.protocol.epochs import allocation
+from elastic_cp.protocol.epochs import allocation, stragglers
 from elastic_cp.protocol.node import Node
 from tests.simulation import counting, inputs
 from tests.simulation.checkers import Violation
@@ -59,7 +59,7 @@ class Place:
     def __init__(self, world, id, machine, *, works=True):
         self.id, self.machine, self.works = id, machine, works
         self.powered = True
-        self.slowness = 1.0
+        self.slowness = self.mount_slowness = 1.0
         self.clock_rate, self.wall_skew_s = 1.0, 0.0
         self.process = self.node = self.member = self.threads = None
         self.platter = Platter(world, self)
@@ -115,11 +115,16 @@ class Place:
             disk_bytes=self.disk_bytes,
             declared=Declaration(() if world.one_host else (DataFolder(inputs.top()),)),
             mounts=lambda: world.mounts.table(self.machine),
+            speed=self._speed,
         )
         self.node = Node(host, counting.numerics(world.center, self.threads.spend))
         world.wires.by_address[self.member.address] = self
         world.note(f"{self} starts")
         self.process.create_task(self._live(self.node, self.process))
+
+    def _speed(self, trial_s):
+        self.threads.spend(trial_s / self.slowness)
+        return 1 / self.slowness / (1 if trial_s else self.mount_slowness)
 
     def kill(self):
         """The process ends. Its machine stays up, with all that was written."""
@@ -183,6 +188,8 @@ class World:
         """(module, name, value): size limits to lower, so that a tiny job takes the paths of a large one."""
         self.rows_a_node = 1e-3
         """So few that every job is large: it takes all nodes, and the next waits for it."""
+        self.measures_speeds = False
+        """Otherwise a slow node keeps its work, as stories of late blocks need."""
         self.stalls = StallChecker(self)
         self.wires, self.ledger = Wires(self), Store(self)
         self.center = CenterChecker(self.random("serials"), self.complain)
@@ -339,6 +346,7 @@ class World:
             mock.patch.object(allocation, "ROWS_A_NODE", self.rows_a_node),
             contextlib.ExitStack() as lowered,
         ):
-            for limit in self.limits:
+            unmeasured = [] if self.measures_speeds else [(stragglers, "ASK_EVERY_S", LONGEST_RUN_S)]
+            for limit in self.limits + unmeasured:
                 lowered.enter_context(mock.patch.object(*limit))
             yield

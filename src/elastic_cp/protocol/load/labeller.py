@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
@@ -108,23 +109,31 @@ class Labeller:
             for block, draft in list(self._drafts.by_block.items()):
                 offers = await session.threads.compute(functools.partial(offers_of, draft))
                 await self._post.send(m.Offered(owners[s], s, block, offer) for s, offer in offers.items())
+        if request.only_offers:
+            return []
         with span("fetch dictionaries"):
             mesh, me = self._shuffler.plan.mesh, session.host.me.address
             by_hop = grouped(owners, lambda shard: mesh.next_hop(me, owners[shard]))
             replies = await every(self._ask(address, owners, shards) for address, shards in by_hop.items())
         return await self._finish(
-            sharding, {s: found for reply in replies for s, found in reply.items()}, request.expected or {}
+            sharding, {s: found for reply in replies for s, found in reply.items()}, {}, m.Unobserved()
         )
 
     async def rebuild(self, request: m.Rebuild) -> list[m.BuiltBlock]:
         files = request.dictionaries
         loaded = await every(self._session.store.load(file, Dictionary) for file in files.values())
-        built = await self._finish(request.sharding, dict(zip(files, loaded, strict=True)), request.expected)
+        built = await self._finish(
+            request.sharding, dict(zip(files, loaded, strict=True)), request.expected, request.unobserved
+        )
         self._drafts.clear()
         return built
 
     async def measure_baseline(self, request: m.MeasureBaseline) -> list[Baseline]:
         await self._session.make_room_for(request.problem)
+        if request.unobserved.only_given or request.unobserved.mask is not None:
+            for index, held in list(self._session.blocks.items()):
+                apply = functools.partial(request.unobserved.applied_to, index, held.block)
+                self._session.blocks[index] = replace(held, block=await self._session.threads.compute(apply))
         measure, blocks = self._session.numerics.baseline, list(self._session.blocks.items())
         return await self._session.threads.compute(
             lambda: [measure(request.problem, index, held.block, held.margins) for index, held in blocks]
@@ -146,7 +155,11 @@ class Labeller:
         return await self._session.peers.insist(address, request)
 
     async def _finish(
-        self, sharding: Sharding, dictionaries: dict[int, Dictionary], expected: Mapping[int, int]
+        self,
+        sharding: Sharding,
+        dictionaries: dict[int, Dictionary],
+        expected: Mapping[int, int],
+        unobserved: m.Unobserved,
     ) -> list[m.BuiltBlock]:
         session = self._session
 
@@ -156,7 +169,9 @@ class Labeller:
             def finish() -> tuple[Built, int]:
                 with draft.whole() as builder:
                     built = builder.finish(own, sharding)
-                return built, content_hash(built.block)
+                return replace(built, block=unobserved.applied_to(index, built.block)), content_hash(
+                    built.block
+                )
 
             built, hashed = await session.threads.compute(finish)
             # Checked before the block is held, since the next epoch takes over whatever is.

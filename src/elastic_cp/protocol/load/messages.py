@@ -4,8 +4,11 @@ import functools
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
+from elastic_cp.model.block import Block
 from elastic_cp.model.exchange import Baseline
+from elastic_cp.model.mask import Mask
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.mesh import Mesh
@@ -167,8 +170,28 @@ class Build(Request[list[BuiltBlock]], frozen=True):
     epoch: Epoch
     sharding: Sharding
     owners: dict[int, str]
-    expected: dict[int, int] | None = None
-    """The blocks' hashes, if they were built before."""
+    only_offers: bool = False
+    """The blocks then stay drafts."""
+
+
+class Unobserved(msgspec.Struct, frozen=True, eq=False):
+    """What the blocks are to know of unknown cells."""
+
+    only_given: bool = False
+    mask: np.ndarray | None = None
+    """The whole tensor's, packed."""
+    layer_sizes: tuple[tuple[int, ...], ...] = ()
+
+    def applied_to(self, index: int, block: Block) -> Block:
+        if self.mask is None:
+            return replace(block, only_given=True) if self.only_given else block
+        mask = packing.unpack(self.mask, Mask)
+        layers = np.unravel_index(index, list(map(len, self.layer_sizes)))
+        for mode in (mode for mode in mask.modes if len(self.layer_sizes[mode]) > 1):
+            mask = mask.taken(
+                mode, sum(self.layer_sizes[mode][: layers[mode]]) + np.arange(block.sizes[mode])
+            )
+        return replace(block, mask=mask)
 
 
 class Rebuild(Request[list[BuiltBlock]], frozen=True):
@@ -179,6 +202,7 @@ class Rebuild(Request[list[BuiltBlock]], frozen=True):
     dictionaries: dict[int, Located]
     expected: dict[int, int]
     """Each block's content hash."""
+    unobserved: Unobserved = Unobserved()
 
 
 class EndLoading(Request[None], frozen=True):
@@ -190,6 +214,8 @@ class EndLoading(Request[None], frozen=True):
 class MeasureBaseline(Request[list[Baseline]], frozen=True):
     epoch: Epoch
     problem: Problem
+    unobserved: Unobserved = Unobserved()
+    """The blocks keep it."""
 
 
 class FetchBlocks(Request[None], frozen=True):
