@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from datetime import date
-from functools import partial
+from functools import cached_property, partial
 
 import msgspec
 import pyarrow as pa
@@ -15,6 +15,7 @@ from elastic_cp.tensor.arrays import is_text, plain_text
 from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.formats import damage
 from elastic_cp.tensor.input.formats.lines import open_stored
+from elastic_cp.tensor.input.formats.parquet_pages import ChunkReader, Declined, is_simple
 from elastic_cp.tensor.input.formats.parquet_types import (
     INDEX_LEVEL,
     date_span,
@@ -26,6 +27,8 @@ from elastic_cp.tensor.input.formats.parquet_types import (
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table, count_pieces
 from elastic_cp.tensor.source import PART_KEY, RANGES_KEY, VALUE_KEY, InputOptions
 
+FEWEST_ROWS_BY_PAGES = 1 << 16
+"""Smaller row groups are left to Arrow, which joins them into batches."""
 _SMALL_BATCH_ROWS = 1 << 16
 _CACHED_BATCH_ROWS = 1 << 18
 """Numbers are used while they are in the cache. Text needs larger batches, over which its labels repeat."""
@@ -101,27 +104,73 @@ class ParquetTable(Table):
         if not (groups := self._groups(piece)):
             return
         start = sum(map(self._rows_in, range(groups.start)))
-        remote = objects.is_url(self.path)  # Then Arrow fetches the piece's columns in a few large requests.
-        stored = [self._stored_names[name] for name in names]
-        coded = [self._stored_names[name] for name in names if self._is_coded_text(groups.start, name)]
+        has_text = any(is_text(self.types[name]) for name in names)
+        size = _SMALL_BATCH_ROWS if small else BATCH_ROWS if has_text else _CACHED_BATCH_ROWS
+        coded = [name for name in names if self._is_coded_text(groups.start, name)]
+        read = self._by_arrow if small or objects.is_url(self.path) else self._by_pages
         with (
             damage.reported(self.path, lambda: f"damaged at or after row {start + 1:,}"),
             open_stored(self.path) as stream,
         ):
-            file = pq.ParquetFile(
-                stream,
-                metadata=self._footer,
-                read_dictionary=coded,
-                buffer_size=0 if remote else _READ_BUFFER_BYTES,
-                pre_buffer=remote,
-                page_checksum_verification=True,
-                coerce_int96_timestamp_unit=self._int96_unit,
-            )
-            has_text = any(is_text(self.types[name]) for name in names)
-            size = _SMALL_BATCH_ROWS if small else BATCH_ROWS if has_text else _CACHED_BATCH_ROWS
-            for batch in file.iter_batches(size, list(groups), stored, use_threads=False):
-                yield Chunk({name: self._column(batch, name) for name in names}, partial(_place, start))
-                start += batch.num_rows
+            for columns in read(stream, groups, names, coded, size):
+                yield Chunk(dict(zip(names, columns, strict=True)), partial(_place, start))
+                start += len(columns[0])
+            if start != sum(map(self._rows_in, range(groups.stop))):  # Arrow skips pages of unknown kinds.
+                raise pa.ArrowInvalid("its pages do not have the rows that its footer counts")
+
+    def _by_pages(
+        self, stream: pa.NativeFile, groups: range, names: Sequence[str], coded: Sequence[str], size: int
+    ) -> Iterator[list[pa.Array]]:
+        """Arrow takes over at the first rows that are declined."""
+        for group in groups:
+            done, rows = 0, self._rows_in(group)
+            try:
+                readers = [
+                    self._chunk_reader(stream, group, name, keeps_codes=name in coded) for name in names
+                ]
+                for done in range(0, rows, size):
+                    yield [reader.take(min(size, rows - done)) for reader in readers]
+            except Declined:
+                for columns in self._by_arrow(stream, range(group, groups.stop), names, coded, size):
+                    if done < len(columns[0]):
+                        yield [column[done:] for column in columns]
+                    done = max(0, done - len(columns[0]))
+                return
+
+    def _chunk_reader(
+        self, stream: pa.NativeFile, group: int, name: str, *, keeps_codes: bool
+    ) -> ChunkReader:
+        if self._rows_in(group) < FEWEST_ROWS_BY_PAGES or self._stored_names[name] in self._meanings:
+            raise Declined
+        if (at := self._leaves.get(self._stored_names[name])) is None:
+            raise Declined
+        column, chunk = self._footer.schema.column(at), self._footer.row_group(group).column(at)
+        if not is_simple(column, chunk, self.types[name]):
+            raise Declined
+        return ChunkReader(stream, column, chunk, self.types[name], keeps_codes=keeps_codes)
+
+    @cached_property
+    def _leaves(self) -> dict[str, int]:
+        """The numbers of the columns that are not nested."""
+        columns = map(self._footer.schema.column, range(self._footer.num_columns))
+        return {column.name: at for at, column in enumerate(columns) if column.name == column.path}
+
+    def _by_arrow(
+        self, stream: pa.NativeFile, groups: range, names: Sequence[str], coded: Sequence[str], size: int
+    ) -> Iterator[list[pa.Array]]:
+        remote = objects.is_url(self.path)  # Then Arrow fetches the piece's columns in a few large requests.
+        file = pq.ParquetFile(
+            stream,
+            metadata=self._footer,
+            read_dictionary=[self._stored_names[name] for name in coded],
+            buffer_size=0 if remote else _READ_BUFFER_BYTES,
+            pre_buffer=remote,
+            page_checksum_verification=True,
+            coerce_int96_timestamp_unit=self._int96_unit,
+        )
+        stored = [self._stored_names[name] for name in names]
+        for batch in file.iter_batches(size, list(groups), stored, use_threads=False):
+            yield [self._column(batch, name) for name in names]
 
     def _groups(self, piece: int) -> range:
         total = self._footer.num_row_groups
@@ -132,6 +181,10 @@ class ParquetTable(Table):
 
     def _column(self, batch: pa.RecordBatch, name: str) -> pa.Array:
         column = batch.column(stored := self._stored_names[name])
+        if pa.types.is_dictionary(column.type):  # Arrow's reader does not check the codes, and this does.
+            column = pa.DictionaryArray.from_arrays(
+                column.indices, column.dictionary, ordered=column.type.ordered
+            )
         return self._meanings[stored].convert(column) if stored in self._meanings else plain_text(column)
 
     def _stored(self, group: int, name: str) -> pq.ColumnChunkMetaData:

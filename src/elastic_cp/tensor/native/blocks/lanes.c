@@ -1,6 +1,8 @@
 /* From chunks to runs. */
 #include "lanes.h"
 
+#include "unread.h"
+
 enum { RUN_ROWS = 1 << 18, RUN_SEGMENTS = 1 << 10, LARGEST_SLAB = 16 << 20 };
 
 typedef struct {
@@ -79,17 +81,6 @@ static Status take_room(Lanes *lanes, size_t bytes, void **room) {
     *room = (uint8_t *)slab + slab->used;
     slab->used += bytes;
     lanes->bytes += bytes;
-    return OK;
-}
-
-typedef struct {
-    const uint8_t *at, *end;
-} Unread;
-
-INLINE Status read_bytes(Unread *unread, void *into, uint64_t bytes) {
-    if (bytes > (uint64_t)(unread->end - unread->at)) return MALFORMED;
-    if (into) memcpy(into, unread->at, bytes);
-    unread->at += bytes;
     return OK;
 }
 
