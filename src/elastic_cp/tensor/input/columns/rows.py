@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, is_bytes, is_text
 from elastic_cp.tensor.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
+from elastic_cp.tensor.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import cells, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
@@ -22,6 +23,7 @@ from elastic_cp.tensor.input.columns.timestamps import (
     with_clock,
 )
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
+from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.numerals import signs_in
 from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.spellings import tidied, without_idle_zeros, words_of
@@ -94,6 +96,8 @@ class _Rows:
             if (mode := schema.mode_called(name)) and self._leave_out(mode, listed)
         )
         seen |= Seen(lists=frozenset(lists))
+        if options.unknown and self._count and not options.keeps_times:  # A dataset stores such rows too.
+            seen |= Seen(dark_rows=self._leave_out_dark(schema))
         dropped = rows_read - self._count, self._kept
         if not self._count:
             return Batch(_no_labels(schema.modes), np.empty(0), *dropped, seen, {}, keys, keyed_at)
@@ -199,6 +203,14 @@ class _Rows:
             rows = selection.listed("--leave-out", mode, listed, labels, self._options)
         self._keep(~rows)
         return bool(rows.any())
+
+    def _leave_out_dark(self, schema: Schema) -> int:
+        darkness, dated = darkness_of(schema, self._options), schema.dated_mode
+        codes = {mode: darkness.codes(mode, self._labels(schema.modes[mode])) for mode in darkness.modes}
+        quarters = self._times(dated) // QUARTER_S if dated and darkness.is_timed else None
+        if len(dark := darkness.covers(self._count, codes, quarters)):
+            self._keep(np.bincount(dark, minlength=self._count) == 0)
+        return len(dark)
 
     def _keep(self, wanted: np.ndarray) -> None:
         if wanted.all():
