@@ -41,6 +41,8 @@ GENERAL_COPIES = (13, 26)
 """The same under the other losses."""
 LOG_LINK_COPIES = (13, 46)
 """With the sampler's tables, the pools and the conjugate gradients."""
+SAMPLED_SCORE_COPIES = 5
+"""Of a private row, which are in memory while a version is scored on a sample of the absent cells."""
 DRAW_BYTES = 100
 """For each absent cell that a version's score draws."""
 HELD_OUT_COPIES = 13
@@ -107,9 +109,11 @@ def lanes_bytes(rows: int, budget: float = math.inf) -> float:
     return min(rows * LANE_ROW_BYTES, 2.5 * min(LANE_BYTES, SHARE_FOR_LANES * budget))
 
 
-def pages_rows(settings: Settings) -> bool:
-    """Whether the private slices' rows can be spilled."""
-    return settings.is_poisson
+def _spillable_copies(settings: Settings) -> float:
+    """Of a private row."""
+    if settings.is_poisson:
+        return POISSON_COPIES[0]
+    return GENERAL_COPIES[0] - SAMPLED_SCORE_COPIES * (not loss_named(settings.loss).closed_form)
 
 
 def average_extent(
@@ -135,7 +139,7 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
     rounds = extent.rows * LANE_ROW_BYTES // LANE_BYTES
     tiles = extent.rows * (entry_bytes + 3 + extent.key_bytes)
     tiles += int(min(rounds * slices, extent.rows / 2) * (12 + length)) if length else 0
-    can_spill = pages_rows(settings) and parts == grid.blocks
+    spillable = _spillable_copies(settings) * (parts == grid.blocks)
     return Memory(
         reading=int(min(extent.rows, ROWS_IN_FLIGHT) * row_bytes),
         building=int(tiles + labels),
@@ -146,7 +150,7 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
         + holding_out,
         afresh=afresh,
         tiles_mb=tiles // 10**6,
-        rows_mb=int(slices * 4 * settings.rank * POISSON_COPIES[0] / 1e6) * can_spill,
+        rows_mb=int(slices * 4 * settings.rank * spillable / 1e6),
     )
 
 
@@ -234,3 +238,7 @@ def fitting_bytes(nodes: Sequence[Sequence[Memory]]) -> int:
 def version_bytes(shape: Sequence[int], rank: int) -> int:
     """For one copy of one version."""
     return 4 * rank * sum(shape)
+
+
+def pages_rows(settings: Settings) -> bool:
+    return _spillable_copies(settings) > 0

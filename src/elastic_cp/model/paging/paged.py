@@ -230,13 +230,16 @@ def pieces_of(array: Array) -> Iterable[Array]:
     return [array] if (own := as_paged(array)) is None else own.pieces() if len(own) else [array[:]]
 
 
-def mapped(array: Array, change: Callable[[Array], Array]) -> Array:
-    """For a change that treats each row by itself."""
+def mapped(array: Array, change: Callable[..., Array], *others: Array) -> Array:
+    """For a change that treats each row by itself. It also gets the same rows of the `others`."""
     if (own := as_paged(array)) is None:
-        return change(array)
-    appender = Appender(own.pool, change(array[:0]), len(array))
-    for piece in own.pieces():
-        appender.append(change(piece))
+        return change(array, *others)
+    appender, first = None, 0
+    for piece in pieces_of(array):
+        changed = change(piece, *(each[first : first + len(piece)] for each in others))
+        appender = (appender or Appender(own.pool, changed, len(array))).append(changed)
+        first += len(piece)
+    assert appender is not None
     return appender.finish()
 
 

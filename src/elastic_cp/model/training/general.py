@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Gauge, Plan, Proposal, Report, Score
 from elastic_cp.model.losses import loss_of
+from elastic_cp.model.paging.paged import mapped, pieces_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import AllCells
 from elastic_cp.model.solvers.cells import aligned
@@ -138,7 +139,7 @@ class GeneralReplica:
                 Proposal(rows, pack_share(part, none)) for rows, part in zip(factors, parts, strict=True)
             ]
         finite &= all(
-            np.isfinite(p.rows).all() and np.isfinite(p.share).all()
+            all(np.isfinite(rows).all() for rows in pieces_of(p.rows)) and np.isfinite(p.share).all()
             for p in proposals
             if p and p.share is not None
         )
@@ -173,10 +174,11 @@ class GeneralReplica:
         if not self._scales:
             scales = [float(np.abs(factors[mode]).max()) or 1.0 for mode in self._modes[1:]]
             self._scales = [self._unit / math.prod(scales), *scales]
-        parts = [
-            scaled(factors[mode], 1 / scale) for mode, scale in zip(self._modes, self._scales, strict=True)
-        ]
-        parts = [self._steps.bounded(part, None) for part in parts]
+
+        def part(mode: int, scale: float) -> Array:
+            return mapped(factors[mode], lambda rows: self._steps.bounded(scaled(rows, 1 / scale), None))
+
+        parts = list(map(part, self._modes, self._scales))
         self._steps.forget_sampler()
         return [parts[0], *map(aligned, parts[1:])]
 
@@ -192,7 +194,7 @@ class GeneralReplica:
             scale, held = self._scales[place], weights[place]
             # Blocks scale their rows differently, so they are weighed in the center's units.
             share = pack_share(self._problem.grid[mode] / self._problem.blocks, curvatures[place] / scale**2)
-            rows = scaled(rows, scale)
+            rows = mapped(rows, functools.partial(scaled, scale=scale))
             if held is not None and not self._problem.is_private(mode):
                 if self._loss.nonnegative:
                     held = scaled(held, self._unit ** (1 / len(center)) / scale)
@@ -214,7 +216,7 @@ class GeneralReplica:
             for run, chunk in self._chunker.chunks(len(rows)):
                 if stopped():
                     return [rows]
-                rows[run] = refit(chunk, rows[run], self._last_step)
+                rows[run] = refit(chunk, rows[run].copy(), self._last_step)
                 self._keep_weights(run)
             steps.end_round()
         budget.spend(len(self._block.values))
@@ -232,7 +234,7 @@ class GeneralReplica:
         pull = plan.pull if method == "elastic" else 0.0
         carries_slices = not self._private or (self._visited_all and plan.step <= steps.fine_step)
         ways = [
-            steps.extrapolate_slices if carries_slices else None,
+            self._extrapolate_slices if carries_slices else None,
             *[steps.extrapolate] * (len(center) - 1),
         ]
         start, *seen = self.momentum.ahead_of(center, min(plan.momentum, steps.momentum * plan.caution), ways)
@@ -260,6 +262,9 @@ class GeneralReplica:
             # The spring has shortened the way from the center by 1 + pull.
             others = [steps.bounded(x + pull * (x - anchor), x) for x, anchor in pairs]
         return [rows, *others]
+
+    def _extrapolate_slices(self, rows: Array, before: Array, part: float) -> Array:
+        return mapped(rows, functools.partial(self._steps.extrapolate_slices, part=part), before)
 
     def _rate(self, plan: Plan, fraction: float) -> float:
         """How much of a full step to take on a mini-batch that held `fraction` of the block."""

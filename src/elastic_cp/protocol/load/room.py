@@ -82,7 +82,7 @@ def cut_for_spilling(
     """
     mode, settings, each = grid.slice_mode, view.spec.settings, rows // grid.blocks
     is_shared_out = grid.blocks == 1 and (sharding.count > 1 or len(view.workers) > 1)
-    if grid.counts[mode] < grid.blocks or is_shared_out or not needs.pages_rows(settings):
+    if grid.counts[mode] < grid.blocks or is_shared_out:
         return sharding
     extent = needs.Extent(each, each, 4, tuple(layer_rows), (0,) * len(layer_rows))
     if _all_fits(view, [needs.block_memory(extent, grid, settings)] * grid.blocks):
