@@ -18,9 +18,11 @@ from elastic_cp.tensor.numerals import PairSearch
 from elastic_cp.tensor.source import Schema, Seen
 
 
-async def admitted(view: View, problem: Problem, schema: Schema, dictionaries: Folder) -> Problem:
+async def admitted(
+    view: View, problem: Problem, schema: Schema, dictionaries: Folder, dark_cells: int
+) -> Problem:
     loss, totals = loss_named(problem.settings.loss), problem.totals
-    loss.check_tensor(problem.shape, totals)
+    loss.check_tensor(problem.shape, totals, dark_cells)
     if loss.is_swamped(totals):
         labels = await _labels_holding(view, dictionaries, totals.absolute / 2)
         cell = ", ".join(f"{mode.name} {labels[index]!r}" for index, mode in enumerate(schema.modes))

@@ -1,5 +1,6 @@
 """The coordinator's side of loading: from a list of files to a committed layout and blocks in memory."""
 
+import functools
 import itertools
 import math
 from collections.abc import Sequence
@@ -19,6 +20,7 @@ from elastic_cp.protocol.load import gridding, judging, opening, room, shuffling
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.protocol.load.fixed_modes import fixed_modes
+from elastic_cp.protocol.load.masking import Loaded, masking
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor import needs
 from elastic_cp.tensor.calendar import joined_hours
@@ -35,7 +37,7 @@ TWINS_AFTER_FAILURES = 3
 async def load(view: View, inputs: Inputs) -> None:
     """Goes on from what earlier epochs left on the nodes. Ends with the layout in the ledger."""
     writer, spec = view.writer, view.spec
-    grid = await _fill_blocks(view, inputs)
+    grid = await _fill_blocks(view, _as_loaded(view, inputs))
 
     writer.enter("labels")
     unchanged = judging.require_one_state(view, inputs, judging.earlier_receipts(view, grid))
@@ -68,22 +70,24 @@ async def load(view: View, inputs: Inputs) -> None:
     if grid.in_hash_order:  # Each has seen only its own rows.
         unsent = sum((block.unsent for block in built), Unsent())
     spec.options.require_matches(unsent.seen, has_entries=problem.totals.nnz > 0)
-    if problem.totals.nnz == 0:
+    if problem.totals.absolute == 0:
         raise judging.no_entries(view, inputs)
     if not writer.record.warm_start:
         spec.options.require_lists_used(unsent.seen)
     days = joined_hours(day for tally in tallies for day in tally.hours)
-    period = checked_period(days, spec.options.closed_by_filters(unsent.seen))
+    tensor = Loaded(inputs.schema, problem, sharding, dictionaries, layer_sizes, list(dict(days)))
+    masked = await masking(view, tensor, unsent.seen.dark_rows)
+    period = checked_period(days, spec.options.closed_by_filters(unsent.seen), masked.named_days)
     equals = Equals.total([tally.equals for tally in tallies])
     if not inputs.dataset:  # Its rows were judged when they were added.
         await judging.refuse_repeats(view, inputs, equals)
     seen = inputs.dataset.seen if inputs.dataset else unsent.seen
     await refuse_two_spellings(view, inputs.schema, seen, dictionaries)
-    problem = await admitted(view, problem, inputs.schema, dictionaries)
+    problem = await admitted(view, problem, inputs.schema, dictionaries, masked.dark_cells)
     memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape, problem.totals.nnz)
     measured, _ = await both(
-        view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem)), view.confirm()
+        view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem, masked.unobserved)), view.confirm()
     )
     terms = list(itertools.chain(*measured.values()))
     layout = Layout(
@@ -112,18 +116,23 @@ async def load(view: View, inputs: Inputs) -> None:
         one_host = layout.loaded or fail_together(node.address for node in view.members)
         record = replace(record, layout=layout, one_host=one_host)
         text = f"read {problem.totals.nnz:,} nonzeros of {shape} into {counts} blocks"
-        return writer.noted(record, text)
+        return functools.reduce(writer.noted, [text, *masked.notes], record)
 
     await writer.write(commit)
 
 
 async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[int]) -> None:
     """Reads the whole input again for blocks of which no copy is left."""
+    inputs = _as_loaded(view, inputs)
     if layout.grid.in_hash_order:
         await opening.open_blocks(view, inputs, layout.grid, blocks)
     else:
         await check_readers(view, inputs.sources)
         await shuffling.shuffle(view, inputs, layout.grid, blocks)
+    tensor = Loaded(
+        inputs.schema, layout.problem, layout.sharding, layout.dictionaries, layout.layer_sizes, layout.days
+    )
+    unobserved = (await masking(view, tensor)).unobserved
     placed, hashes = by_node(view.blocks, blocks), dict(enumerate(layout.content_hashes))
 
     def request(node: Member) -> m.Rebuild:
@@ -131,10 +140,14 @@ async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[i
             shard: view.inventory.locate(layout.dictionaries, shard) for shard in view.owners_of(placed[node])
         }
         return m.Rebuild(
-            view.epoch, layout.sharding, own, {b: hashes[b] for b in placed[node] if b in hashes}
+            view.epoch, layout.sharding, own, {b: hashes[b] for b in placed[node] if b in hashes}, unobserved
         )
 
     await view.each(placed, request)
+
+
+def _as_loaded(view: View, inputs: Inputs) -> Inputs:
+    return replace(inputs, schema=replace(inputs.schema, keeps_zeros=view.spec.settings.only_given))
 
 
 async def _fill_blocks(view: View, inputs: Inputs) -> Grid:

@@ -1,0 +1,122 @@
+"""Gives each block its unknown cells. The coordinator folds the list once the labels are known."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.model.null_model import with_null_model
+from elastic_cp.model.problem import Problem
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.stored import Folder
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.load.messages import Unobserved
+from elastic_cp.protocol.storage.fetching import Fetch
+from elastic_cp.protocol.storage.messages import Get
+from elastic_cp.tensor.dictionary import Dictionary, joined
+from elastic_cp.tensor.grid import Sharding
+from elastic_cp.tensor.input.unknown.folding import Folded, Folding
+from elastic_cp.tensor.source import InputOptions, Schema
+
+MOST_LABELS = 4_000_000
+"""Of a mode that the list names. Every node gets a number for each."""
+
+
+class Masking(NamedTuple):
+    unobserved: Unobserved
+    dark_cells: int = 0
+    named_days: Sequence[int] = ()
+    notes: Sequence[str] = ()
+
+
+class Loaded(NamedTuple):
+    """A tensor whose rows fall on these `days`."""
+
+    schema: Schema
+    problem: Problem
+    sharding: Sharding
+    dictionaries: Folder
+    layer_sizes: tuple[tuple[int, ...], ...]
+    days: Sequence[int]
+
+
+async def masking(view: View, tensor: Loaded, dark_rows: int = 0) -> Masking:
+    options, problem, compute = view.spec.options, tensor.problem, view.cluster.host.threads.compute
+    only_given = problem.settings.only_given
+    plain = Masking(Unobserved(only_given), (math.prod(problem.shape) - problem.totals.nnz) * only_given)
+    if options.unknown is None:
+        return plain
+    folding = await compute(lambda: Folding(tensor.schema, options, tensor.days))
+    notes = [f"--unknown: {note}" for note in folding.rows.notes]
+    if dark_rows:
+        notes.append(
+            f"--unknown: {dark_rows:,} of the input's rows lie inside ranges that it declares dark, and were "
+            "left out; if they are real, correct its times or give those ranges a weight"
+        )
+    if only_given:
+        if folding.rows.weights.any():
+            raise InputError(
+                "--absent unknown counts each given cell in full, so --unknown can have no weights"
+            )
+        return plain._replace(notes=notes)
+    if not folding.modes:
+        return plain._replace(
+            notes=[*notes, f"--unknown matches nothing{folding.dates}, so all counts as observed"]
+        )
+    for mode in (mode for mode in folding.modes if problem.shape[mode] > MOST_LABELS):
+        raise InputError(
+            f"--unknown cannot name labels of {tensor.schema.modes[mode].name}, which has over "
+            f"{MOST_LABELS:,}; --leave-out removes such labels altogether"
+        )
+    whole = await _dictionary(view, tensor, folding.modes)
+
+    def fold() -> Masking:
+        found = folding.folded({mode: labels.to_arrow() for mode, labels in whole.labels.items()})
+        said = [*notes, *_notes(found, folding, options)]
+        if not len(found.cells):
+            return plain._replace(named_days=found.named_days, notes=said)
+        mask = with_null_model(found.modes, found.cells, found.weights, list(whole.margins.values()))
+        unobserved = Unobserved(False, packing.pack(mask), tensor.layer_sizes)
+        return Masking(unobserved, mask.dark_cells(problem.shape), found.named_days, said)
+
+    return await compute(fold)
+
+
+def _notes(found: Folded, folding: Folding, options: InputOptions) -> list[str]:
+    assert options.unknown
+    lacking = f"the input has no {', no '.join(found.unmatched)}"
+    may_lack = options.unknown.is_inherited or options.where or options.leave_out
+    if found.unmatched and not (found.used or may_lack):
+        raise InputError(f"--unknown matches nothing: {lacking}; check the spelling, or omit the option")
+    dark, rows = np.count_nonzero(found.weights == 0), len(folding.rows.weights)
+    notes = [
+        f"--unknown: {found.used:,} of its rows apply{folding.dates}; of the cells of {folding.names}, "
+        f"{dark:,} were not observed and {len(found.weights) - dark:,} only in part"
+    ]
+    if found.used < rows:
+        cause = lacking if found.unmatched else "their labels were dark throughout, so the result lacks them"
+        notes.append(f"--unknown: {rows - found.used:,} of its rows match nothing: {cause}")
+    return notes
+
+
+async def _dictionary(view: View, tensor: Loaded, modes: Sequence[int]) -> Dictionary:
+    host = view.cluster.host
+
+    async def fetch(shard: int) -> Array:
+        file = view.inventory.locate(tensor.dictionaries, shard)
+
+        async def is_sound(data: Array) -> bool:
+            return packing.checksum(data) == file.checksum
+
+        request = Get(file.name, file.checksum)
+        return await Fetch(view.cluster.peers, host.me.address, file, request, is_sound).run(insist=True)
+
+    shards = range(len(tensor.dictionaries.files))
+    files = await every(fetch(shard) for shard in shards if set(tensor.sharding.modes_of(shard)) & {*modes})
+    return await host.threads.compute(
+        lambda: joined([packing.unpack(own, Dictionary) for own in files], modes)
+    )
