@@ -22,10 +22,11 @@ if TYPE_CHECKING:
     from elastic_cp.client.api.inspecting import inspect
     from elastic_cp.client.api.job import Job
     from elastic_cp.client.api.result import Result
+    from elastic_cp.client.api.verifying import verify
     from elastic_cp.client.options import Options
     from elastic_cp.client.status import JobFailed, Status
     from elastic_cp.client.tables import Coordinates
-    from elastic_cp.client.verify.verification import Verification, verify
+    from elastic_cp.client.verify.verification import Verification
     from elastic_cp.client.verify.verification_in_parts import save_keys, save_part, verify_parts
     from elastic_cp.errors import Stalled
     from elastic_cp.synthetic.generate import generate
@@ -56,7 +57,7 @@ _HOMES = {
     "inspect": "client.api.inspecting",
     "save_keys": "client.verify.verification_in_parts",
     "save_part": "client.verify.verification_in_parts",
-    "verify": "client.verify.verification",
+    "verify": "client.api.verifying",
     "verify_parts": "client.verify.verification_in_parts",
 }
 

@@ -78,6 +78,7 @@ def inspect(
     flags: p.InputFlags,
     rank: Annotated[int, Option(help="For the estimate of memory.")] = 32,
     loss: Annotated[str, Option(help="Whose rules the values are checked against.")] = "poisson",
+    cluster: p.DatasetCluster = None,
     as_json: p.Json = False,
 ) -> None:
     """Show what would be fitted: modes, sizes, skew, rows a file and a day, and the memory needed."""
@@ -85,7 +86,7 @@ def inspect(
     options["loss"] = loss
     with progress_line() as show:
         show("reading", "reading the input")
-        found = elastic_cp.inspect(inputs, rank, **options)
+        found = elastic_cp.inspect(inputs, rank, cluster=cluster, **options)
     if as_json:
         answer_json(found)
         return

@@ -26,6 +26,7 @@ Inputs = Annotated[
 JobId = Annotated[str, Argument(metavar="JOB", help="The id that `submit` printed.")]
 ResultDir = Annotated[str, Argument(metavar="RESULT_DIR")]
 ClusterPath = Annotated[Path, Option("--cluster", envvar=CLUSTER_VARIABLE, help=CLUSTER_HELP)]
+DatasetCluster = Annotated[Path | None, Option("--cluster", help="Where the INPUT dataset:NAME is kept.")]
 Rank = Annotated[
     str | None,
     Option(metavar="R[,R...]", help="The number of components, up to 256. Of several, the best predictor."),

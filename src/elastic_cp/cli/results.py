@@ -1,5 +1,6 @@
 """Commands that write, check and present results."""
 
+import time
 import warnings
 from collections.abc import Collection
 from pathlib import Path
@@ -11,7 +12,9 @@ import elastic_cp
 from elastic_cp.cli import later_input
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
+from elastic_cp.cli.time_left import TimeLeft
 from elastic_cp.cli.watching import announce, showing_stalls, status_line
+from elastic_cp.client.options import dataset_in
 from elastic_cp.errors import ElasticError, InputError
 
 _MOST_ANOMALIES = 30
@@ -62,6 +65,7 @@ def verify(
         list[Path] | None,
         Option(metavar="PATH", help="For --save-part: a file from --save-keys, or a folder of them."),
     ] = None,
+    cluster: p.DatasetCluster = None,
     as_json: p.Json = False,
 ) -> None:
     """Recompute the loss and the fit in float64, from the exported factors and the input."""
@@ -69,18 +73,22 @@ def verify(
         raise InputError("--save-keys, --save-part and --from-parts are separate steps; give one of them")
     if keys and not save_part:
         raise InputError("--keys is for --save-part")
+    if (save_keys or save_part) and dataset_in(inputs):
+        raise InputError("a dataset is verified in one step, without --save-keys or --save-part")
     with progress_line() as show:
+        time_left = TimeLeft()
 
         def on_step(step: str, done: float) -> None:
-            show(step, f"{step} {done:.0%}")
+            show(step, f"{step} {done:.0%}{time_left.words(step, done, time.monotonic())}")
 
         if save_keys:
             elastic_cp.save_keys(result_dir, inputs, save_keys)
         elif save_part:
             elastic_cp.save_part(result_dir, inputs, save_part, keys=keys or (), on_step=on_step)
+        elif from_parts:
+            found = elastic_cp.verify_parts(result_dir, inputs, on_step=on_step)
         else:
-            check = elastic_cp.verify_parts if from_parts else elastic_cp.verify
-            found = check(result_dir, inputs, on_step=on_step)
+            found = elastic_cp.verify(result_dir, inputs, cluster=cluster, on_step=on_step)
     if saved := save_keys or save_part:
         if as_json:
             answer_json({"keys" if save_keys else "part": str(saved)})

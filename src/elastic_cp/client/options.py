@@ -189,9 +189,17 @@ def paths_in(data: object) -> list[str] | None:
     return paths
 
 
+def dataset_in(data: object) -> str | None:
+    """The name of the dataset that `data` stands for, if it does."""
+    if not any(path.startswith(DATASET) for path in paths_in(data) or ()):
+        return None
+    from elastic_cp.protocol.core.datasets import named_by  # It imports NumPy.
+
+    return named_by(tuple(paths_in(data) or ()))
+
+
 def cluster_of_dataset(data: object) -> str | None:
     """Where no cluster is given. None unless `data` is a dataset, which needs one."""
-    names = [path for path in paths_in(data) or () if path.startswith(DATASET)]
-    if names and not os.environ.get(CLUSTER_VARIABLE):
-        raise InputError(f"{names[0]} is kept on a cluster; name that with --cluster")
-    return os.environ[CLUSTER_VARIABLE] if names else None
+    if (name := dataset_in(data)) and not os.environ.get(CLUSTER_VARIABLE):
+        raise InputError(f"{DATASET}{name} is kept on a cluster; name that with --cluster")
+    return os.environ[CLUSTER_VARIABLE] if name else None

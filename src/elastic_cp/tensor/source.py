@@ -369,7 +369,7 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     matched: frozenset[tuple[int, str]] = frozenset()
     """The number of a `--where`, with each of its `due` labels that some row has."""
     days: frozenset[int] = frozenset()
-    """Within a named period: days that had rows before `--where` chose among them."""
+    """Days that are not missing, as those that had rows before `--where` chose among them."""
     dark_rows: int = 0
     """Those left out because `--unknown` says that nothing was observed there."""
 

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from elastic_cp.client.anomalies.findings import Anomaly, findings
 from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
-from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.margins import later_reading, margin_of, sum_here
-from elastic_cp.client.options import Location, Options, several
+from elastic_cp.client.options import DATASET, Location, Options, cluster_of_dataset, dataset_in, several
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.tables import as_paths
@@ -22,6 +22,9 @@ from elastic_cp.client.verify.entries import files_of
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
+
+LATE_SHARE = 0.02
+"""By which late rows and erasures may have changed a dataset's days, for them to be the result's input."""
 
 
 def anomalies(
@@ -59,13 +62,24 @@ def anomalies(
     require_kind_of_value(options)
     with contextlib.ExitStack() as stack:
         paths = stack.enter_context(as_paths(data))
-        if cluster is not None and not isinstance(cluster, Cluster):
-            cluster = stack.enter_context(Cluster(cluster))
+        named = cluster or cluster_of_dataset(data) or cluster_of_dataset(earlier)
+        cluster = stack.enter_context(connected(named)) if named else None
         margin = margin_of(result, paths, options, asked, cluster)
         places = [paths] if earlier is None else [stack.enter_context(as_paths(earlier))]
-        if earlier is not None and not _own_files(result, places[0]):
+        is_stored = result.summary.dataset or dataset_in(earlier)
+        if earlier is not None and not (is_stored or _own_files(result, places[0])):
             raise InputError(f"--earlier is not the very input that {result.location} was fitted to")
-        inputs = [_own_margin(each, places, asked, options.value_is, cluster) for each in results]
+        # Files cannot be told to be a dataset's without reading them, so only those of `earlier` are tried.
+        inputs = [
+            _own_margin(
+                each,
+                places * (earlier is not None or not each.summary.dataset),
+                asked,
+                options.value_is,
+                cluster,
+            )
+            for each in results
+        ]
         return findings(asked, margin, results, inputs, options)
 
 
@@ -88,20 +102,26 @@ def _own_margin(
     """Of the result's own input, where it was or else at one of `places`. None if it cannot be read."""
     summary = result.summary
     options = replace(msgspec.convert(summary.options, InputOptions), value=summary.value, value_is=value_is)
-    for paths in ([file.path for file in summary.inputs], *places):
-        if summary.inputs and (files := _own_files(result, paths)):
-            break
-    else:
-        return None
-    try:
+    own = [DATASET + summary.dataset.name] if summary.dataset else [file.path for file in summary.inputs]
+
+    def summed(paths: list[str]) -> Margin | None:
+        if dataset_in(paths):
+            since, until = min(summary.dates, default=None), max(summary.dates, default=None)
+            window = replace(options, since=options.since or since, until=options.until or until)
+            return cluster.margin(paths, window, result.modes, asked.modes, asked.clock) if cluster else None
+        if not (files := files_of(result, paths) if summary.dataset else _own_files(result, paths)):
+            return None
         if cluster is None:
-            margin = sum_here(files, options, result.modes, asked, is_refit=True)
-        else:
-            margin = cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
-    except (ElasticError, OSError):
-        return None
+            return sum_here(files, options, result.modes, asked, is_refit=True)
+        return cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
+
     total = summary.total or result.weights.sum()
-    return margin if math.isclose(margin.sums.sum(), total, rel_tol=1e-3) else None
+    for paths in filter(None, [own, *(each for each in places if each != own)]):
+        tolerance = LATE_SHARE if summary.dataset and paths is own else 1e-3
+        with contextlib.suppress(ElasticError, OSError):
+            if (margin := summed(paths)) and math.isclose(margin.sums.sum(), total, rel_tol=tolerance):
+                return margin
+    return None
 
 
 def _identities(files: Sequence[InputFile] | Sequence[Fingerprint]) -> list[tuple[int, str]]:

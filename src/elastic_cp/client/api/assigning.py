@@ -15,7 +15,7 @@ from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.fitting import fit
 from elastic_cp.client.api.fixed_result import FixedResult
 from elastic_cp.client.api.result import Result
-from elastic_cp.client.options import Location
+from elastic_cp.client.options import Location, cluster_of_dataset
 from elastic_cp.client.results.assignment import require_counts, write_assignment
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.status import OnStatus
@@ -71,6 +71,7 @@ def assign(
                 fixed, fixed.assigned, staging / "result", 1 / float(loss.model_for(np.ones(())))
             )
             return folder
+        cluster = cluster or cluster_of_dataset(data)
         with passing.deleted_if_failed(cluster, on_status) as watch:
             fitted = fit(
                 data,

@@ -6,7 +6,7 @@ import getpass
 import os
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Self, Unpack
+from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack
 
 import msgspec
 
@@ -44,6 +44,11 @@ from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.files import check_present, local_files
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
+
+if TYPE_CHECKING:
+    from elastic_cp.client.api.stored_rows import StoredRows
+
+T = TypeVar("T")
 
 _JOIN_TIMEOUT_S = 120.0
 
@@ -280,9 +285,17 @@ class Cluster:
         """For `anomalies`: has the nodes sum the input of these `modes` over all but those in `by`."""
         from elastic_cp.protocol.access.summing import sum_on_nodes  # A fit's client need not import a node.
 
-        if not self.config.is_local:
+        if not (self.config.is_local or named_by(tuple(paths))):
             Comparison(self._control, self._run, paths).require_seen()
         return self._run(sum_on_nodes(self._control, paths, options, modes, by, clock))
+
+    def read_dataset(
+        self, name: str, options: InputOptions, loss: str, work: Callable[["StoredRows"], T]
+    ) -> T:
+        """For `verify` and `inspect`: lets `work` read one version here."""
+        from elastic_cp.client.api.stored_rows import StoredRows, on_one_version
+
+        return on_one_version(lambda: StoredRows(self._control, self._bridge, name, options, loss), work)
 
     def _job(self, id: str) -> Job:
         return Job(id, self, self._control, self._bridge)
@@ -294,3 +307,9 @@ class Cluster:
             check_present(paths)  # The nodes see what the client does, so a typo can be refused now.
             return []
         return Comparison(control, self._run, paths).files_to_send(self.config)
+
+
+def connected(cluster: Cluster | Location | None) -> contextlib.AbstractContextManager[Cluster]:
+    """One that is open already stays so."""
+    assert cluster is not None
+    return contextlib.nullcontext(cluster) if isinstance(cluster, Cluster) else Cluster(cluster)

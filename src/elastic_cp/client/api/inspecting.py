@@ -2,28 +2,43 @@
 
 import datetime
 from functools import partial
-from typing import Any, Unpack
+from typing import TYPE_CHECKING, Any, Unpack
 
 from msgspec.structs import replace
 
 from elastic_cp.client.api.sizing import nodes_for
-from elastic_cp.client.options import Options, checked
+from elastic_cp.client.options import Location, Options, checked, cluster_of_dataset, dataset_in
 from elastic_cp.client.results import privacy
 from elastic_cp.client.results.names import ModeNames
 from elastic_cp.client.tables import as_paths
 from elastic_cp.errors import InputError
+from elastic_cp.model.problem import Settings
 from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.input import inspection
 from elastic_cp.tensor.input.inspection import Inspection
 from elastic_cp.tensor.source import InputOptions
 
+if TYPE_CHECKING:
+    from elastic_cp.client.api.cluster import Cluster
 
-def inspect(data: Any, rank: int = 32, **options: Unpack[Options]) -> Inspection:
+
+def inspect(
+    data: Any, rank: int = 32, *, cluster: "Cluster | Location | None" = None, **options: Unpack[Options]
+) -> Inspection:
     """What `fit` would see in `data`, found on this machine. It raises the errors that `fit` would."""
     values = checked(rank, options)
-    with as_paths(data) as paths:
-        input_options, loss = InputOptions.for_new_job(values), values.get("loss", "poisson")
-        found = inspection.inspect(paths, input_options, rank, loss, nodes=nodes_for(paths, None))
+    input_options, loss = InputOptions.for_new_job(values), values.get("loss", "poisson")
+    if name := dataset_in(data):
+        from elastic_cp.client.api.cluster import connected
+        from elastic_cp.tensor.stored import inspection as stored
+
+        with connected(cluster or cluster_of_dataset(data)) as own:
+            nodes = max(1, sum(node.alive for node in own.nodes()))
+            work = partial(stored.inspect, settings=Settings(rank=rank, loss=loss), nodes=nodes)
+            found = own.read_dataset(name, input_options, loss, work)
+    else:
+        with as_paths(data) as paths:
+            found = inspection.inspect(paths, input_options, rank, loss, nodes=nodes_for(paths, None))
     return _without_private_labels(found, input_options.modes, values.get("public") or [])
 
 

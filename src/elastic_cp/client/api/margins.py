@@ -1,15 +1,14 @@
 """Other input, read as a result's own was, and summed over all but a few modes."""
 
-import contextlib
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from elastic_cp import resources
 from elastic_cp.client.anomalies.question import Question
-from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.warm_start import require_lists
-from elastic_cp.client.options import Location, Options, checked
+from elastic_cp.client.options import Location, Options, checked, cluster_of_dataset
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.closed_dates import require_dates
@@ -44,11 +43,11 @@ def margin_of(
     cluster: Cluster | Location | None,
 ) -> Margin:
     """Summed here, or by the nodes of `cluster`."""
-    if cluster is None:
+    if (cluster := cluster or cluster_of_dataset(paths)) is None:
         manifests.check_here(paths, files := local_files(paths), options)
         margin = sum_here(files, options, result.modes, asked)
     else:
-        with contextlib.nullcontext(cluster) if isinstance(cluster, Cluster) else Cluster(cluster) as nodes:
+        with connected(cluster) as nodes:
             margin = nodes.margin(paths, options, result.modes, asked.modes, asked.clock)
     options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     period = replace(InputOptions.for_new_job({}), since=options.since, until=options.until)

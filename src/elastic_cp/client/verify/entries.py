@@ -1,5 +1,6 @@
 """A result's input, read again for verification. It shares the file readers with a fit, and nothing after."""
 
+import abc
 import functools
 import math
 import operator
@@ -28,9 +29,9 @@ from elastic_cp.model.scoring.recompute import EntrySums
 from elastic_cp.tensor.arrays import as_arrow, is_text
 from elastic_cp.tensor.factor_files import LABEL
 from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.input.reading import pieces_of, read_schemas, read_whole
+from elastic_cp.tensor.input.reading import Piece, pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.input.search import was_taken
-from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode
+from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
 
 _SHARE_OF_MEMORY = 0.25
 _PIECE_SHIFT = 38
@@ -40,19 +41,35 @@ OnStep = Callable[[str, float], None]
 """Is told the step under way, and how much of it is done."""
 
 
-class Input:
-    """All or some of a result's files, read as its job read them."""
+class Rows(abc.ABC):
+    """Those that a result is held against."""
 
-    def __init__(
-        self, result: ResultFolder, files: list[InputFile], pool: ThreadPoolExecutor, *, apart: bool = False
-    ) -> None:
-        """With `apart`, small files are not joined, since other machines' files may come between them."""
+    schema: Schema
+    pieces: list[Piece]
+    rows: int
+    """Roughly."""
+
+    def __init__(self, result: ResultFolder, pool: ThreadPoolExecutor) -> None:
         if result.summary.erased_labels:
             raise InputError(
                 f"{result.location} cannot be verified, since `erase` has removed some of its rows"
             )
         self.pool, self._job = pool, result.summary.job
         self.loss = loss_named(result.summary.loss_name, result.summary.epsilon)
+
+    @abc.abstractmethod
+    def batches(self, piece: int) -> Iterator[Batch]:
+        """Of the rows that count."""
+
+
+class Input(Rows):
+    """All or some of a result's files, read as its job read them."""
+
+    def __init__(
+        self, result: ResultFolder, files: list[InputFile], pool: ThreadPoolExecutor, *, apart: bool = False
+    ) -> None:
+        """With `apart`, small files are not joined, since other machines' files may come between them."""
+        super().__init__(result, pool)
         self._options = msgspec.convert(result.summary.options, InputOptions)
         self.numbers = numbers_in_job(result.summary, files) if self._options.key else {}
         """Of those files that the job read. Its order decides between rows, wherever the files are now."""
@@ -100,7 +117,6 @@ class Input:
             yield keys.digests(batch.keys, self._job), keyed
 
     def batches(self, piece: int) -> Iterator[Batch]:
-        """Of the rows that count."""
         if not len(self.superseded):
             yield from self._read(piece)
             return
@@ -176,7 +192,7 @@ def unknown_label(place: str, mode: Mode, label: pa.Scalar) -> UnknownLabel:
 class Entries:
     """The input's cells, with repeats summed, in terms of the positions of their labels."""
 
-    def __init__(self, source: Input, labels: Sequence[pa.Array]) -> None:
+    def __init__(self, source: Rows, labels: Sequence[pa.Array]) -> None:
         self._input = source
         self._lookups = list(map(RowLookup, map(comparable, labels, source.schema.modes)))
         self._buckets = CellBuckets(list(map(len, labels)), source.rows, least_buckets=2 * resources.cores())

@@ -2,16 +2,12 @@
 
 import math
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 import msgspec
 
-from elastic_cp import resources
-from elastic_cp.client.options import Location
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Summary
-from elastic_cp.client.tables import as_paths
-from elastic_cp.client.verify.entries import Entries, Input, OnStep, files_of
+from elastic_cp.client.verify.entries import Entries, OnStep, Rows
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Settings
@@ -43,41 +39,19 @@ class Verification(msgspec.Struct, frozen=True, kw_only=True):
     """What could not be recomputed, and why."""
 
 
-def verify(
-    result: ResultFolder | Location,
-    data: Any,
-    *,
-    memory_bytes: int | None = None,
-    on_step: OnStep | None = None,
+def recompute(
+    result: ResultFolder, source: Rows, superseded: int | None, memory_bytes: int | None, tell: OnStep
 ) -> Verification:
-    """`data` is what was fitted, in any form that `fit` takes.
-
-    Entries take about 8 bytes each. If they need more than `memory_bytes`, by default a quarter of the
-    machine's, the input is read several times. The factors are held in memory besides.
-    """
-    result = result if isinstance(result, ResultFolder) else ResultFolder(result)
-    tell = on_step or (lambda step, done: None)
-    with as_paths(data) as paths, resources.thread_pool() as pool:
-        tell("reading the factors", 0.0)
-        source = Input(result, files_of(result, paths), pool)
-        source.settle((), memory_bytes, tell)
-        entries = pool.submit(
-            lambda: Entries(source, [result.stored(mode).labels() for mode in result.modes])
-        )
-        recomputation = recomputation_of(result, pool)
-        entries.result().add_to(recomputation, memory_bytes, tell)
-        if not recomputation.nnz:
-            raise InputError("the input has no entries")
-        score, baseline = recomputation.result(pool.map)
-        other = second_sum(result.summary, recomputation, score, pool)
+    pool = source.pool
+    entries = pool.submit(lambda: Entries(source, [result.stored(mode).labels() for mode in result.modes]))
+    recomputation = recomputation_of(result, pool)
+    entries.result().add_to(recomputation, memory_bytes, tell)
+    if not recomputation.nnz:
+        raise InputError("the input has no entries")
+    score, baseline = recomputation.result(pool.map)
+    other = second_sum(result.summary, recomputation, score, pool)
     return judge(
-        result.summary,
-        score,
-        baseline.null,
-        baseline.saturated,
-        recomputation.nnz,
-        other,
-        len(source.superseded),
+        result.summary, score, baseline.null, baseline.saturated, recomputation.nnz, other, superseded
     )
 
 
@@ -145,7 +119,11 @@ def judge(
     if summary.sampling == "model" or not 0 <= summary.standard_error < math.inf:
         checks["standard error"] = (summary.standard_error, error, 2 * REDRAWN * error + 1e-12 * scale)
     checks["number of nonzeros"] = (summary.nnz, nnz, 0)
-    checks["number of superseded rows"] = (summary.superseded_rows, superseded, 0)
+    checks["number of superseded rows"] = (
+        summary.superseded_rows,
+        None if summary.dataset else superseded,
+        0,
+    )
     disagreements = [
         f"the {name} is reported as {reported:.12g}, but recomputes to {found:.12g}"
         for name, (reported, found, allowed) in checks.items()

@@ -9,7 +9,8 @@ import contextlib
 import itertools
 import secrets
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -19,6 +20,8 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access import finding
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.keys import DropKeys, KeysOfSums, ScatterKeys, call_once
+from elastic_cp.protocol.access.windows import FoundWindow, find_window
+from elastic_cp.protocol.core.datasets import named_by
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Source
@@ -34,13 +37,14 @@ from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
 from elastic_cp.tensor import margins
+from elastic_cp.tensor.calendar import day_of
 from elastic_cp.tensor.input.reading import merge_schemas
 from elastic_cp.tensor.input.search import Manifest
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.repeats import superseded, verdict
 from elastic_cp.tensor.repeats.counts import CellSample, share_of
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.source import InputOptions, Schema
+from elastic_cp.tensor.source import InputOptions, Schema, Seen
 
 BRANCHES = 8
 TRIES = 4
@@ -89,9 +93,19 @@ async def sum_on_nodes(
         raise Unreachable("a node was lost")
 
     async def attempt() -> Margin:
+        if dataset := named_by(tuple(patterns)):
+            window = await find_window(
+                control, dataset, replace(options, modes=options.modes or tuple(modes))
+            )
+            return await on_loan(window.inputs.sources, partial(_sum_window, control, window, by, clock))
         listed = finding.whole_input(control, patterns, nodes, faulty)
         sources, claimed = await first(listed, until_one_is_lost([node.address for node in alive]))
         sources = sorted(sources, key=lambda source: source.file.path)
+        return await on_loan(sources, partial(add_up, sources, claimed))
+
+    async def on_loan(
+        sources: Sequence[Source], work: Callable[[tuple[Share, ...]], Awaitable[Margin]]
+    ) -> Margin:
         borrow = Borrow(name, asked_at, sources)
         try:
             while (loan := await control.ask_leader(borrow)) and loan.workers is None:
@@ -99,9 +113,7 @@ async def sum_on_nodes(
             if loan is None:
                 raise Unreachable("no answer from the coordinator")
             shares = _shares(sources, loan.workers or (), alive, faulty)
-            return await first(
-                add_up(sources, claimed, shares), until_one_is_lost([s.address for s in shares], borrow)
-            )
+            return await first(work(shares), until_one_is_lost([s.address for s in shares], borrow))
         finally:
             await control.ask_leader(replace(borrow, seconds=0))
 
@@ -150,6 +162,18 @@ async def sum_on_nodes(
     raise ElasticError(f"the nodes could not read the input: {failure}")
 
 
+async def _sum_window(
+    control: Control, window: FoundWindow, by: Sequence[str], clock: Clock | None, shares: tuple[Share, ...]
+) -> Margin:
+    """Keys and repeats were settled when the rows were added."""
+    filters = InputOptions(allow_overlap=True, leave_out=window.options.leave_out)
+    schema = margins.schema_for(clock.modes if clock else by, window.inputs.schema, filters)
+    request = SumBy(shares, schema, window.options, len(by), clock)
+    margin, _ = await control.network.call(shares[0].address, request)
+    margin.seen |= Seen(days=frozenset(map(day_of, window.options.closed or ())))
+    return margin
+
+
 async def _sum_by_key(control: Control, request: SumBy, sources: Sequence[Source]) -> Margin:
     name, call, shares = secrets.token_hex(8), control.network.call, request.shares
     holders = tuple(share.address for share in shares)
@@ -186,6 +210,9 @@ async def _sum_unless_repeated(
 
 def _able(source: Source, alive: Sequence[Member], faulty: Collection[str]) -> list[Member]:
     able = [node for node in alive if not source.machines or node.machine in source.machines]
+    able = [node for node in able if not source.upload or node.id in source.upload.stored.holders]
+    if source.upload and not able:
+        raise Unreachable("a node was lost")
     return [node for node in able if node.machine not in faulty] or able
 
 
@@ -234,4 +261,13 @@ class Summer:
                     samples.append(CellSample.of(placed, request.schema, request.sampled_share))
             return margin, CellSample.union(samples)
 
-        return await self._reader.watched("the input", read)
+        # A dataset's parts have checksums of their own, so a whole file is checked only after a failure.
+        stored = list({order.source.name: order.source for order in orders if order.source.tiles}.values())
+        cancelled = await every(self._reader.check_upload(replace(own, upload=None)) for own in stored)
+        try:
+            return await self._reader.watched("the input", read)
+        except Refused:
+            await every(map(self._reader.check_upload, stored))
+            raise
+        finally:
+            del cancelled

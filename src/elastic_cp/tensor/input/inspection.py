@@ -32,6 +32,7 @@ from elastic_cp.tensor.numerals import refuse_pairs
 from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.survey import (
     Survey,
+    encode_column,
     heaviest_shares,
     merge_surveys,
     survey,
@@ -121,17 +122,18 @@ def inspect(
         pieces = (source := LocalInput(files, schema, options, first_bad, pool)).pieces
         share = min(1, rows_read / max(1, sum(file.rows for file in files)))
         chosen = np.linspace(0, len(pieces), math.ceil(len(pieces) * share), endpoint=False).astype(int)
-        census = _Census(source, schema, options, rows_read)
+        census = _FileCensus(source, schema, options, rows_read)
         list(pool.map(lambda index: census.read(pieces[index]), chosen))
         if not census.complete(files):
             list(pool.map(census.sketch, pieces))
             list(pool.map(census.seek_lists, pieces))
         census.refuse_two_spellings()
         source.refuse_repeats()
-    options.require_lists_used(census.seen)
-    options.require_matches(census.seen, has_entries=census.has_rows)
-    require_dates(census.hours, options.closed_by_filters(census.seen))
-    return census.report(files, Settings(rank=rank, loss=loss), nodes)
+    census.require_all()
+    facts, complete = tuple(map(census.file_facts, files)), census.complete(files)
+    modes = census.modes(sum(file.rows for file in facts), complete=complete)
+    found = census.report(modes, facts, Settings(rank=rank, loss=loss), nodes, complete=complete)
+    return replace(found, superseded=len(source.superseded.positions))
 
 
 class _LabelCounts:
@@ -145,10 +147,10 @@ class _LabelCounts:
         self._lock = threading.Lock()
 
     def add(self, column: pa.Array) -> None:
-        if self.overflowed:
+        if self.overflowed and not pa.types.is_dictionary(column.type):
             self.sketch(Labels.from_arrow(column))
             return
-        labels, codes = Labels.from_arrow(column).encode()
+        labels, codes = encode_column(column)
         self.sketch(labels)
         rows = np.bincount(codes)
         with self._lock:
@@ -178,33 +180,113 @@ class _LabelCounts:
         return Counter(dict(sorted(zip(labels, map(int, self.rows), strict=True))))
 
 
-class _Census:
+class Census:
     """What the reading threads have seen so far, in memory that does not grow with the rows."""
 
-    def __init__(self, source: LocalInput, schema: Schema, options: InputOptions, rows_a_piece: int) -> None:
-        self._source, self._schema, self._options = source, schema, options
-        self._rows_a_piece = rows_a_piece
+    def __init__(self, schema: Schema, options: InputOptions) -> None:
+        self._schema, self._options = schema, options
         timed = [schema.dated_mode] if schema.dated_mode else []
         days = [replace(mode, kind="text", time_part="date", declared=None) for mode in timed]
-        self._with_days = replace(schema, modes=(*schema.modes, *days))
-        self._counts = [_LabelCounts() for _ in self._with_days.modes]
+        self.with_days = replace(schema, modes=(*schema.modes, *days))
+        self._counts = [_LabelCounts() for _ in self.with_days.modes]
         self._surveys: list[Survey] = []
-        self._rows: Counter[str] = Counter()
-        self._pieces: Counter[str] = Counter()
         self._dropped = 0
         self.seen = NOTHING_SEEN
         self.hours: DayHours = ()
         self._value_range = math.inf, -math.inf
         self._lock = threading.Lock()
 
+    def _note(self, batch: Batch) -> None:
+        hours = hours_of_batch(batch)
+        with self._lock:
+            self.seen |= batch.seen
+            self.hours = joined_hours(self.hours + hours)
+
+    def add(self, batch: Batch) -> None:
+        self._note(batch)
+        with self._lock:
+            self._dropped += batch.dropped
+        if not len(batch.values):
+            return
+        for counts, column in zip(self._counts, batch.labels, strict=True):
+            counts.add(column)
+        seen = survey(Batch(batch.labels[: len(self._schema.modes)], batch.values), self._schema)
+        low, high = float(batch.values.min()), float(batch.values.max())
+        with self._lock:
+            self._surveys = [merge_surveys([*self._surveys, seen])]
+            self._value_range = min(self._value_range[0], low), max(self._value_range[1], high)
+
+    @property
+    def rows(self) -> int:
+        return sum(each.rows for each in self._surveys)
+
+    def require_all(self) -> None:
+        """Refuses the input for a label, a date or entries that it lacks."""
+        self._options.require_lists_used(self.seen)
+        self._options.require_matches(self.seen, has_entries=self.rows > 0)
+        require_dates(self.hours, self._options.closed_by_filters(self.seen))
+        if not self.rows:
+            raise InputError("the input has no entries")
+
+    def modes(self, rows: int, *, complete: bool) -> list[ModeFacts]:
+        shares = heaviest_shares(self._surveys[0], rows)
+        modes = [
+            _mode_facts(*parts, complete=complete)
+            for parts in zip(self._schema.modes, self._counts, shares, strict=False)
+        ]
+        dated = self._schema.dated_mode
+        return [replace(mode, gives_dates=bool(dated and dated.name == mode.name)) for mode in modes]
+
+    def report(
+        self,
+        modes: list[ModeFacts],
+        files: tuple[FileFacts, ...],
+        settings: Settings,
+        nodes: int,
+        *,
+        complete: bool,
+    ) -> Inspection:
+        (seen,) = self._surveys
+        rows = max(seen.rows, sum(file.rows for file in files))
+        rank, shape = settings.rank, [mode.size for mode in modes]
+        threads = threads_for(shape, rows, [nodes], settings)
+        grid = choose_grid(seen, rows, self._schema, nodes // threads, None, "hash", threads)
+        memory = needs.block_memory(
+            needs.average_extent(seen, shape, rows, grid, self._schema.key), grid, settings
+        )
+        by_node = [[memory] if node < grid.blocks else [] for node in range(nodes)]
+        days = self._counts[-1].by_label() if len(self._counts) > len(modes) else {}
+        return Inspection(
+            modes=tuple(modes),
+            value=self._schema.value,
+            value_range=self._value_range,
+            rows=rows,
+            rows_read=seen.rows,
+            dropped=self._dropped,
+            complete=complete,
+            files=files,
+            rows_by_day=dict(days),
+            rank=rank,
+            memory_bytes=int(needs.CLIENT_BYTES + needs.host_bytes(by_node, resources.memory_bytes())),
+            version_bytes=needs.version_bytes(shape, rank),
+        )
+
+
+class _FileCensus(Census):
+    def __init__(self, source: LocalInput, schema: Schema, options: InputOptions, rows_a_piece: int) -> None:
+        super().__init__(schema, options)
+        self._source, self._rows_a_piece = source, rows_a_piece
+        self._rows: Counter[str] = Counter()
+        self._pieces: Counter[str] = Counter()
+
     def read(self, piece: Piece) -> None:
         files, first = piece.run or [piece.file], self._source.first_pieces[piece.file.path]
         rows = np.zeros(len(files), np.int64)
-        for placed in self._source.read(piece, self._with_days):
+        for placed in self._source.read(piece, self.with_days):
             if not piece.run and rows[0] > self._rows_a_piece:
                 return  # A compressed file is one piece, however long.
-            self._add(batch := placed.batch)
-            self._source.note(placed, self._with_days)
+            self.add(batch := placed.batch)
+            self._source.note(placed, self.with_days)
             if isinstance(placed.file, int):
                 rows[placed.file - first] += len(batch.values)
             else:
@@ -239,75 +321,13 @@ class _Census:
     def refuse_two_spellings(self) -> None:
         refuse_pairs(self._schema.modes, (counts.labels for counts in self._counts), self.seen)
 
-    @property
-    def has_rows(self) -> bool:
-        return bool(self._surveys)
-
     def complete(self, files: list[InputFile]) -> bool:
         return all(map(self._was_read, files))
-
-    def _note(self, batch: Batch) -> None:
-        hours = hours_of_batch(batch)
-        with self._lock:
-            self.seen |= batch.seen
-            self.hours = joined_hours(self.hours + hours)
-
-    def _add(self, batch: Batch) -> None:
-        self._note(batch)
-        with self._lock:
-            self._dropped += batch.dropped
-        if not len(batch.values):
-            return
-        for counts, column in zip(self._counts, batch.labels, strict=True):
-            counts.add(column)
-        seen = survey(Batch(batch.labels[: len(self._schema.modes)], batch.values), self._schema)
-        low, high = float(batch.values.min()), float(batch.values.max())
-        with self._lock:
-            self._surveys = [merge_surveys([*self._surveys, seen])]
-            self._value_range = min(self._value_range[0], low), max(self._value_range[1], high)
-
-    def report(self, files: list[InputFile], settings: Settings, nodes: int) -> Inspection:
-        if not self._surveys:
-            raise InputError("the input has no entries")
-        (seen,) = self._surveys
-        file_facts = tuple(map(self._file_facts, files))
-        complete = self.complete(files)
-        rows = max(seen.rows, sum(file.rows for file in file_facts))
-        shares = heaviest_shares(seen, rows)
-        modes = [
-            _mode_facts(*parts, complete=complete)
-            for parts in zip(self._schema.modes, self._counts, shares, strict=False)
-        ]
-        dated = self._schema.dated_mode
-        modes = [replace(mode, gives_dates=bool(dated and dated.name == mode.name)) for mode in modes]
-        rank, shape = settings.rank, [mode.size for mode in modes]
-        threads = threads_for(shape, rows, [nodes], settings)
-        grid = choose_grid(seen, rows, self._schema, nodes // threads, None, "hash", threads)
-        memory = needs.block_memory(
-            needs.average_extent(seen, shape, rows, grid, self._schema.key), grid, settings
-        )
-        by_node = [[memory] if node < grid.blocks else [] for node in range(nodes)]
-        days = self._counts[-1].by_label() if len(self._counts) > len(modes) else {}
-        return Inspection(
-            modes=tuple(modes),
-            value=self._schema.value,
-            value_range=self._value_range,
-            rows=rows,
-            rows_read=seen.rows,
-            dropped=self._dropped,
-            superseded=len(self._source.superseded.positions),
-            complete=complete,
-            files=file_facts,
-            rows_by_day=dict(days),
-            rank=rank,
-            memory_bytes=int(needs.CLIENT_BYTES + needs.host_bytes(by_node, resources.memory_bytes())),
-            version_bytes=needs.version_bytes(shape, rank),
-        )
 
     def _was_read(self, file: InputFile) -> bool:
         return self._pieces[file.path] == file.pieces
 
-    def _file_facts(self, file: InputFile) -> FileFacts:
+    def file_facts(self, file: InputFile) -> FileFacts:
         read = self._was_read(file)
         rows = self._rows[file.path] if read else file.rows
         return FileFacts(path=file.path, size_bytes=file.size, rows=rows, rows_exact=read)

@@ -1,0 +1,83 @@
+"""How a client finds and reads some days of a dataset, without a job.
+
+It pins no version. All its files are named by one record, so a change can only make it begin again.
+"""
+
+import functools
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.fetching import INVENTORY_TIMEOUT_S
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.ports import Unreachable
+from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.core.stored import Named
+from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.nodes.roll_call import RollCall
+from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.storage.messages import Get
+from elastic_cp.protocol.windows.parts import Cancelled, GetParts
+from elastic_cp.protocol.windows.versions import existing, readable, tile_files, window_of
+from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.stored.file_format import Span
+from elastic_cp.tensor.stored.reading import NO_ROWS
+
+
+class FoundWindow(NamedTuple):
+    record: DatasetRecord
+    inputs: Inputs
+    options: InputOptions
+    """Completed from the dataset's."""
+    inventory: Inventory
+
+
+async def find_window(control: Control, name: str, given: InputOptions) -> FoundWindow:
+    """Raises Unreachable if no running node has one of its files."""
+    record, _ = existing(name, await control.registry.dataset(name))
+    inputs, options = window_of(name, record, given)
+    files = [file for own in tile_files(inputs.sources) for file in own.named()]
+    names, alive = [file.name for file in files], await control.alive()
+    inventory = await Inventory.for_files(control.network, alive, names, INVENTORY_TIMEOUT_S)
+    for file in (file for file in files if not inventory.of(file.name)):
+        raise _out_of_reach(file)
+    return FoundWindow(record, readable(inputs, inventory), options, inventory)
+
+
+class WindowReader:
+    def __init__(self, control: Control, window: FoundWindow) -> None:
+        self._control, self._inventory = control, window.inventory
+
+    @functools.cached_property
+    def _roll_call(self) -> RollCall:
+        return RollCall(self._control.alive)
+
+    async def parts(self, tiles: TileFile, span: Span) -> Array:
+        request = GetParts(tiles.file.name, tiles.file.stored.checksum, span)
+        return await self._from_any(tiles.file, request, span.matches)
+
+    async def cancelled(self, tiles: TileFile) -> Array:
+        if (file := tiles.cancelled) is None:
+            return NO_ROWS
+        request = Get(file.name, checksum := file.stored.checksum)
+        data = await self._from_any(file, request, lambda data: packing.checksum(data) == checksum)
+        return packing.unpack(data, Cancelled).rows()
+
+    async def _from_any(
+        self, file: Named, request: Get | GetParts, is_sound: Callable[[Array], bool]
+    ) -> Array:
+        for holder in self._inventory.of(file.name):
+            asking = ask(self._control.network, holder.address, request, math.inf)
+            data: Array | None = await first(asking, self._roll_call.until_lost(holder.incarnation))
+            if data is not None and is_sound(data):
+                return data
+        raise _out_of_reach(file)
+
+
+def _out_of_reach(file: Named) -> Unreachable:
+    holders = ", ".join(file.stored.holders)
+    return Unreachable(f"no running node has a copy of a dataset's file, last held by {holders}")
