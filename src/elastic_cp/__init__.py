@@ -18,10 +18,14 @@ if TYPE_CHECKING:
     from elastic_cp.client.api.cluster import Cluster
     from elastic_cp.client.api.datasets import Dataset
     from elastic_cp.client.api.erasing import erase
+    from elastic_cp.client.api.estimator import ElasticCP as ElasticCP
+    from elastic_cp.client.api.expecting import expected
     from elastic_cp.client.api.fitting import fit
     from elastic_cp.client.api.inspecting import inspect
     from elastic_cp.client.api.job import Job
     from elastic_cp.client.api.result import Result
+    from elastic_cp.client.api.scoring import Score, score
+    from elastic_cp.client.api.tracking import track
     from elastic_cp.client.api.verifying import verify
     from elastic_cp.client.options import Options
     from elastic_cp.client.status import JobFailed, Status
@@ -39,6 +43,7 @@ _HOMES = {
     "Cluster": "client.api.cluster",
     "Coordinates": "client.tables",
     "Dataset": "client.api.datasets",
+    "ElasticCP": "client.api.estimator",  # Not in `__all__`, since it needs scikit-learn.
     "Job": "client.api.job",
     "JobFailed": "client.status",
     "Options": "client.options",
@@ -51,6 +56,10 @@ _HOMES = {
     "declare_folders": "client.api.administering",
     "init_cluster": "client.api.administering",
     "erase": "client.api.erasing",
+    "Score": "client.api.scoring",
+    "expected": "client.api.expecting",
+    "score": "client.api.scoring",
+    "track": "client.api.tracking",
     "fit": "client.api.fitting",
     "generate": "synthetic.generate",
     "generate_raw": "synthetic.raw",
@@ -74,6 +83,7 @@ __all__ = [
     "JobFailed",
     "Options",
     "Result",
+    "Score",
     "Stalled",
     "Status",
     "Verification",
@@ -82,6 +92,7 @@ __all__ = [
     "assign",
     "declare_folders",
     "erase",
+    "expected",
     "fit",
     "generate",
     "generate_raw",
@@ -89,6 +100,8 @@ __all__ = [
     "inspect",
     "save_keys",
     "save_part",
+    "score",
+    "track",
     "verify",
     "verify_parts",
 ]

@@ -10,7 +10,7 @@ from typing import Any
 
 import typer
 
-from elastic_cp.cli import assigning, clusters, data, datasets, erasing, fitting, jobs, results
+from elastic_cp.cli import analysis, assigning, clusters, data, datasets, erasing, fitting, jobs, results
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say, spare_standard_error
 from elastic_cp.errors import ElasticError, InputError, Stalled, require_local, require_utf8
 from elastic_cp.version import __version__
@@ -25,6 +25,9 @@ _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         results.report,
         assigning.assign,
         results.anomalies,
+        analysis.expected,
+        analysis.score,
+        analysis.track,
         results.strip,
         erasing.erase,
     ),

@@ -12,6 +12,7 @@ import msgspec
 
 from elastic_cp import objects
 from elastic_cp.client.filters import Condition, conditions, time_of_day
+from elastic_cp.client.lake_names import lake_named
 from elastic_cp.client.lists import read_lists
 from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.model.problem import Method
@@ -177,9 +178,9 @@ def several(given: Iterable[T] | T) -> list[T]:
 
 
 def paths_in(data: object) -> list[str] | None:
-    """The absolute files, folders and globs that `data` names, or None if it is data in memory."""
+    """The absolute files, folders and globs that `data` names, or None if it is a table to be copied."""
     items: Sequence[Any] = data if isinstance(data, list | tuple) else [data]
-    if not all(isinstance(item, str | os.PathLike) for item in items):
+    if not all(isinstance(item, str | os.PathLike) for item in items) or lake_named(data):
         return None
     if not items or not all(map(os.fspath, items)):
         raise InputError("no input was named")
