@@ -1,6 +1,6 @@
 """Commands about the rows that a cluster keeps."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
@@ -15,7 +15,6 @@ from elastic_cp.errors import STALL_TIMEOUT_S
 
 if TYPE_CHECKING:
     from elastic_cp.client.api.datasets import DatasetFacts
-    from elastic_cp.protocol.core.dataset_states import DatasetState
     from elastic_cp.protocol.core.datasets import Changed
 
 app = typer.Typer(no_args_is_help=True, help="Keep rows on a cluster, and fit them as dataset:NAME.")
@@ -49,11 +48,7 @@ def list_all(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
         states = connected.datasets()
     if as_json:
         answer_json(states)
-    else:
-        answer_states(states)
-
-
-def answer_states(states: Sequence["DatasetState"]) -> None:
+        return
     rows = [
         (each.name, each.version, f"{each.rows:,}", size(each.copies.bytes), each.copies.fewest)
         for each in states

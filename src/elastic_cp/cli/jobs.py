@@ -1,7 +1,7 @@
 """Commands about the jobs of a standing cluster."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 from typer import Argument, Option
@@ -14,6 +14,9 @@ from elastic_cp.client.status import Node, Status
 from elastic_cp.client.wording import duration, moment
 from elastic_cp.errors import STALL_TIMEOUT_S
 from elastic_cp.protocol.core.ports import fail_together
+
+if TYPE_CHECKING:
+    from elastic_cp.protocol.core.dataset_states import DatasetState
 
 _MACHINES_SHOWN = 8
 _ONE_HOST = "note: both saved copies are on one host"
@@ -29,7 +32,10 @@ def status(
         if job is not None:
             _show_job(connected.job(job).status(), as_json)
         else:
-            _show_cluster(*connected.survey(), as_json)
+            nodes, active, notes = connected.survey()
+            # A silent leader must not be waited for twice.
+            is_led = any(node.alive and "coordinator" in node.roles for node in nodes)
+            _show_cluster(nodes, active, notes, connected.datasets() if is_led else [], as_json)
 
 
 def _about(job: Status) -> list[str]:
@@ -51,10 +57,20 @@ def _show_job(found: Status, as_json: bool) -> None:
     answer("\n".join([*lines, _ONE_HOST] if found.copies_on_one_host else lines))
 
 
-def _show_cluster(nodes: list[Node], active: list[Status], notes: list[str], as_json: bool) -> None:
+def _show_cluster(
+    nodes: list[Node], active: list[Status], notes: list[str], datasets: list["DatasetState"], as_json: bool
+) -> None:
     one_host = fail_together(node.address for node in nodes)
     if as_json:
-        answer_json({"nodes": nodes, "jobs": active, "copies_on_one_host": one_host, "notes": notes})
+        answer_json(
+            {
+                "nodes": nodes,
+                "jobs": active,
+                "datasets": datasets,
+                "copies_on_one_host": one_host,
+                "notes": notes,
+            }
+        )
         return
     columns: dict[str, list[object]] = {
         "NODE": [node.id for node in nodes],
@@ -71,6 +87,8 @@ def _show_cluster(nodes: list[Node], active: list[Status], notes: list[str], as_
         answer("\n  ".join([f"{machine} is not yet safe to stop:", *reasons]))
     for each in active:
         answer("\n  ".join([f"job {each.job}: {status_line(each)}", *_about(each)]))
+    for own in datasets:
+        answer(f"dataset {own.name}: version {own.version}, {own.rows:,} rows, {own.copies.fewest} copies")
     for note in notes:
         answer(f"note: {note}")
     if one_host:

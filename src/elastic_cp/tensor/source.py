@@ -385,7 +385,7 @@ NOTHING_SEEN = Seen()
 class Batch:
     """Checked rows of one file."""
 
-    labels: list[pa.Array]
+    labels: Sequence[pa.Array]
     """For each mode, without nulls: int64 or int32, string, or a dictionary array of strings."""
     values: np.ndarray
     """Of any integer or floating type. Zeros may occur: they keep their labels but add no entry."""

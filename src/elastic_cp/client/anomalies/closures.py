@@ -17,6 +17,7 @@ from statistics import NormalDist
 
 import numpy as np
 
+from elastic_cp import resources
 from elastic_cp.client.anomalies.scores import (
     CLOSED,
     LEAST_SCORE,
@@ -33,6 +34,8 @@ MOST_OPENINGS = 10
 """Of labels. With more, runs of hours come and go in any week, as where one rider makes a stop's morning."""
 SPARED = 3
 """So many labels may move the other way for a cause of their own."""
+_CELLS_AT_ONCE = 1 << 25
+"""Of all threads together."""
 _TINY = np.finfo(np.float32).tiny
 _MEDIAN_DEVIATION = 0.6745
 """Of a normal variable's size."""
@@ -69,13 +72,20 @@ def _closures_of(
 ) -> tuple[Array, Array]:
     """Each day is told as so many `parts`, as one from noon to noon has two dates."""
     found, lost = np.zeros((2, *seen.shape))
-    for group in groups:
+
+    def runs_of(group: Array) -> tuple[Array, ...]:
         now, before = seen[:, group], expected[:, group]
         before = _at_the_networks_level(now, before, is_open=_runs(now, before, lump)[0][:, None] == 0)
         runs, own = _runs(now, before, lump)
-        for label in np.flatnonzero(runs.any(axis=1)):
-            for run in set(runs[label].tolist()) - {0}:
-                gaps = ((before[label] - now[label]) * (runs[label] == run)).reshape(parts * len(group), -1)
+        labels = np.flatnonzero(runs.any(axis=1))
+        return group, own, labels, runs[labels], before[labels] - now[labels]
+
+    with resources.thread_pool(min(resources.cores(), max(1, _CELLS_AT_ONCE // seen.size))) as pool:
+        by_group = list(pool.map(runs_of, groups))
+    for group, own, *by_label in by_group:
+        for label, runs, lacking in zip(*by_label, strict=True):
+            for run in set(runs.tolist()) - {0}:
+                gaps = (lacking * (runs == run)).reshape(parts * len(group), -1)
                 by_day = gaps.sum(axis=1)
                 rows = np.flatnonzero(by_day >= by_day.mean() / 4)
                 cells = label, group[rows // parts], rows % parts * gaps.shape[1] + gaps[rows].argmax(axis=1)

@@ -30,7 +30,7 @@ def inspect(
     input_options, loss = InputOptions.for_new_job(values), values.get("loss", "poisson")
     if name := dataset_in(data):
         from elastic_cp.client.api.cluster import connected
-        from elastic_cp.tensor.stored import inspection as stored
+        from elastic_cp.tensor.input import dataset_inspection as stored
 
         with connected(cluster or cluster_of_dataset(data)) as own:
             nodes = max(1, sum(node.alive for node in own.nodes()))

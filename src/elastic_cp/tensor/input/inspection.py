@@ -16,6 +16,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.tensor import needs
+from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.calendar import DayHours, joined_hours
 from elastic_cp.tensor.closed_dates import missing_days, require_dates
 from elastic_cp.tensor.grid import choose_grid, threads_for
@@ -43,6 +44,8 @@ ROWS_READ = 100_000_000
 COUNTED_LABELS = 1 << 16
 """A mode with more labels than this is estimated from a sketch."""
 BUSY_PART = 0.05
+_ROWS_SURVEYED = 2_000_000
+"""A survey costs more than all the rest, and only tells the busiest labels of long modes."""
 _MOST_THREADS = 16
 _BUSIEST_SHOWN = 3
 _SKETCH_HASHES = 1 << 16
@@ -183,8 +186,10 @@ class _LabelCounts:
 class Census:
     """What the reading threads have seen so far, in memory that does not grow with the rows."""
 
-    def __init__(self, schema: Schema, options: InputOptions) -> None:
-        self._schema, self._options = schema, options
+    def __init__(self, schema: Schema, options: InputOptions, rows: float) -> None:
+        """`rows` are roughly those that will come."""
+        self._schema, self._options, self._step = schema, options, max(1, int(rows / _ROWS_SURVEYED)) | 1
+        self.rows = 0
         timed = [schema.dated_mode] if schema.dated_mode else []
         days = [replace(mode, kind="text", time_part="date", declared=None) for mode in timed]
         self.with_days = replace(schema, modes=(*schema.modes, *days))
@@ -210,15 +215,14 @@ class Census:
             return
         for counts, column in zip(self._counts, batch.labels, strict=True):
             counts.add(column)
-        seen = survey(Batch(batch.labels[: len(self._schema.modes)], batch.values), self._schema)
+        some = np.arange(0, len(batch.values), self._step)
+        labels = [column.take(as_arrow(some)) for column in batch.labels[: len(self._schema.modes)]]
+        seen = survey(Batch(labels, batch.values[some]), self._schema)
         low, high = float(batch.values.min()), float(batch.values.max())
         with self._lock:
+            self.rows += len(batch.values)
             self._surveys = [merge_surveys([*self._surveys, seen])]
             self._value_range = min(self._value_range[0], low), max(self._value_range[1], high)
-
-    @property
-    def rows(self) -> int:
-        return sum(each.rows for each in self._surveys)
 
     def require_all(self) -> None:
         """Refuses the input for a label, a date or entries that it lacks."""
@@ -229,7 +233,7 @@ class Census:
             raise InputError("the input has no entries")
 
     def modes(self, rows: int, *, complete: bool) -> list[ModeFacts]:
-        shares = heaviest_shares(self._surveys[0], rows)
+        shares = heaviest_shares(self._surveys[0], rows // self._step)
         modes = [
             _mode_facts(*parts, complete=complete)
             for parts in zip(self._schema.modes, self._counts, shares, strict=False)
@@ -247,7 +251,7 @@ class Census:
         complete: bool,
     ) -> Inspection:
         (seen,) = self._surveys
-        rows = max(seen.rows, sum(file.rows for file in files))
+        rows = max(self.rows, sum(file.rows for file in files))
         rank, shape = settings.rank, [mode.size for mode in modes]
         threads = threads_for(shape, rows, [nodes], settings)
         grid = choose_grid(seen, rows, self._schema, nodes // threads, None, "hash", threads)
@@ -261,7 +265,7 @@ class Census:
             value=self._schema.value,
             value_range=self._value_range,
             rows=rows,
-            rows_read=seen.rows,
+            rows_read=self.rows,
             dropped=self._dropped,
             complete=complete,
             files=files,
@@ -274,7 +278,7 @@ class Census:
 
 class _FileCensus(Census):
     def __init__(self, source: LocalInput, schema: Schema, options: InputOptions, rows_a_piece: int) -> None:
-        super().__init__(schema, options)
+        super().__init__(schema, options, min(rows_a_piece, sum(file.rows for file in source.files)))
         self._source, self._rows_a_piece = source, rows_a_piece
         self._rows: Counter[str] = Counter()
         self._pieces: Counter[str] = Counter()

@@ -66,7 +66,7 @@ def _of_all(long: ModeFacts, share: float) -> ModeFacts:
 
 
 def _census(stored: Stored, share: float, pool: Executor) -> Census:
-    census = Census(stored.schema, stored.options)
+    census = Census(stored.schema, stored.options, share * stored.rows)
 
     def read(piece: Piece) -> None:
         for batch in stored.read(piece, census.with_days, share):
