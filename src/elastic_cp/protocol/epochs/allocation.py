@@ -337,7 +337,7 @@ def _is_large(claim: Claim, most: int) -> bool:
 def _wanted(claim: Claim, most: int, room: int | None) -> int:
     """Alone, with no limit to its room, as many workers as make the job any faster."""
     record, spec = claim.record, claim.record.spec
-    if claim.wants_all or (room is None and _is_large(claim, most)):
+    if claim.wants_all or claim.rows == math.inf or (room is None and _is_large(claim, most)):
         return most
     if record.layout:
         return record.layout.grid.blocks * record.layout.grid.threads
