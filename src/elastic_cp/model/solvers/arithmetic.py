@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.paging.paged import pieces_of
 
 EVEN_SHARE = 0.25
 """The share of each mode's draws that ignores the margins, so that quiet rows are seen too."""
@@ -32,7 +33,7 @@ def moment(rows: Array, weights: Array | None) -> Array:
     """The weighted mean of each row's outer product with itself."""
     if weights is not None:
         rows = rows * np.sqrt(weights / (weights.mean() + 1e-30))[:, None].astype(np.float32)
-    return np.asarray((rows.T @ rows).astype(np.float64) / max(len(rows), 1))
+    return np.asarray(sum((each.T @ each).astype(np.float64) for each in pieces_of(rows)) / max(len(rows), 1))
 
 
 def row_chances(margin: Array) -> Array:
