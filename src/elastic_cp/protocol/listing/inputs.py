@@ -1,6 +1,5 @@
 """Fixes a job's list of input files, with their fingerprints and their schema."""
 
-from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
@@ -12,11 +11,12 @@ from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.stragglers import twice_if_late
 from elastic_cp.protocol.epochs.view import Hindrance, Superseded, View, some
 from elastic_cp.protocol.listing import hung_reads, manifests
 from elastic_cp.protocol.listing import messages as m
 from elastic_cp.protocol.listing.memory import Memory, is_in_data_folders, recall
-from elastic_cp.protocol.listing.readers import note_blind, readers
+from elastic_cp.protocol.listing.readers import dealt, note_blind, readers
 from elastic_cp.protocol.listing.shares import list_in_shares
 from elastic_cp.protocol.listing.union import Found
 from elastic_cp.tensor.input import files, reading, search
@@ -81,11 +81,13 @@ async def fix(
 
 
 async def _describe(view: View, sources: list[Source]) -> list[tuple[InputFile, Schema]]:
-    shares = defaultdict(list)
-    for index, source in enumerate(sources):
-        able = readers(view, source)
-        shares[able[index % len(able)]].append(source)
-    replies = await view.each(shares, lambda node: m.Describe(tuple(shares[node]), view.spec.options))
+    shares = dealt(view, sources)
+
+    async def describe(node: Member) -> list[Schema | None]:
+        call = partial(view.call, request=m.Describe(tuple(shares[node]), view.spec.options))
+        return await twice_if_late(view, node, shares[node], call)
+
+    replies = dict(zip(shares, await every(map(describe, shares)), strict=True))
     found = [
         (source.file, schema)
         for node, schemas in replies.items()

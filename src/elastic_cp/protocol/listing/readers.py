@@ -1,6 +1,7 @@
 """Which nodes read each of a job's files, as machines hang, fail or lose sight of them."""
 
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import placement
@@ -52,6 +53,24 @@ def readers(view: View, source: Source) -> Sequence[Member]:
         raise Hindrance(f"{trouble}, which is missing on {some(sorted(blind))}")
     places = source.upload.stored.holders if source.upload else tuple(source.machines or ())
     raise Stall(f"{trouble}, which is on {some(places)}")
+
+
+def in_turns(view: View, sources: Iterable[Source]) -> list[Member]:
+    """A reader for each file. Each set of readers takes its own turns, since a machine may have every nth."""
+    turns: Counter[object] = Counter()
+    chosen = []
+    for source in sources:
+        able = readers(view, source)
+        chosen.append(able[turns[key := (able[0].id, len(able))] % len(able)])
+        turns[key] += 1
+    return chosen
+
+
+def dealt(view: View, sources: Sequence[Source]) -> dict[Member, list[Source]]:
+    shares = defaultdict(list)
+    for node, source in zip(in_turns(view, sources), sources, strict=True):
+        shares[node].append(source)
+    return shares
 
 
 async def check_readers(view: View, sources: Sequence[Source]) -> None:

@@ -3,14 +3,16 @@
 import math
 from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.allocation import block_count
+from elastic_cp.protocol.epochs.stragglers import twice_if_late
 from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.listing.readers import readers
+from elastic_cp.protocol.listing.readers import in_turns
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import room, shuffling
 from elastic_cp.protocol.load.fixed_modes import fixed_modes, grid_beside
@@ -37,8 +39,12 @@ def resume(view: View, inputs: Inputs) -> Grid | None:
         if view.spec.grid
         else KEPT_GRID_SHARE * block_count(view.writer.record, len(view.workers), shuffling.rows_of(inputs))
     )
+    # A block that was left behind is read again anyway, and would halve the speed of whoever took it.
+    members = view.cluster.members
+    is_cut_anew = (members.slow or members.roster.leaving) and not view.spec.grid
+    most = len(view.workers) if is_cut_anew else math.inf
     grid = max(
-        (each for each in drafted if each.blocks * each.threads >= least),
+        (each for each in drafted if least <= each.blocks * each.threads <= most),
         key=lambda g: len(drafted[g]),
         default=None,
     )
@@ -55,13 +61,12 @@ async def survey(view: View, inputs: Inputs) -> Survey | None:
 
     async def survey_all(chosen: Sequence[tuple[Source, int]]) -> list[Survey]:
         calls = []
-        for turn, (source, piece) in enumerate(chosen):
-            able = readers(view, source)
+        for node, (source, piece) in zip(in_turns(view, (each for each, _ in chosen)), chosen, strict=True):
             request = m.SurveyPiece(
                 view.epoch, source, piece, inputs.schema, spec.options, spec.settings.loss
             )
-            calls.append((able[turn % len(able)], request))
-        return [found for found in await every(view.call(*call) for call in calls) if found]
+            calls.append((node, [source], partial(view.call, request=request)))
+        return [found for found in await every(twice_if_late(view, *call) for call in calls) if found]
 
     count = min(SURVEYED_PIECES, len(pieces), max(4, len(view.workers)))
     # Pieces may be empty, so a sample that finds nothing proves nothing.

@@ -11,6 +11,7 @@ import xxhash
 
 from elastic_cp.tensor.arrays import is_text
 from elastic_cp.tensor.input.columns.time_spellings import ORDERS, DateOrder, day_number
+from elastic_cp.tensor.spellings import holds_byte
 
 _HASH = r"[0-9a-f]{16,}|\{?[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}\}?"
 _TIME = (
@@ -28,10 +29,11 @@ def meanings_of(cells: pa.Array, order: DateOrder | None) -> tuple[tuple[str, st
         return ()
     first = cells[:1].cast(pa.string())[0].as_py()
     if re.fullmatch(f"true|false|{_HASH}", first.lower()):
-        labels = pc.unique(cells)
-        keys = pc.replace_substring_regex(pc.utf8_lower(labels), "[-{}]", "")
+        keys = pc.ascii_lower(cells)
+        for mark in (mark for mark in "-{}" if holds_byte(cells, mark.encode())):
+            keys = pc.replace_substring(keys, mark, "")
         kept = pc.bottom_k_unstable(keys, _KEPT)
-        pairs = zip(keys.take(kept).to_pylist(), labels.take(kept).to_pylist(), strict=True)
+        pairs = dict.fromkeys(zip(keys.take(kept).to_pylist(), cells.take(kept).to_pylist(), strict=True))
         return tuple(pair for pair in pairs if re.fullmatch(f"true|false|{_HASH}", pair[1].lower()))
     labels = pc.unique(cells)[:_TIMES_READ].cast(pa.string()).to_pylist() if _times(first, order) else []
     times = [(meaning, label) for label in labels for meaning in _times(label, order)]

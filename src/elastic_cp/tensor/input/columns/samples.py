@@ -128,6 +128,7 @@ def keeps_zeros_apart(table: Table, column: str, sample: pa.Array) -> bool:
     if (
         not is_text(sample.type)
         or len(sample) >= table.rows
+        or len(pc.unique(sample[:CELLS_MATCHED])) > _DIGITS_KEPT
         or len(labels := pc.unique(sample)) > _DIGITS_KEPT
     ):
         return False
@@ -147,7 +148,7 @@ def digits_of(cells: pa.Array, *, are_all: bool) -> Digits | None:
 
     if not (pa.types.is_integer(cells.type) or is_text(cells.type)) or not len(cells):
         return None
-    plain = padded = pc.unique(cells)
+    plain = padded = pc.unique(cells.filter(pc.ascii_is_decimal(cells)) if is_text(cells.type) else cells)
     if is_text(cells.type):
         padded = plain.filter(pc.match_substring_regex(plain, "^0[0-9]+$"))
         plain = plain.filter(pc.match_substring_regex(plain, "^(0|[1-9][0-9]{0,17})$")).cast(pa.int64())
