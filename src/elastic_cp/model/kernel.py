@@ -84,7 +84,7 @@ class _State(ctypes.Structure):
         ("annealing", ctypes.c_int64),
         ("powers", ctypes.c_double * 7),
         ("smoothing", ctypes.c_double * 7),
-        *_fields(ctypes.c_int64, "slices batch cursor in_batch unspilled"),
+        *_fields(ctypes.c_int64, "slices batch cursor in_batch unspilled unshown"),
         *_fields(ctypes.c_void_p, "slices_observed rows_observed"),
         ("observed_stride", ctypes.c_int64),
     ]

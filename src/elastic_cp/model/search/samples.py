@@ -185,6 +185,8 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
         lighter[heavy] = giants.weights
     taken, scales, parted = lengths[slices], weights[slices], is_cut[slices]
     gaps = (margins / pieces)[slices[parted]]
+    # These are as long as the block's slices, and a node that spills has no room for them beside the sample.
+    del lengths, usual, budgets, pieces, rates, by_weight, times, weights
     events, taken[parted] = _events(block, slices[parted], gaps, phases[parted])
     scales[parted] *= gaps
     entries, is_event = _runs(block.starts[slices], taken), np.repeat(parted, taken)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from elastic_cp.model.block import Array, Block
+from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.solvers.drowning import (
     LEAST_GAP,
     LEAST_REST,
@@ -18,16 +18,22 @@ from elastic_cp.model.solvers.drowning import (
 )
 from elastic_cp.model.training.slice_rows import margins_of, selected
 
+JUDGED_ENTRIES = 1 << 21
+"""The leading ones, so that no copy of a large block is made."""
+
 
 def is_drowned_by_several_modes(block: Block, margins: Sequence[Array]) -> bool:
     """Whether giant slices and hubs leave next to no counts, and those are more than noise."""
     own = margins[block.slice_mode]
     giants = own > max(own.sum() / MOST_HUBS, MOST_HUBS * np.median(own[own > 0][:PEELED]))
+    held = np.cumsum(np.diff(block.starts) * ~giants)
+    leading = run_of_slices(block, 0, min(len(held), int(np.searchsorted(held, JUDGED_ENTRIES)) + 1))
     if giants.any():
-        others = selected(block, np.repeat(~giants, np.diff(block.starts)))
-        left = others.values.sum(dtype=np.float64) / block.values.sum(dtype=np.float64)
+        others = selected(leading, np.repeat(~giants[: len(leading.starts) - 1], np.diff(leading.starts)))
+        runs = (run_of_slices(block, each, each + 1) for each in np.flatnonzero(giants).tolist())
+        left = 1 - sum(run.values.sum(dtype=np.float64) for run in runs) / block.values.sum(dtype=np.float64)
     elif block.values[:PEELED].mean(dtype=np.float64) > LEAST_GAP * float(block.values[:PEELED].min()):
-        others, left = block, 1.0
+        others, left = leading, 1.0
     else:
         return False  # So few counts would be a handful of entries.
     alone = min(rest_beside_hubs(each) for mode, each in enumerate(margins) if mode != block.slice_mode)

@@ -124,7 +124,7 @@ static TARGET void rebuild_mode(struct state *s, int m, struct mode mode) {
 }
 
 static TARGET void end_batch(struct state *s) {
-    const double passes = (double)s->in_batch / s->starts[s->slices];
+    const double passes = (double)s->in_batch / (s->starts[s->slices] + s->unshown);
     const double taken = s->in_batch ? -expm1(-passes / s->memory) : 0, add = s->in_batch ? taken / passes : 0;
     poisson_unspill(s);
     struct mode mode = {.is_first = s->weight == 0, .keep = 1 - taken, .add = add};

@@ -66,6 +66,7 @@ struct state {
 
     /* Progress through the first `slices` slices, which repeat. */
     int64_t slices, batch, cursor, in_batch, unspilled;
+    int64_t unshown; /* The other entries of a pass, where those slices are only a window of the block. */
 
     /* Under a mask, and otherwise NULL: the observed share of what each slice, and each shared row, has of each
      * component, in `width` floats. Rows are at full exposure, and counts are those that were observed. */
