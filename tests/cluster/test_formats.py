@@ -22,8 +22,8 @@ def test_a_ledger_value_of_a_later_format_is_refused():
 def test_a_stored_file_of_a_later_format_is_refused():
     data = packing.pack({0: np.arange(3)})
     assert packing.unpack(data, dict[int, np.ndarray])[0].tolist() == [0, 1, 2]
-    data[len(packing.MAGIC)] = 3
-    with pytest.raises(ElasticError, match="has format 3"):
+    data[len(packing.MAGIC)] = 4
+    with pytest.raises(ElasticError, match="has format 4"):
         packing.unpack(data, dict[int, np.ndarray])
 
 

@@ -1,5 +1,6 @@
 """Factor rows with their labels, as a result folder holds them and as a warm start reads them."""
 
+from collections.abc import Iterable
 from urllib.parse import quote
 
 import msgspec
@@ -10,6 +11,7 @@ import pyarrow.parquet as pq
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.model.sparse_rows import SparseRows
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.calendar import (
     DAYS_A_WEEK,
@@ -148,7 +150,12 @@ def mode_folder(name: str) -> str:
 
 
 def render(
-    labels: Labels, label_type: str, rows: Array, scales: Array, order: tuple[int, ...], regroup: bool = False
+    labels: Labels,
+    label_type: str,
+    rows: Array | SparseRows,
+    scales: Array,
+    order: tuple[int, ...],
+    regroup: bool = False,
 ) -> bytes:
     """A Parquet file whose column `c<i>` is component `order[i]` of the rows, times its scale.
 
@@ -169,9 +176,12 @@ def render(
         write_statistics=False,
         column_encoding={LABEL: "DELTA_BINARY_PACKED"} if ascends else None,
     ) as out:
-        for start in range(0, len(rows), GROUP_ROWS):
-            stop = min(start + GROUP_ROWS, len(rows))
-            own_labels, own_rows = labels.slice(start, stop), rows[start:stop]
+        starts = range(0, len(rows), GROUP_ROWS)
+        groups: Iterable[Array | SparseRows] = (
+            rows.runs(GROUP_ROWS) if isinstance(rows, SparseRows) else np.split(rows, starts[1:])
+        )
+        for start, own_rows in zip(starts, groups, strict=False):
+            own_labels = labels.slice(start, stop := start + len(own_rows))
             places = _by_zeros(own_labels, own_rows) if regroup else np.arange(stop - start)
             columns = _scaled_columns(own_rows, places, scales)
             arrays = [own_labels.take(places).to_arrow().cast(schema.field(LABEL).type)]
@@ -182,14 +192,19 @@ def render(
     return bytes(sink.getvalue())
 
 
-def _by_zeros(labels: Labels, rows: Array) -> Array:
+def _by_zeros(labels: Labels, rows: Array | SparseRows) -> Array:
     """An order in which each column's zeros come in long runs, and integer labels rise within a run."""
     start = np.argsort(labels.values) if labels.text is None else np.arange(len(rows))
-    patterns = np.packbits(rows != 0, axis=1)[start]
-    return start[np.lexsort(patterns.T[::-1])]
+    if isinstance(rows, SparseRows):
+        patterns = rows.patterns.view(np.uint8)
+    else:
+        patterns = np.packbits(rows != 0, axis=1, bitorder="little")
+    return start[np.lexsort(patterns.take(start, axis=0).T[::-1])]
 
 
-def _scaled_columns(rows: Array, places: Array, scales: Array) -> Array:
+def _scaled_columns(rows: Array | SparseRows, places: Array, scales: Array) -> Array:
+    if isinstance(rows, SparseRows):
+        return rows.scaled_columns(places, scales)
     columns = np.empty(rows.shape[::-1], np.float32)
     for start in range(0, len(rows), TILE_ROWS):
         tile = rows.take(places[start : start + TILE_ROWS], axis=0)

@@ -17,7 +17,7 @@ from elastic_cp.protocol.core.ports import Host, Request
 from elastic_cp.protocol.core.watchdog import SLOWEST_BYTES_PER_S, Overdue, Watchdog
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.protocol.train.owner import Shard
+from elastic_cp.protocol.train.owner import StoredShard
 from elastic_cp.tensor import factor_files
 from elastic_cp.tensor.dictionary import Dictionary
 from elastic_cp.tensor.input.access import check_allowed
@@ -60,11 +60,11 @@ class Renderer:
         self._watchdog = Watchdog(FIRST_PATIENCE_S)
 
     async def render(self, request: Render) -> dict[str, Array]:
-        shard = await self._store.load(request.rows, Shard, insist=False)
+        shard = await self._store.load(request.rows, StoredShard, insist=False)
         dictionary = await self._store.load(request.dictionary, Dictionary, insist=False)
         unwritten = {}
         for mode, column in request.modes.items():
-            labels, rows = dictionary.labels[mode], shard.rows[mode]
+            labels, rows = dictionary.labels[mode], shard.sparse.get(mode) or shard.rows[mode]
             if not len(labels):
                 unwritten[column.path] = np.empty(0, np.uint8)
                 continue

@@ -14,8 +14,8 @@ from elastic_cp.protocol.core.ports import Epoch
 
 T = TypeVar("T")
 
-FORMAT = 2
-"""Format 1 is read alike. Its blocks came in two layouts, of which the first releases knew only one."""
+FORMAT = 3
+"""Earlier ones are read alike. Format 2 added a layout of blocks, and 3 sparse rows in a shard."""
 MAGIC = b"ECPF"
 HEADER = struct.Struct("<4sIQ")
 """The magic, the format number, and the size before compression."""

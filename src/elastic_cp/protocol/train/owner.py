@@ -15,6 +15,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Proposal
 from elastic_cp.model.paging.paged import is_paged
+from elastic_cp.model.sparse_rows import SparseRows, without_zeros
 from elastic_cp.protocol.core.ports import Refused, Threads
 from elastic_cp.protocol.core.tasks import Scope
 
@@ -45,11 +46,41 @@ async def in_memory(rows: Rows, threads: Threads) -> Rows:
 
 
 class Shard(msgspec.Struct, frozen=True):
-    """A shard as of one step, as a version stores it."""
+    """A shard as of one step. A `StoredShard` can be read as one."""
 
     rows: dict[int, np.ndarray]
     sequences: dict[int, int]
     """For each block that touches the shard, its last applied exchange."""
+    sparse: dict[int, SparseRows] = {}
+    """These become `rows` at once."""
+
+    def __post_init__(self) -> None:
+        for mode in list(self.sparse):
+            self.rows[mode] = self.sparse.pop(mode).dense()
+
+
+class StoredShard(msgspec.Struct, frozen=True):
+    """As a version stores it: a mode whose entries are mostly zero is `sparse`, and not among the `rows`."""
+
+    rows: dict[int, np.ndarray]
+    sequences: dict[int, int]
+    sparse: dict[int, SparseRows] = {}
+
+    @classmethod
+    def of(cls, shard: Shard) -> "StoredShard":
+        sparse = {mode: own for mode, rows in shard.rows.items() if (own := without_zeros(rows))}
+        return cls(
+            {mode: rows for mode, rows in shard.rows.items() if mode not in sparse}, shard.sequences, sparse
+        )
+
+    def norms(self) -> Rows:
+        """By mode: each column's sum, and below it that of its squares."""
+        return {mode: own.norms() for mode, own in self.sparse.items()} | {
+            mode: np.array(
+                [rows.sum(axis=0, dtype=np.float64), np.einsum("ij,ij->j", rows, rows, dtype=np.float64)]
+            )
+            for mode, rows in self.rows.items()
+        }
 
 
 class Owner:

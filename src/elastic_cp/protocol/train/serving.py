@@ -7,7 +7,6 @@ import itertools
 from collections import defaultdict
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
@@ -22,7 +21,16 @@ from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.budgeting import LEAST_ROOM
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train.owner import Owner, Proposals, Rows, Shard, by_mode, in_memory, size_of
+from elastic_cp.protocol.train.owner import (
+    Owner,
+    Proposals,
+    Rows,
+    Shard,
+    StoredShard,
+    by_mode,
+    in_memory,
+    size_of,
+)
 from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.tensor.dictionary import Dictionary, joined
 from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows, is_respelled
@@ -127,11 +135,9 @@ class Serving:
         async def save_one(index: int, owner: Owner) -> m.SavedShards:
             shard = await owner.pinned(request.step)
             async with self._turn(index):
-                shard = replace(shard, rows=await in_memory(shard.rows, self._session.threads))
-                storing = self._session.scope.spawn(self._session.save(f"{request.folder}/{index}", shard))
-                norms = await self._session.threads.compute(
-                    lambda: {mode: _norms(rows) for mode, rows in shard.rows.items()}
-                )
+                stored = await self._stored(shard)
+                storing = self._session.scope.spawn(self._session.save(f"{request.folder}/{index}", stored))
+                norms = await self._session.threads.compute(stored.norms)
                 return m.SavedShards({index: await storing}, norms)
 
         return request.add(await every(itertools.starmap(save_one, self._state().owners.items())))
@@ -140,9 +146,13 @@ class Serving:
         shards = [await owner.pinned(request.step) for owner in self._state().owners.values()]
         threads, total = self._session.threads, 0
         for shard in shards:
-            plain = replace(shard, rows=await in_memory(shard.rows, threads))
-            total += len(await threads.compute(functools.partial(packing.pack, plain)))
+            total += len(await threads.compute(functools.partial(packing.pack, await self._stored(shard))))
         return total
+
+    async def _stored(self, shard: Shard) -> StoredShard:
+        whole = replace(shard, rows=await in_memory(shard.rows, self._session.threads))
+        size = sum(rows.nbytes for rows in whole.rows.values())
+        return await self._session.soon(functools.partial(StoredShard.of, whole), size)
 
     def _choose_paged(self, request: m.Serve) -> None:
         """Private slices' rows, if they were cut into shards for that, or their block is paged."""
@@ -235,7 +245,3 @@ class Serving:
             mode: initial_rows(problem, mode, dictionary.margins[mode], labels.hashes(), matched.get(mode))
             for mode, labels in dictionary.labels.items()
         }
-
-
-def _norms(rows: Array) -> Array:
-    return np.array([rows.sum(axis=0, dtype=np.float64), np.einsum("ij,ij->j", rows, rows, dtype=np.float64)])
