@@ -25,6 +25,8 @@ async def await_turn(registry: Registry, writer: JobWriter) -> None:
             said = text
         await asyncio.sleep(LOOK_EVERY_S)
     writer.enter(phase)
+    if said:
+        await writer.write(lambda record: replace(record, reason=None))
 
 
 async def change_ahead(registry: Registry, record: JobRecord) -> str | None:

@@ -182,15 +182,16 @@ class Window:
         mode = replace(next(own for own in question.stored.modes if own.name == name), clock_column=None)
         cells = as_arrow(labels.values * QUARTER_S) if mode.time_part else labels.to_arrow()
         is_kept, seen = selection.kept(mode, cells, question.schema, options)
-        dated = question.schema.dated_mode
+        dated = question.schema.dated_mode or question.stored.dated_mode
+        blocks_cannot_tell = options.where or not question.schema.dated_mode
         if (
-            options.where
+            blocks_cannot_tell
             and options.since
             and options.until
             and dated
             and dated.source.lower() == name.lower()
         ):
-            seconds = labels.values * QUARTER_S
+            seconds = labels.values * QUARTER_S + mode.whole_days * DAY_S // 2
             seen |= Seen(days=selection.served_days(seconds[selection.within_period(seconds, options)]))
         self.seen |= seen
         return is_kept
