@@ -16,7 +16,8 @@ from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.bindings import PADDING_BYTES, RANGES_WORDS, call
 from elastic_cp.tensor.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import selection
-from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days
+from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
+from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import InputOptions, Mode, Schema, Seen
@@ -105,6 +106,9 @@ class Window:
             [at for at, own in tables.items() if (own == LEFT_OUT).any()] for tables in self._codes
         ]
 
+        self._darkness = darkness_of(question.schema, question.options) if question.options.unknown else None
+        self._dark_codes: dict[int, Array] = {}
+
     def tile(self, file: int, cut: Cut, fields: Sequence[int | None]) -> Tile | None:
         """`fields` has the column of each field of the body, as `fields_for` gives them."""
         has_values = self._question.schema.value is not None
@@ -144,6 +148,10 @@ class Window:
         places = dict.fromkeys(sifting, _NO_FIELD) | {
             own: at for at, own in enumerate(fields) if own is not None and own in cut.packed
         }
+        if self._darkness:
+            dark = self._dark(file, cut)
+            self.seen |= Seen(dark_rows=int(np.count_nonzero(is_kept[dark])))
+            is_kept[dark] = False
         sources = [
             (*cut.packed[column], address(codes.get(column)), field, column in sifting)
             for column, field in places.items()
@@ -167,6 +175,31 @@ class Window:
                     f"dataset:{question.dataset.name}, column {question.schema.value!r}: {bad[1]}"
                 )
         return is_kept, int(found[0])
+
+    def _dark(self, file: int, cut: Cut) -> Array:
+        """The rows that `--unknown` leaves out, and nothing else does."""
+        question, darkness, codes = self._question, self._darkness, {}
+        assert darkness
+
+        def common(column: int, rows: Array | None = None) -> Array:
+            count = cut.size if rows is None else len(rows)
+            return self._codes[file][column].take(each(cut.numbers(column, rows), count))
+
+        for mode in darkness.modes:
+            if (column := question.column_of(question.schema.modes[mode])) is None:
+                codes[mode] = np.repeat(darkness.codes(mode, cut.labels.to_arrow()), cut.lengths)
+                continue
+            if mode not in self._dark_codes:
+                listed, part = self.lists[column], question.schema.modes[mode].time_part
+                labels = time_labels(listed.values * QUARTER_S, part) if part else listed.to_arrow()
+                self._dark_codes[mode] = darkness.codes(mode, labels)
+            codes[mode] = self._dark_codes[mode].take(common(column), mode="clip")
+        dated = question.schema.dated_mode and question.column_of(question.schema.dated_mode)
+        quarters = self.lists[dated].values.take(common(dated), mode="clip") if dated else None
+        dark = darkness.covers(cut.size, codes, quarters)
+        for column in filter(None, question.sifted):
+            dark = dark[common(column, dark) != LEFT_OUT] if len(dark) else dark
+        return dark
 
     def _on_its_calendar(self, column: Column, labels: Labels) -> Labels:
         mode = self._question.stored.mode_called(column.name)
