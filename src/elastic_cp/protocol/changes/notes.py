@@ -14,7 +14,7 @@ from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.listing.readers import readers
+from elastic_cp.protocol.listing.readers import dealt
 from elastic_cp.protocol.load.messages import HashFiles
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges
@@ -56,10 +56,7 @@ async def save(view: View, notes: Notes, folder: str) -> Named:
 
 async def digests(view: View, sources: Sequence[Source]) -> dict[str, str]:
     """By path."""
-    shares = defaultdict(list)
-    for turn, source in enumerate(sources):
-        able = readers(view, source)
-        shares[able[turn % len(able)]].append(source)
+    shares = dealt(view, sources)
     found = await view.each(shares, lambda node: HashFiles(tuple(shares[node])))
     return {
         own.file.path: digest

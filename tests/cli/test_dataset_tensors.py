@@ -1,0 +1,64 @@
+"""A fit of a dataset has the tensor of the same files, however they were added."""
+
+import random
+
+import pytest
+
+from elastic_cp import InputError, fit, verify
+from tests.tensor.feeds import write_feed
+from tests.tensor.reading_support import save
+from tests.tensor.test_counted_once import NAMES, TIMED, taps
+
+COLUMNS = ["card", "station", "time", "fare"]
+FITTED = [
+    ["card", "station", "time:hour-of-week", "fare"],
+    ["station", "card", "time:date", "time:hour"],
+    ["station", "time:hour-of-week"],
+]
+
+
+@pytest.mark.parametrize("seed", range(9))
+def test_adds_in_any_order_give_duckdbs_tensor(cluster, tmp_path, seed):
+    rng, key = random.Random(seed), [["card", "transaction"], ["gate", "transaction", "card"]][seed % 2]
+    feed, dataset = (
+        write_feed(tmp_path, seed, key=key, modes=FITTED[seed % 3]),
+        cluster.dataset(f"feed-{seed}"),
+    )
+    files = sorted(tmp_path.iterdir())
+    rng.shuffle(files)
+    dataset.add(files[0], modes=COLUMNS, key=key, value="riders", drop_incomplete=True)
+    for end in sorted(rng.choices(range(1, len(files) + 1), k=3)):
+        dataset.add(files[:end], upload=seed % 4 == 0)
+    dataset.add(tmp_path)
+
+    asked = {
+        name: own for name, own in feed.options.items() if name not in ("key", "value", "drop_incomplete")
+    }
+    result = fit(dataset, 2, cluster=cluster, grid=[2] * len(feed.shape) if seed % 5 == 4 else None, **asked)
+    assert (tuple(result.shape), result.summary.nnz) == (feed.shape, len(feed.entries))
+    assert result.summary.total == sum(feed.cells.values())
+    assert verify(result, tmp_path).agrees
+
+
+def test_without_a_key_an_add_of_stored_rows_is_refused_until_it_is_allowed(cluster, tmp_path):
+    rows, dataset = taps(20_000), cluster.dataset("unkeyed")
+    for name, own in {"a": rows[:10_000], "b": rows[10_000:] + rows[9000:9100]}.items():
+        save(tmp_path / f"{name}.parquet", dict(zip(NAMES, zip(*own, strict=True), strict=True)))
+    first = dataset.add(tmp_path / "a.parquet", modes=TIMED)
+    (tmp_path / "a.parquet").unlink()
+    with pytest.raises(InputError, match=r"b\.parquet: 1\d\d of its rows equal .*--allow-overlap"):
+        dataset.add(tmp_path)
+    second = dataset.add(tmp_path, allow_overlap=True)
+    assert (first.rows, second.rows, second.version) == (10_000, 20_100, first.version + 1)
+
+
+def test_an_add_whose_ids_have_lost_their_zeros_here_and_there_leaves_the_dataset_as_it_was(
+    cluster, tmp_path
+):
+    dataset, ids = cluster.dataset("zeros"), [f"{number:06}" for number in range(4000)]
+    for name, own in {"a": ids[:2000], "b": [*ids[2000:], "1500"]}.items():
+        save(tmp_path / f"{name}.parquet", {"card": own, "station": ["S"] * len(own)})
+    dataset.add(tmp_path / "a.parquet", modes=["card", "station"])
+    with pytest.raises(InputError, match="'1500' and '001500'"):
+        dataset.add(tmp_path)
+    assert (dataset.show().rows, dataset.show().version) == (2000, 1)
