@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.exchange import Baseline, Decision, Plan, Proposal, Report, Rule, Score, Verdict
+from elastic_cp.model.paging.paged import is_paged, paged
 from elastic_cp.model.prediction.estimate import Estimate
 from elastic_cp.model.prediction.figure import HeldOut
 from elastic_cp.model.training.momentum import Momentum
@@ -102,7 +103,11 @@ def initial_rows(problem, mode, margins, hashes, earlier):
 
 
 def merge(problem, rule, mode, center, proposals):
-    return sum((proposal.rows for proposal in proposals), center)
+    return _kept_like(center, sum((proposal.rows for proposal in proposals), np.asarray(center)))
+
+
+def _kept_like(earlier, rows):
+    return paged(earlier.pool, rows) if is_paged(earlier) else rows
 
 
 def combine(problem, rule, proposals):
@@ -122,9 +127,10 @@ class Replica:
         self._checked_entries = False
 
     def train(self, plan, factors, stopped):
+        factors, values = list(map(np.asarray, factors)), np.asarray(self._values)
         if not self._checked_entries:
             self._checked_entries = True
-            self._witness.block_holds(self._problem, self._index, factors, self._cells, self._values)
+            self._witness.block_holds(self._problem, self._index, factors, self._cells, values)
         increments = self._witness.exchanging(self._problem, self._index, factors, plan.passes < 1)
         self._spend(self._problem.settings.batch / 1000)
         proposals = [None] * len(factors)
@@ -134,10 +140,11 @@ class Replica:
         return proposals, Report()
 
     def refit(self, factors):
-        rows = factors[self._problem.slice_mode].copy()
+        given, factors = factors[self._problem.slice_mode], list(map(np.asarray, factors))
+        rows = np.array(given)
         rows[:, 1 + self._index] = self._witness.refitted(self._problem, self._index, factors)
         self._spend(self._problem.settings.batch / 1000)
-        return rows
+        return _kept_like(given, rows)
 
     def score(self, factors):
         rows = [factor[cells] for factor, cells in zip(factors, self._cells, strict=True)]
