@@ -34,7 +34,7 @@ from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs.messages import Open
 from elastic_cp.protocol.jobs import upkeep
-from elastic_cp.protocol.load import loading
+from elastic_cp.protocol.load import gridding
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.search.messages import RunTrial
 from elastic_cp.protocol.train import messages as m
@@ -254,7 +254,7 @@ class RecordedNode(Node):
     def __init__(self, host, *arguments):
         self._tap = tap = Tap(host.me)
         tree.WIDEST = int(os.environ.get("FAULTS_WIDEST", tree.WIDEST))
-        loading.NODES_A_SPARE = int(os.environ.get("FAULTS_NODES_A_SPARE", loading.NODES_A_SPARE))
+        gridding.NODES_A_SPARE = int(os.environ.get("FAULTS_NODES_A_SPARE", gridding.NODES_A_SPARE))
         if entries := int(os.environ.get("FAULTS_SAMPLE", 0)):
             samples.TRAINING = samples.SIGNED_TRAINING = (1, entries, entries)
         self._pace_s = float(os.environ.get("FAULTS_PACE_S", 0))
