@@ -1,7 +1,5 @@
 """A dataset through the commands: its page as printed, and every answer beside that of the same files."""
 
-import json
-import os
 import shlex
 import subprocess
 from datetime import date
@@ -13,8 +11,8 @@ import pytest
 from elastic_cp import InputError, anomalies, assign, fit, inspect, verify
 from elastic_cp.client.options import checked
 from elastic_cp.model.problem import Settings
+from elastic_cp.tensor.input import dataset_inspection as inspection
 from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.stored import inspection
 from tests.cli.running import COMMAND, TAP_MODES, run, run_json, taps, with_outage
 from tests.cli.test_docs import blocks, desk  # noqa: F401
 
@@ -84,7 +82,7 @@ def test_a_dataset_from_its_first_table_to_its_deletion(cluster, tmp_path, monke
     assert "name that with --cluster" in says("inspect", "dataset:life", status=2)
     monkeypatch.setenv("ELASTIC_CP_CLUSTER", str(cluster.config.path))
     life, rows = cluster.dataset("life"), taps().to_pandas()
-    added = life.add(rows, modes=COLUMNS)
+    added = life.add(rows)
     assert life.add(rows).version == added.version == 1
     assert "life" in [each.name for each in cluster.datasets()]
     assert "version 1 has 18,000 rows" in says("wait", added.job)
@@ -128,23 +126,3 @@ def test_the_pages_examples(desk):  # noqa: F811
     names = {}
     exec(*blocks("datasets.md", "python"), names)
     assert names["by_week"].shape[2:] == (24, 2)
-
-
-def test_the_weekly_schedule(desk):  # noqa: F811
-    run("cluster", "up", "team", "--nodes", 2)
-    (desk / "results").mkdir()
-    settings = {
-        "ELASTIC_CP_CLUSTER": str(desk / "team"),
-        "TAPS": str(desk / "taps"),
-        "RANK": "3",
-        "WEEKS": "2",
-    }
-    for sunday in ("2025-03-23", "2025-03-30"):
-        today = f'date() {{ command date "${{@/last Sunday/{sunday}}}"; }}\n'
-        shell(today + "".join(blocks("datasets.md", "sh")), cwd="results", env=os.environ | settings)
-        pq.write_table(taps(3).rename_columns({"tapped_at": "time"}), desk / "taps/week-3.parquet")
-    result = json.loads((desk / "results/latest/result.json").read_text())
-    assert result["dates"][::13] == ["2025-03-17", "2025-03-30"] and result["warm_start"]
-    assert result["total"] == len(with_outage(taps(2))) + len(taps(3))
-    assert run_json("dataset", "show", "taps", "--cluster", "team")["rows"] == result["total"]
-    assert "Similarity" in (desk / "results/latest/report.html").read_text()

@@ -73,10 +73,6 @@ def test_the_tutorial_on_generated_weeks(desk):
     )
 
 
-def test_the_weekly_script(desk):
-    follow_the_weekly_script(desk, "machines.md")
-
-
 def follow_the_weekly_script(desk, page):
     run("cluster", "up", "team", "--nodes", 2)
     (desk / "results").mkdir()

@@ -4,7 +4,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import InputError, Result, fit, verify
-from elastic_cp.cli.time_left import TimeLeft
+from elastic_cp.client.time_left import TimeLeft
 from tests.cli.running import TAP_MODES, run, run_json, taps
 
 GONE = "C000007"

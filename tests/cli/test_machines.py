@@ -4,11 +4,12 @@ import ssl
 import subprocess
 import urllib.request
 
+import pyarrow.parquet as pq
 import pytest
 
-from elastic_cp import Cluster, InputError
+from elastic_cp import Cluster, InputError, anomalies, fit, inspect, verify
 from elastic_cp.client.monitor import dashboard
-from tests.cli.running import COMMAND, MODES, run, run_json
+from tests.cli.running import COMMAND, MODES, run, run_json, taps
 from tests.cli.sites import three_machines
 from tests.cluster.waiting import eventually
 
@@ -26,6 +27,19 @@ def test_files_travel_where_the_nodes_may_not_read_or_write(site, taps_csv, tmp_
     run("fit", taps_csv, *MODES, "--rank", 3, "--out", tmp_path / "out", *at)
     run("verify", tmp_path / "out", taps_csv)
     assert "data folders" in run("submit", tmp_path / "absent.csv", "--rank", 3, *at, status=2).stderr
+
+
+def test_a_dataset_takes_uploads_tables_and_the_nodes_own_files(site, taps_csv):
+    pq.write_table(taps(1), own := site[0].parent / "data/week-1.parquet")
+    with Cluster(site[0]) as cluster:
+        stored = cluster.dataset("taps")
+        added = [stored.add(each).files_added for each in (taps_csv, own, taps(2), taps_csv)]
+        result = fit(stored, 3, cluster=cluster, until="2025-03-16")
+        assert added == [1, 1, 1, 0] and verify(result, [taps_csv, own]).agrees
+        assert verify(result, stored, cluster=cluster).agrees
+        assert inspect(stored, cluster=cluster).rows == stored.show().rows == 3 * len(taps())
+        assert anomalies(result, stored, ["station"], cluster=cluster, since="2025-03-17") == []
+        stored.delete()
 
 
 def test_the_dashboard_speaks_tls_when_it_has_a_certificate(site, tmp_path):

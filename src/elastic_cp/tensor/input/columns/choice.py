@@ -141,7 +141,8 @@ def _modes(
     for position, (each, name) in enumerate(zip(asked, _mode_names(asked), strict=True)):
         mode = _mode(table, each, name, sample, options, options.shape[position] if options.shape else 0)
         cells = samples.filled(sample[own := table.find(each.column)], options) if not options.modes else ()
-        if len(cells) and mode.declared is None and table.first_index is None:
+        is_kept_time = options.keeps_times and mode.time_part
+        if len(cells) and mode.declared is None and table.first_index is None and not is_kept_time:
             evidence = replace(
                 mode.evidence or Evidence(),
                 unrepeated=samples.unrepeated(table, own, sample[own]),

@@ -81,7 +81,7 @@ def of_modes(table: Table, sample: Sample, options: InputOptions) -> Iterator[st
                 f"column {name!r} holds fractions, which are rarely labels. "
                 "If it is the value, name it with --value; otherwise choose the modes with --modes"
             )
-        if holds_clock_times(cells):
+        if holds_clock_times(cells) and not (options.keeps_times and holds_timestamps(cells)):
             part = "hour-of-week" if holds_timestamps(cells) else "hour"
             taken = advice([f"{other}:{part}" if other == name else other for other in sample])
             yield (
