@@ -163,6 +163,8 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         if self.text is None:
             return True
         try:
+            # Arrow words an error for every label that is no number, so a few are tried first.
+            self.slice(0, min(len(self), 100)).to_arrow().cast(pa.int64())
             integers = self.to_arrow().cast(pa.int64())
         except pa.ArrowInvalid:
             return False

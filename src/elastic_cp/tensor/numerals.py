@@ -26,10 +26,11 @@ _DIGITS = "^[0-9]+$"
 _IDLE_FRACTION = rf"^(-?[0-9]+\.[0-9]*[1-9])0+$|{COMMA_AND_ZEROS}"
 
 
-def signs_in(mode: Mode, column: pa.Array) -> Numerals | None:
+def signs_in(mode: Mode, column: pa.Array, *, is_bare: bool = False) -> Numerals | None:
     words = words_of(column)
-    idle = any(label[-1] == "0" for label in fractions_in(words)) or (
-        holds_byte(words, b",") and pc.any(pc.match_substring_regex(words, COMMA_AND_ZEROS)).as_py()
+    idle = not is_bare and (
+        any(label[-1] == "0" for label in fractions_in(words))
+        or (holds_byte(words, b",") and pc.any(pc.match_substring_regex(words, COMMA_AND_ZEROS)).as_py())
     )
     shortest, longest = numeral_lengths(words)
     if shortest >= longest:

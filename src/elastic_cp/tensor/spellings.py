@@ -22,8 +22,24 @@ COMMA_AND_ZEROS = r"^(-?[0-9]+),(?:00?|00000*)$|^(-?[0-9]{4,}),000$"
 """A whole number with a decimal comma, or a pair such as a map's cell. `1,000` is a thousand."""
 
 
+def is_bare(column: pa.Array) -> bool:
+    """Whether text, coded or not, is ASCII without a space, a point, a comma or a plus, as most ids are.
+
+    It then has one spelling already.
+    """
+    text, found = text_bytes(words_of(column)), np.zeros(1, np.bool_)
+    call("columns_find_marks", text, len(text), found)
+    return not found[0]
+
+
+def length_range(texts: pa.Array) -> tuple[int, int]:
+    """The bytes of the shortest and of the longest of one or more strings."""
+    call("columns_length_range", _offsets(texts), len(texts), ends := np.empty(2, np.int32))
+    return int(ends[0]), int(ends[1])
+
+
 def trimmed(texts: pa.Array) -> pa.Array:
-    if _bytes(texts).min(initial=127) > ord(" "):
+    if text_bytes(texts).min(initial=127) > ord(" "):
         return texts
     firsts, lasts = _ends(texts)
     plain = min(firsts.min(initial=127), lasts.min(initial=127)) > ord(" ")
@@ -39,7 +55,7 @@ def tidied(column: pa.Array, *, padded: bool = True) -> pa.Array:
         return pc.utf8_trim_whitespace(words)
 
     words = words_of(column)
-    if _bytes(words).min(initial=0) < 0:
+    if text_bytes(words).min(initial=0) < 0:
         return _by_word(column, tidy)
     if not padded:
         return column
@@ -100,7 +116,7 @@ def as_read(texts: pa.Array) -> pa.Array:
 
 def may_hold_floats(column: pa.Array) -> bool:
     words = words_of(column)
-    text = _bytes(words)
+    text = text_bytes(words)
     if text.min(initial=127) > ord(".") or not any((text == mark).any() for mark in b".,+"):
         return False
     firsts, lasts = _ends(words)
@@ -146,13 +162,13 @@ def words_of(column: pa.Array) -> pa.Array:
 
 
 def holds_byte(texts: pa.Array, byte: bytes) -> bool:
-    text = _bytes(texts)
+    text = text_bytes(texts)
     return bool(text.min(initial=127) <= ord(byte) and (text == ord(byte)).any())
 
 
 def first_bytes(texts: pa.Array) -> np.ndarray:
     """Each cell's first byte, or 0 for an empty one."""
-    if not len(text := _bytes(texts).view(np.uint8)):
+    if not len(text := text_bytes(texts).view(np.uint8)):
         return np.zeros(len(texts), np.uint8)
     offsets = _offsets(texts)
     firsts: np.ndarray = text.take(np.subtract(offsets[:-1], offsets[0], dtype=np.intp), mode="clip")
@@ -163,7 +179,7 @@ def first_bytes(texts: pa.Array) -> np.ndarray:
 def numeral_lengths(texts: pa.Array) -> tuple[int, int]:
     """Of the shortest text that begins with a digit, and of the longest number with an idle zero; or 0."""
     lengths = np.zeros(2, np.int64)
-    if len(text := _bytes(texts)):
+    if len(text := text_bytes(texts)):
         offsets = _offsets(texts)
         call("columns_find_numerals", offsets, address(text) - int(offsets[0]), len(texts), lengths)
     return int(lengths[0]), int(lengths[1])
@@ -171,11 +187,12 @@ def numeral_lengths(texts: pa.Array) -> tuple[int, int]:
 
 def among(texts: pa.Array, words: Sequence[str]) -> np.ndarray:
     """Which cells are null, empty or one of the words. Only those short enough are looked up."""
-    if not len(texts):
-        return np.zeros(0, np.bool_)
-    text, lengths = _bytes(texts).view(np.uint8), np.diff(_offsets(texts))
+    longest = max((len(word.encode()) for word in words), default=0)
+    if not len(texts) or (not texts.null_count and length_range(texts)[0] > longest):
+        return np.zeros(len(texts), np.bool_)
+    text, lengths = text_bytes(texts).view(np.uint8), np.diff(_offsets(texts))
     found: np.ndarray = (lengths == 0) | (as_numpy(texts.is_null()) if texts.null_count else False)
-    if not (words := [word for word in words if word]) or lengths.min() > max(len(w.encode()) for w in words):
+    if not (words := [word for word in words if word]) or lengths.min() > longest:
         return found
     least, greatest = text.min(initial=255), text.max(initial=0)
     possible = [word for word in map(str.encode, words) if least <= min(word) and max(word) <= greatest]
@@ -203,7 +220,7 @@ def _offsets(texts: pa.Array) -> np.ndarray:
     return np.frombuffer(texts.buffers()[1], np.int32, len(texts) + 1, 4 * texts.offset)
 
 
-def _bytes(texts: pa.Array) -> np.ndarray:
+def text_bytes(texts: pa.Array) -> np.ndarray:
     """Signed, so that what is not ASCII is negative."""
     if not len(texts) or not (buffer := texts.buffers()[2]):
         return np.empty(0, np.int8)
@@ -213,7 +230,7 @@ def _bytes(texts: pa.Array) -> np.ndarray:
 
 def _ends(texts: pa.Array) -> tuple[np.ndarray, np.ndarray]:
     """Each cell's first and last byte. An empty cell gets those of its neighbours."""
-    if not len(text := _bytes(texts)):
+    if not len(text := text_bytes(texts)):
         return text, text
     offsets = _offsets(texts)
     offsets = np.subtract(offsets, offsets[0], dtype=np.intp)

@@ -11,10 +11,10 @@ import pyarrow.compute as pc
 
 from elastic_cp.libraries import plain
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, plain_text, text_array
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.hours import in_quarters
-from elastic_cp.tensor.labels import Labels, ranges_of, recoded, row_hashes
+from elastic_cp.tensor.labels import Labels, ranges_of, row_hashes
 from elastic_cp.tensor.scatter.ids import integer_ids, text_ids
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.scatter.row_format import Field, RowFormat, Settling
@@ -92,7 +92,11 @@ def _void(keys: list[pa.Array], form: RowFormat) -> Batch:
 def _grouped(rows: _Rows, form: RowFormat) -> Groups:
     """A group ends where the id changes, or the block."""
     batch, grid, count = rows.batch, form.grid, len(rows.batch.values)
-    if any(len(column) != count for column in (*batch.labels, *batch.keys * form.has_keys)):
+    sent = [
+        batch.seconds[mode.name] if mode.time_part else batch.labels[at]
+        for at, mode in enumerate(form.schema.modes)
+    ]
+    if any(len(column) != count for column in (*sent, *batch.keys * form.has_keys)):
         raise ValueError("a batch's columns differ in length")
 
     def blocks_by(mode: int) -> Array:
@@ -114,17 +118,21 @@ def _grouped(rows: _Rows, form: RowFormat) -> Groups:
         if grid.bounds is None:
             blocks = grid.parts_by_hash(grid.slice_mode, hashes)
         else:
-            blocks = grid.parts(grid.slice_mode, texts)[slice(None) if ids is None else ids]
+            blocks = grid.parts(grid.slice_mode, Labels.from_arrow(texts))[
+                slice(None) if ids is None else ids
+            ]
         buckets = ranges_of(hashes, grid.hash_ranges << form.bucket_bits)
         if grid.in_hash_order:
             buckets &= (1 << form.bucket_bits) - 1
         head = [Column(buckets), *fields]
     if isinstance(by_others, np.ndarray):
-        blocks = blocks * math.prod(grid.counts[grid.slice_mode + 1 :]) + by_others[: len(lengths)]
-    return Groups([Column(lengths), *head, *_body(rows, form)], lengths, blocks)
+        blocks = blocks * math.prod(grid.counts[grid.slice_mode + 1 :]) + by_others[: len(blocks)]
+    return Groups([Column(1 if lengths is None else lengths), *head, *_body(rows, form)], lengths, blocks)
 
 
-def _groups(batch: Batch, form: RowFormat, parts: Array | None) -> tuple[Array | None, Labels | None, Array]:
+def _groups(
+    batch: Batch, form: RowFormat, parts: Array | None
+) -> tuple[Array | None, pa.Array | None, Array | None]:
     """Their ids, the texts if those are places in a list, and their lengths. Without ids, each text is one.
 
     `parts` has a number for each row, at whose changes groups end too. Afterwards it has one for each group.
@@ -133,21 +141,28 @@ def _groups(batch: Batch, form: RowFormat, parts: Array | None) -> tuple[Array |
     if form.is_of_keys:
         numbers = row_hashes(batch.keys) >> (64 - form.key_slice_bits)
     elif is_text((column := batch.labels[form.grid.slice_mode]).type):
-        texts = Labels.from_arrow(column)
-        trial = _runs(texts.slice(0, min(count, _TRIAL_NEIGHBOURS)))
-        if np.count_nonzero(np.diff(trial)) > _SINGLE_SHARE * len(trial):
-            return None, texts, np.ones(count, np.uint32)
+        texts = plain_text(column)
+        if _are_single(_runs(texts[:_TRIAL_NEIGHBOURS])):
+            return None, texts, None
         numbers = _runs(texts)
+    elif pa.types.is_dictionary(column.type):
+        numbers, texts = as_numpy(column.indices).astype(np.int32, copy=False), plain_text(column.dictionary)
     else:
-        numbers, texts = _numbered(column)
+        numbers, _ = _numbered(column)
+    if _are_single(numbers[:_TRIAL_NEIGHBOURS]):
+        return numbers.astype(np.int64, copy=False), texts, None
     ids, lengths, found = np.empty(count, np.int64), np.empty(count, np.uint32), np.zeros(1, np.int64)
     call("scatter_group", numbers, numbers.itemsize, parts, count, ids, lengths, found)
     return ids[: found[0]], texts, lengths[: found[0]]
 
 
-def _runs(texts: Labels) -> Array:
+def _are_single(ids: Array) -> bool:
+    return bool(np.count_nonzero(np.diff(ids)) > _SINGLE_SHARE * len(ids))
+
+
+def _runs(texts: pa.Array) -> Array:
     """Equal neighbours get the position of the first of them."""
-    call("ids_find_runs", texts.pointer(), firsts := np.empty(len(texts), np.uint32))
+    call("ids_find_runs", Labels.from_arrow(texts).pointer(), firsts := np.empty(len(texts), np.uint32))
     return firsts
 
 
@@ -183,7 +198,7 @@ def _body(rows: _Rows, form: RowFormat) -> Iterator[Column]:
     for at in form.key_columns("integer"):
         yield Column(_numbered(batch.keys[at])[0])
     if columns := [decoded(batch.keys[at]) for at in form.key_columns("text")]:
-        yield from text_ids(Labels.from_arrow(_joined(columns)))[0]
+        yield from text_ids(plain_text(_joined(columns)))[0]
 
 
 def _label_column(column: pa.Array, field: Field, form: RowFormat) -> Column:
@@ -193,7 +208,7 @@ def _label_column(column: pa.Array, field: Field, form: RowFormat) -> Column:
     places = texts.positions_in(vocabulary).astype(np.int32)
     unknown = np.flatnonzero(places < 0)
     places[unknown] = known + np.arange(len(unknown))
-    return Column(recoded(numbers, places), texts.take(unknown), known)
+    return Column(numbers, texts.take(unknown), known, places)
 
 
 def _joined(texts: Sequence[pa.Array]) -> pa.Array:

@@ -20,12 +20,15 @@ class Column(NamedTuple):
     texts: Labels | None = None
     known: int = 0
     """Numbers below it are places in the field's vocabulary. The next ones are those of `texts`."""
+    recoding: Array | None = None
+    """If given, the numbers are places in it. Both have 32 bits."""
 
 
 class Groups(NamedTuple):
     columns: Sequence[Column]
     """The head's have a number for each group, and the body's for each row."""
-    lengths: Array
+    lengths: Array | None
+    """None if each group is one row."""
     blocks: Array
 
 
@@ -39,6 +42,7 @@ def segments(groups: Groups, form: RowFormat, is_wanted: Array, *, squeeze: bool
                 *((0, 0, each.numbers) if own is None else (address(own), own.itemsize, 0)),
                 at.value or 0,
                 each.known,
+                address(each.recoding),
             )
             for each, own, at in zip(groups.columns, arrays, texts, strict=True)
         ],
@@ -47,7 +51,7 @@ def segments(groups: Groups, form: RowFormat, is_wanted: Array, *, squeeze: bool
     values, blocks = arrays[len(HEAD)], len(is_wanted)
     assert values is not None
     pointers = map(address, (described, groups.lengths, groups.blocks, is_wanted))
-    counts = len(groups.lengths), len(values), len(described), values.itemsize, blocks
+    counts = len(groups.blocks), len(values), len(described), values.itemsize, blocks
     batch = np.array([*pointers, *counts, squeeze, form.vocabulary_hash], np.int64)
 
     measures, room = np.zeros(2 * RANGES_WORDS + 3 * blocks, np.int64), np.empty(blocks + 1, np.int64)

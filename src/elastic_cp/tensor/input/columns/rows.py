@@ -4,6 +4,7 @@ import copy
 import dataclasses
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -26,7 +27,7 @@ from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.numerals import signs_in
 from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Schema, Seen
-from elastic_cp.tensor.spellings import tidied, without_idle_zeros, words_of
+from elastic_cp.tensor.spellings import is_bare, tidied, without_idle_zeros, words_of
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
 """A loss's data check: the position of the first value that it does not allow, and why."""
@@ -64,6 +65,23 @@ def _no_labels(modes: Sequence[Mode]) -> list[pa.Array]:
     return [pa.nulls(0, pa.int64() if mode.kind == "integer" else pa.string()) for mode in modes]
 
 
+class _Labels(Sequence[pa.Array]):
+    """A batch's. Those of a time wait as seconds and a part until they are used, which a load never does."""
+
+    def __init__(self, columns: list[pa.Array | tuple[np.ndarray, str]]) -> None:
+        self._columns = columns
+
+    def __len__(self) -> int:
+        return len(self._columns)
+
+    def __getitem__(self, at: int | slice) -> Any:
+        if isinstance(at, slice):
+            return [self[each] for each in range(len(self))[at]]
+        if isinstance(column := self._columns[at], tuple):
+            self._columns[at] = time_labels(*column)
+        return self._columns[at]
+
+
 class _Rows:
     def __init__(self, table: Table, chunk: Chunk, start: int, options: InputOptions) -> None:
         self._table, self._chunk, self._start, self._options = table, chunk, start, options
@@ -74,6 +92,7 @@ class _Rows:
         self._seconds: dict[str, np.ndarray] = {}
         self._known_labels: dict[Mode, pa.Array] = {}
         self._known_times: dict[object, np.ndarray] = {}
+        self._bare: set[str] = set()
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
         self._tidy([*schema.modes, *schema.key])
@@ -101,11 +120,16 @@ class _Rows:
         dropped = rows_read - self._count, self._kept
         if not self._count:
             return Batch(_no_labels(schema.modes), np.empty(0), *dropped, seen, {}, keys, keyed_at)
-        labels = list(map(self._labels, schema.modes))
+        labels = _Labels(
+            [
+                (self._clocked(mode), mode.time_part) if mode.time_part else self._labels(mode)
+                for mode in schema.modes
+            ]
+        )
         values = self._values(schema.value, first_bad)
         signs = (
-            signs_in(mode, own)
-            for mode, own in zip(schema.modes, labels, strict=True)
+            signs_in(mode, labels[at], is_bare=mode.source in self._bare)
+            for at, mode in enumerate(schema.modes)
             if self._wary
             and mode.kind == "text"
             and not (mode.time_part or mode.as_hex or options.exact_labels)
@@ -121,10 +145,12 @@ class _Rows:
 
     def _tidy(self, modes: Sequence[Mode]) -> None:
         for name in {mode.source for mode in modes if not (mode.time_part or mode.as_hex)}:
-            if is_text(words_of(self._columns[name]).type) and not self._options.labels_as_written:
-                self._columns[name] = tidied(
-                    self._columns[name], padded=name not in self._table.stored.untyped
-                )
+            if not is_text(words_of(column := self._columns[name]).type) or self._options.labels_as_written:
+                continue
+            if is_bare(column):
+                self._bare.add(name)
+            else:
+                self._columns[name] = tidied(column, padded=name not in self._table.stored.untyped)
 
     def _filter(self, schema: Schema) -> Seen:
         """Every `--where` sees the same rows, so that one cannot hide another's labels."""
@@ -238,6 +264,12 @@ class _Rows:
             self._known_times[how] = on_service_days(seconds, options) if mode.has_service_days else seconds
         return self._known_times[how]
 
+    def _clocked(self, mode: Mode) -> np.ndarray:
+        """The times, which are noted for the batch too."""
+        seconds = self._times(mode)
+        self._seconds[mode.name] = seconds // 60 * 60 if mode.by_minute else seconds
+        return seconds
+
     def _labels(self, mode: Mode) -> pa.Array:
         if mode not in self._known_labels:
             self._known_labels[mode] = self._read_labels(mode)
@@ -248,9 +280,7 @@ class _Rows:
             if mode.time_part == INSTANT:
                 return as_arrow(instants(column, mode.date_order, self._options))
             if mode.time_part is not None:
-                seconds = self._times(mode)
-                self._seconds[mode.name] = seconds // 60 * 60 if mode.by_minute else seconds
-                return time_labels(seconds, mode.time_part)
+                return time_labels(self._clocked(mode), mode.time_part)
             if self._wary and mode.as_hex and not is_bytes(self._table.types[self._table.find(mode.source)]):
                 return cells.hex_digits(column)
             if mode.label_type == "bool":
@@ -268,7 +298,7 @@ class _Rows:
             if mode.kind == "integer":
                 return column
             texts = cells.text_labels(column, hexadecimal=mode.as_hex)
-            if not self._options.labels_as_written:
+            if not (self._options.labels_as_written or mode.source in self._bare):
                 is_raw = is_bytes(column.type) and not mode.as_hex
                 elsewhere = samples.spread_rows(self._table, self._table.find(mode.source))
                 texts = tidied(texts) if is_raw else texts

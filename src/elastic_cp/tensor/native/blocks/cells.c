@@ -91,11 +91,16 @@ VECTORISED __attribute__((noinline)) static void write_strip(Opening *opening, c
         int column = is_slice_mode ? others : mode - (mode > opening->slice_mode);
         margins[column] = opening->margins[mode];
         uint32_t *rows = all_rows[column];
-        for (int64_t i = 0; i < count; i++)
-            rows[i] = keys[i * words + place.word] >> place.shift & place.mask;
+        if (words == 1)
+            for (int64_t i = 0; i < count; i++) rows[i] = field_in(keys + i, place);
+        else
+            for (int64_t i = 0; i < count; i++) rows[i] = field_in(keys + i * words, place);
     }
-    int64_t *ends = opening->slice_ends, written = opening->count;
-    for (int i = 0; i < count; i++) ends[all_rows[others][i]] = written + i + 1;
+    uint32_t *slices = all_rows[others], is_last[STRIP], lasts[STRIP + WIDE_LANES];
+    for (int i = 0; i < count - 1; i++) is_last[i] = slices[i] ^ slices[i + 1];
+    if (count) is_last[count - 1] = true;
+    for (int found = positions_of(is_last, count, lasts), i = 0; i < found; i++)
+        opening->slice_ends[slices[lasts[i]]] = opening->count + lasts[i] + 1;
     switch (others) { /* constants let the compiler vectorise */
         case 2: write_rows(opening, all_rows, margins, magnitudes, 2, count); break;
         case 3: write_rows(opening, all_rows, margins, magnitudes, 3, count); break;
@@ -157,6 +162,24 @@ INLINE void sum_counts(Opening *opening, const Layout *layout, const uint64_t *k
     opening->repeats += rows - (opening->count - before);
 }
 
+/* The same where all rows have one count, as single events do. */
+INLINE void count_rows(Opening *opening, const Layout *layout, const uint64_t *keys, int64_t rows, int words) {
+    int64_t before = opening->count;
+    for (int64_t start = 0, counted = 0; start < rows; start += STRIP, keys += STRIP * words) {
+        uint32_t is_last[STRIP], lasts[1 + STRIP + WIDE_LANES];
+        uint64_t strip[STRIP];
+        double values[STRIP], each = layout->fields[VALUE].base;
+        mark_cell_ends(layout, keys, rows - start, words, is_last);
+        int count = positions_of(is_last, smaller(STRIP, rows - start), lasts + 1);
+        lasts[0] = counted - start - 1;
+        for (int i = 0; i < count; i++) values[i] = each * (int32_t)(lasts[i + 1] - lasts[i]);
+        for (int i = 0; i < count; i++) strip[i] = keys[(int64_t)lasts[i + 1] * words];
+        counted = start + (int32_t)lasts[count] + 1;
+        write_strip(opening, layout, strip, values, count, 1);
+    }
+    opening->repeats += rows - (opening->count - before);
+}
+
 INLINE void write_cells_of(Opening *opening, const Layout *layout, const uint64_t *keys, int64_t rows, int words) {
     Place place = layout->fields[VALUE];
     int type = layout->value_type;
@@ -164,7 +187,8 @@ INLINE void write_cells_of(Opening *opening, const Layout *layout, const uint64_
     for (int64_t i = 1; i < rows; i++) needs_sums |= !((keys[i * words] ^ keys[(i - 1) * words]) & cell);
     for (int64_t i = 0; !place.base && i < rows; i++) needs_sums |= !(field_in(keys + i * words, place) & magnitude);
     if (needs_sums && place.base && !opening->entries && !layout->cell_masks[1])
-        return sum_counts(opening, layout, keys, rows, words);
+        return place.mask ? sum_counts(opening, layout, keys, rows, words)
+                          : count_rows(opening, layout, keys, rows, words);
     if (needs_sums || opening->entries) return sum_repeats(opening, layout, keys, rows, words);
     for (int64_t start = 0; start < rows; start += STRIP, keys += STRIP * words) {
         int count = smaller(STRIP, rows - start);

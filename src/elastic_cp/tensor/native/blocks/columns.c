@@ -2,16 +2,51 @@
 #include "common.h"
 
 enum { QUARTER_S = 900, HOUR_S = 3600, HOURS_A_WEEK = 168, FIRST_HOUR = 72 /* 1970 began on a Thursday. */ };
+enum { LOOKED_AT_ONCE = 1 << 14 /* items, between two chances to stop early */ };
 
 /* Whole weeks that make every time since the year 1 positive. */
 #define OFFSET_S ((uint64_t)HOUR_S * HOURS_A_WEEK << 17)
 
-Status columns_split_times(const int64_t *times, int64_t count, int32_t *restrict quarters,
-                           uint16_t *restrict seconds) {
-    for (int64_t i = 0; i < count; i++) {
-        quarters[i] = (times[i] + OFFSET_S) / QUARTER_S - OFFSET_S / QUARTER_S;
-        seconds[i] = (times[i] + OFFSET_S) % QUARTER_S;
+/* Times within 68 years of a strip's first are divided in 32 bits, which vector instructions can do. */
+VECTORISED Status columns_split_times(const int64_t *times, int64_t count, int32_t *restrict quarters,
+                                      uint16_t *restrict seconds) {
+    for (int64_t start = 0; start < count; start += STRIP) {
+        int64_t end = smaller(start + STRIP, count), first = times[start] / QUARTER_S - INT32_MAX / QUARTER_S;
+        uint64_t all_bits = 0;
+        for (int64_t i = start; i < end; i++) {
+            uint64_t since = times[i] - first * QUARTER_S;
+            all_bits |= since;
+            quarters[i] = (uint32_t)first + (uint32_t)since / QUARTER_S, seconds[i] = (uint32_t)since % QUARTER_S;
+        }
+        for (int64_t i = start; all_bits > UINT32_MAX && i < end; i++) {
+            quarters[i] = (times[i] + OFFSET_S) / QUARTER_S - OFFSET_S / QUARTER_S;
+            seconds[i] = (times[i] + OFFSET_S) % QUARTER_S;
+        }
     }
+    return OK;
+}
+
+VECTORISED static void find_length_range(const int32_t *offsets, int64_t count, int32_t *ends) {
+    int32_t shortest = INT32_MAX, longest = 0;
+    for (int64_t i = 0; i < count; i++) {
+        int32_t length = offsets[i + 1] - offsets[i];
+        shortest = length < shortest ? length : shortest, longest = length > longest ? length : longest;
+    }
+    ends[0] = shortest, ends[1] = longest;
+}
+
+Status columns_length_range(const int32_t *offsets, int64_t count, int32_t *ends) {
+    find_length_range(offsets, count, ends);
+    return OK;
+}
+
+/* Looks for a byte that `spellings.is_bare` rules out. */
+VECTORISED Status columns_find_marks(const int8_t *text, int64_t count, bool *is_found) {
+    uint8_t found = 0;
+    for (int64_t start = 0; start < count && !found; start += LOOKED_AT_ONCE)
+        for (int64_t i = start, end = smaller(start + LOOKED_AT_ONCE, count); i < end; i++)
+            found |= (text[i] <= ' ') | (text[i] == '.') | ((uint8_t)(text[i] - '+') <= ',' - '+');
+    *is_found = found;
     return OK;
 }
 
@@ -25,10 +60,11 @@ VECTORISED Status columns_hours_of_week(const int64_t *times, int64_t count, uin
 }
 
 Status columns_mark_codes(const uint32_t *codes, int64_t count, bool *restrict is_used, uint64_t known) {
-    for (int64_t i = 0; i < count; i++) {
-        if (codes[i] >= known) return MALFORMED;
-        is_used[codes[i]] = true;
-    }
+    for (int64_t start = 0; start < count && (!start || memchr(is_used, false, known)); start += LOOKED_AT_ONCE)
+        for (int64_t i = start, end = smaller(start + LOOKED_AT_ONCE, count); i < end; i++) {
+            if (codes[i] >= known) return MALFORMED;
+            is_used[codes[i]] = true;
+        }
     return OK;
 }
 
@@ -45,7 +81,9 @@ Status columns_recode(const uint32_t *codes, int64_t count, const uint32_t *new_
  * in front. Both are 0 if there is none. */
 Status columns_find_numerals(const int32_t *offsets, const uint8_t *text, int64_t count, int64_t *lengths) {
     int64_t shortest = INT64_MAX, padded = 1;
-    for (int64_t i = 0; i < count; i++) {
+    int32_t ends[2];
+    find_length_range(offsets, count, ends);
+    for (int64_t i = 0; i < count && (shortest > ends[0] || padded < ends[1]); i++) {
         const uint8_t *letters = text + offsets[i];
         int64_t length = offsets[i + 1] - offsets[i], digits = 0;
         if (length < shortest && length && (uint8_t)(letters[0] - '0') <= 9) shortest = length;

@@ -38,12 +38,19 @@ INLINE int64_t larger(int64_t a, int64_t b) { return a > b ? a : b; }
 
 INLINE int bits_for(uint64_t largest) { return largest ? 64 - __builtin_clzll(largest) : 0; }
 
+INLINE uint64_t low_bits(int bits) { return bits == 64 ? UINT64_MAX : ((uint64_t)1 << bits) - 1; }
+
 typedef uint32_t __attribute__((aligned(1), may_alias)) Unaligned32;
 
 INLINE uint64_t load(const uint8_t *from, size_t bytes) {
     uint64_t word = 0;
     memcpy(&word, from, bytes);
     return word;
+}
+
+/* Asks for memory that is needed soon. It need not exist. */
+INLINE void fetch(const void *memory, int64_t bytes) {
+    for (int64_t at = 0; at < bytes; at += 64) __builtin_prefetch((const void *)((uintptr_t)memory + at), 0, 2);
 }
 
 /* SplitMix64's output function. It is a bijection, so integers with equal hashes are equal. */

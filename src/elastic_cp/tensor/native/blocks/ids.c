@@ -1,15 +1,11 @@
 #include "ids.h"
 
 #include "table.h"
+#include "wide.h"
 
 enum { BYTES, UPPER_HEX, LOWER_HEX, ALPHABETS };
 
 #define EACH_BYTE(byte) (0x0101010101010101u * (byte))
-
-/* Each byte's value as a hexadecimal digit, if it is one. */
-INLINE uint64_t digits_of(uint64_t letters) {
-    return ((letters & EACH_BYTE(15)) + 9 * (letters >> 6 & EACH_BYTE(1))) & EACH_BYTE(15);
-}
 
 INLINE uint64_t letters_of(uint64_t digits, int alphabet) {
     uint64_t above_nine = (digits + EACH_BYTE(6)) >> 4 & EACH_BYTE(1);
@@ -61,6 +57,23 @@ INLINE bool fill(Strip *restrict strip, const Labels *labels, const int64_t *cho
     return is_long;
 }
 
+/* The same for texts of one length, of 8 to LONGEST_ID bytes. */
+INLINE void fill_evenly(Strip *restrict strip, const uint8_t *text, int64_t length) {
+    fetch(text + STRIP * length, STRIP * length);
+    for (int64_t w = 0; w < length / 8; w++) load_strided(text + 8 * w, length, strip->count, strip->letters[w]);
+    if (length % 8 == 0) return;
+    load_strided(text + length - 8, length, strip->count, strip->endings);
+    for (int i = 0; i < strip->count; i++) strip->letters[length / 8][i] = strip->endings[i] >> (64 - length % 8 * 8);
+}
+
+INLINE void hash_evenly(const Strip *strip, int64_t length, uint64_t *restrict hashes) {
+    for (int i = 0; i < strip->count; i++) hashes[i] = hash_integer(length * LENGTH_FACTOR ^ strip->letters[0][i]);
+    for (int w = 1; 8 * w < length; w++) {
+        const uint64_t *words = w < length / 8 ? strip->letters[w] : strip->endings;
+        for (int i = 0; i < strip->count; i++) hashes[i] = hash_integer(hashes[i] ^ words[i]);
+    }
+}
+
 /* As `hash_text`. */
 INLINE void hash_strip(const Strip *strip, uint64_t *restrict hashes) {
     for (int i = 0; i < strip->count; i++) hashes[i] = strip->lengths[i] * LENGTH_FACTOR;
@@ -77,47 +90,87 @@ INLINE void hash_strip(const Strip *strip, uint64_t *restrict hashes) {
     }
 }
 
-/* Writes `word_count` words for each text, `step` apart. */
-INLINE void encode_strip(const Strip *strip, uint8_t *restrict forms, uint64_t *restrict words, int word_count,
-                         int64_t step) {
-    uint64_t not_upper[STRIP] = {0}, not_lower[STRIP] = {0}, digits[2 * ID_WORDS][STRIP];
-    for (int w = 0; w < strip->words; w++)
-        for (int i = 0; i < strip->count; i++) {
-            uint64_t letters = strip->letters[w][i], mask = strip->masks[w][i];
-            digits[w][i] = digits_of(letters);
-            not_upper[i] |= (letters_of(digits[w][i], UPPER_HEX) & mask) ^ letters;
-            not_lower[i] |= (letters_of(digits[w][i], LOWER_HEX) & mask) ^ letters;
-        }
-    for (int i = 0; i < strip->count; i++) {
-        uint64_t alphabet = !not_upper[i] ? UPPER_HEX : !not_lower[i] ? LOWER_HEX : BYTES, length = strip->lengths[i];
-        forms[i] = (alphabet == BYTES) & (length > 8 * ID_WORDS) ? LONG_FORM : ALPHABETS * length + alphabet;
+/* Mirrored in scatter/ids.py. */
+typedef struct {
+    int64_t count, word_count; /* Only so many words have been written, since the others are 0 in all ids. */
+    uint8_t *forms;
+    uint64_t *words, *hashes; /* The words are by word, with room for the longest text's bytes, up to ID_WORDS. */
+} Ids;
+
+enum { NOT_UPPER = 1, NOT_LOWER = 2 };
+
+/* Gives each byte its value as a hexadecimal digit, and the alphabets that it is not in. */
+INLINE void read_digits(const uint8_t *letters, int count, uint8_t *restrict digits, uint8_t *restrict flaws) {
+    for (int i = 0; i < count; i++) {
+        uint8_t letter = letters[i], as_digit = letter - '0', as_upper = letter - 'A', as_lower = letter - 'a';
+        digits[i] = (letter & 64 ? letter + 9 : letter) & 15;
+        flaws[i] = as_digit < 10 ? 0 : (as_upper < 6 ? 0 : NOT_UPPER) | (as_lower < 6 ? 0 : NOT_LOWER);
     }
+}
+
+INLINE void encode_strip(const Strip *strip, Ids *ids, int64_t first) {
+    uint64_t flaws[STRIP] = {0}, own[STRIP], digits[2 * ID_WORDS][STRIP];
+    int64_t most_digits = 0;
+    int count = strip->count;
+    for (int w = 0; w < strip->words; w++) {
+        read_digits((const uint8_t *)strip->letters[w], 8 * count, (uint8_t *)digits[w], (uint8_t *)own);
+        for (int i = 0; i < count; i++) flaws[i] |= own[i] & strip->masks[w][i];
+    }
+    uint8_t *restrict forms = ids->forms + first;
+    uint64_t wide_forms[STRIP], are_bytes[STRIP], held_digits[STRIP]; /* by masks, or GCC does not vectorise */
+    for (int i = 0; i < count; i++) {
+        uint64_t not_upper = -(uint64_t)((flaws[i] & EACH_BYTE(NOT_UPPER)) != 0), length = strip->lengths[i];
+        uint64_t not_hex = are_bytes[i] = not_upper & -(uint64_t)((flaws[i] & EACH_BYTE(NOT_LOWER)) != 0);
+        uint64_t half_bytes = length + (length & not_hex), is_long = -(uint64_t)(half_bytes > LONGEST_ID);
+        wide_forms[i] = (ALPHABETS * length + ((UPPER_HEX - not_upper) & ~not_hex)) | (is_long & LONG_FORM);
+        held_digits[i] = half_bytes & ~is_long;
+    }
+    for (int i = 0; i < count; i++) forms[i] = wide_forms[i];
+    for (int i = 0; i < count; i++) most_digits = larger(most_digits, held_digits[i]);
+    while (16 * ids->word_count < most_digits)
+        memset(ids->words + ids->word_count++ * ids->count, 0, first * sizeof *ids->words);
     static const uint64_t zeros[STRIP];
-    for (int w = 0; w < word_count; w++, words += step) {
+    for (int w = 0; w < ids->word_count; w++) {
         const uint64_t *letters = w < strip->words ? strip->letters[w] : zeros;
         const uint64_t *low = 2 * w < strip->words ? digits[2 * w] : zeros;
         const uint64_t *high = 2 * w < strip->words ? digits[2 * w + 1] : zeros;
-        for (int i = 0; i < strip->count; i++) {
+        uint64_t *restrict words = ids->words + w * ids->count + first;
+        for (int i = 0; i < count; i++) {
             uint64_t bytes = letters[i] & -(uint64_t)(strip->lengths[i] <= 8 * ID_WORDS), hex = low[i] | high[i] << 4;
-            words[i] = (not_upper[i] != 0) & (not_lower[i] != 0) ? bytes : hex;
+            words[i] = are_bytes[i] ? bytes : hex;
         }
     }
 }
 
-/* For the chosen labels, or all. `words` is by word, and has enough for the longest's bytes, up to ID_WORDS. */
-VECTORISED Status ids_encode(const Labels *given, const int64_t *chosen, int64_t count, uint8_t *forms,
-                             uint64_t *words, int64_t word_count, uint64_t *hashes) {
+/* For the chosen labels, or all. */
+VECTORISED Status ids_encode(const Labels *given, const int64_t *chosen, Ids *ids) {
     Labels labels = *given;
     Strip strip = {0};
-    for (int64_t first = 0; first < count; first += STRIP) {
-        strip.count = smaller(STRIP, count - first);
+    for (int64_t first = 0; first < ids->count; first += STRIP) {
+        strip.count = smaller(STRIP, ids->count - first);
         bool has_long = chosen ? fill(&strip, &labels, chosen, first) : fill(&strip, &labels, NULL, first);
-        hash_strip(&strip, hashes + first);
-        encode_strip(&strip, forms + first, words + first, word_count, count);
+        hash_strip(&strip, ids->hashes + first);
+        encode_strip(&strip, ids, first);
         for (int64_t i = first; has_long && i < first + strip.count; i++) {
             Text text = text_at(&labels, chosen ? chosen[i] : i);
-            if (text.length > LONGEST_ID) forms[i] = LONG_FORM, hashes[i] = hash_text(text);
+            if (text.length > LONGEST_ID) ids->forms[i] = LONG_FORM, ids->hashes[i] = hash_text(text);
         }
+    }
+    return OK;
+}
+
+/* The same for texts of one length, of 8 to LONGEST_ID bytes, which lie one after another. */
+VECTORISED Status ids_encode_evenly(const uint8_t *text, int64_t length, Ids *ids) {
+    Strip strip = {.words = 2 * ((length + 15) / 16)};
+    for (int i = 0; i < STRIP; i++) {
+        strip.lengths[i] = length;
+        for (int w = 0; 8 * w < length; w++) strip.masks[w][i] = low_bits(8 * smaller(length - 8 * w, 8));
+    }
+    for (int64_t first = 0; first < ids->count; first += STRIP) {
+        strip.count = smaller(STRIP, ids->count - first);
+        fill_evenly(&strip, text + first * length, length);
+        hash_evenly(&strip, length, ids->hashes + first);
+        encode_strip(&strip, ids, first);
     }
     return OK;
 }

@@ -9,6 +9,7 @@ typedef struct {
     SegmentHeader header;
     Ranges ranges[LISTS];
     const uint8_t *records;
+    int64_t expanded_at; /* in EXPANDED, if it is squeezed */
     struct {
         TextList list;
         int64_t first; /* of the listed labels' codes, in CODES */
@@ -68,7 +69,7 @@ Status lanes_empty(Lanes *lanes) {
 }
 
 /* Slabs grow with the lanes, so that a small block gets no huge pages. */
-static Status take_room(Lanes *lanes, size_t bytes, void **room) {
+static Status find_room(Lanes *lanes, size_t bytes, Slab **found) {
     bytes = (bytes + 7) & -8;
     Slab *slab = lanes->slabs;
     while (slab && slab->used + bytes > slab->bytes) slab = slab->next;
@@ -78,10 +79,15 @@ static Status take_room(Lanes *lanes, size_t bytes, void **room) {
         *slab = (Slab){lanes->slabs, size, sizeof(Slab)};
         lanes->slabs = slab;
     }
-    *room = (uint8_t *)slab + slab->used;
-    slab->used += bytes;
-    lanes->bytes += bytes;
+    *found = slab;
     return OK;
+}
+
+static void *room_in(Slab *slab) { return (uint8_t *)slab + slab->used; }
+
+static void take_room(Lanes *lanes, Slab *slab, size_t bytes) {
+    slab->used += bytes = (bytes + 7) & -8;
+    lanes->bytes += bytes;
 }
 
 /* `number` is 0. */
@@ -162,81 +168,119 @@ INLINE Status recode(Lanes *lanes, const Segment *segment, int field, uint64_t *
     return OK;
 }
 
-/* Packs one of a segment's lists as the run does. */
-INLINE Status repack(Lanes *lanes, const Segment *segment, int list, const Packing *from, const uint8_t *records,
-                     int64_t rows, const Run *run, uint8_t *out) {
-    const Packing *to = &run->packings[list];
-    Words read, written;
-    for (int64_t start = 0; start < rows; start += STRIP) {
-        int count = smaller(STRIP, rows - start);
-        load_words(from, records + start * from->stride, count, read);
-        clear_words(to, count, written);
-        for (int f = 0; f < to->fields; f++) {
-            if (start && !to->places[f].mask && !from->places[f].mask) continue;
-            if (lanes->coders[first_field(list) + f].coding == PLAIN && f != VALUE) {
-                if (to->places[f].mask) move_fields(from->places[f], read, to->places[f], written, count);
-                continue;
-            }
-            uint64_t numbers[STRIP];
-            get_fields(from->places[f], read, count, numbers);
-            TRY(recode(lanes, segment, first_field(list) + f, numbers, count));
-            if (list == BODIES && f == VALUE)
-                widen_values(numbers, count, segment->header.value_type, run->value_type);
-            put_fields(to->places[f], written, count, numbers);
-        }
-        store_words(to, written, count, out + start * to->stride);
-    }
-    return OK;
+/* A segment's records, as they are when not squeezed. */
+typedef struct {
+    Packing packings[LISTS];
+    const uint8_t *of[LISTS];
+    uint64_t bytes;
+} Records;
+
+static Records records_of(const Lanes *lanes, const Segment *segment) {
+    Records records = {{packing_for(&segment->ranges[HEADS]), packing_for(&segment->ranges[BODIES])}};
+    uint64_t head_bytes = segment->header.groups * records.packings[HEADS].stride + PADDING;
+    const uint8_t *expanded = lanes->buffers[EXPANDED].data;
+    records.of[HEADS] = segment->header.is_squeezed ? expanded + segment->expanded_at : segment->records;
+    records.of[BODIES] = records.of[HEADS] + head_bytes;
+    records.bytes = head_bytes + segment->header.rows * records.packings[BODIES].stride + PADDING;
+    return records;
 }
 
-INLINE Status read_heads(const Lanes *lanes, SegmentHeader header, const Packing *packing, const uint8_t *heads,
-                         uint32_t *restrict lengths, uint32_t *restrict buckets) {
+/* Checks the size of a segment's records. If they are squeezed, adds them to the `used` bytes of EXPANDED. */
+static Status expand_segment(Lanes *lanes, Segment *segment, int64_t *used) {
+    SegmentHeader header = segment->header;
+    uint64_t bytes = records_of(lanes, segment).bytes;
+    if (!header.is_squeezed) return header.record_bytes == bytes ? OK : MALFORMED;
+    if (header.record_bytes < PADDING) return MALFORMED;
+    segment->expanded_at = *used;
+    TRY(buffer_reserve(&lanes->buffers[EXPANDED], (*used += bytes) + PADDING, segment->expanded_at));
+    Records records = records_of(lanes, segment);
+    const uint8_t *at = segment->records, *end = at + header.record_bytes - PADDING;
+    for (int list = 0; at && list < LISTS; list++)
+        at = expand_records(&records.packings[list], at, end, list == HEADS ? header.groups : header.rows,
+                            (uint8_t *)records.of[list]);
+    return at == end ? OK : MALFORMED;
+}
+
+/* Finds each group's bucket, and its length unless all are 1, and counts them in `sizes`. */
+VECTORISED static Status read_heads(const Lanes *lanes, const Segment *segment, uint32_t *lengths,
+                                    uint32_t *restrict buckets, Start *restrict sizes) {
+    Records records = records_of(lanes, segment);
+    const Packing *packing = &records.packings[HEADS];
     Place length = packing->places[LENGTH], bucket = packing->places[BUCKET];
     Place integer = packing->places[ID + FIRST_WORD];
     uint64_t rows = 0, empty = 0, bits = lanes->bucket_bits, ranges = lanes->hash_ranges << bits;
+    int64_t groups = segment->header.groups, are_single = groups == segment->header.rows;
     Words words;
-    for (int64_t start = 0; start < header.groups; start += STRIP, lengths += STRIP, buckets += STRIP) {
-        int count = smaller(STRIP, header.groups - start);
-        load_words(packing, heads + start * packing->stride, count, words);
+    for (int64_t start = 0; start < groups; start += STRIP, buckets += STRIP) {
+        int count = smaller(STRIP, groups - start);
+        uint32_t ones[STRIP], *restrict own = are_single ? ones : lengths + start;
+        fetch(records.of[HEADS] + (start + count) * packing->stride, count * packing->stride);
+        load_words(packing, records.of[HEADS] + start * packing->stride, count, words);
         for (int i = 0; i < count; i++) {
-            rows += lengths[i] = get_field(length, words, i);
-            empty |= !lengths[i];
+            rows += own[i] = get_field(length, words, i);
+            empty |= !own[i];
         }
         if (lanes->has_text_ids)
             for (int i = 0; i < count; i++) buckets[i] = get_field(bucket, words, i) & ((1u << bits) - 1);
         else
             for (int i = 0; i < count; i++)
                 buckets[i] = hash_range(hash_integer(get_field(integer, words, i)), ranges) & ((1u << bits) - 1);
+        for (int i = 0; i < count; i++) sizes[buckets[i]].both += (Start){{1, own[i]}}.both;
     }
-    return rows == header.rows && !empty ? OK : MALFORMED;
+    return rows == segment->header.rows && !empty ? OK : MALFORMED;
 }
 
-/* Appends a segment to `groups`, which has `rows` so far. */
-VECTORISED static Status add_groups(Lanes *lanes, const Segment *segment, const Run *run, Groups *groups,
-                                    int64_t rows) {
-    SegmentHeader header = segment->header;
-    Packing head = packing_for(&segment->ranges[HEADS]), body = packing_for(&segment->ranges[BODIES]);
-    uint64_t head_bytes = header.groups * head.stride + PADDING;
-    uint64_t bytes = head_bytes + header.rows * body.stride + PADDING;
-    const uint8_t *records = segment->records;
-    if (header.is_squeezed ? header.record_bytes < PADDING : header.record_bytes != bytes) return MALFORMED;
-    if (header.is_squeezed) {
-        uint8_t *expanded;
-        SCRATCH(expanded, &lanes->buffers[EXPANDED], bytes);
-        const uint8_t *end = records + header.record_bytes - PADDING;
-        const uint8_t *bodies = expand_records(&head, records, end, header.groups, expanded);
-        if (!bodies || expand_records(&body, bodies, end, header.rows, expanded + head_bytes) != end)
-            return MALFORMED;
-        records = expanded;
+/* Packs a strip of one of a segment's lists as the run does. */
+VECTORISED static Status repack(Lanes *lanes, const Segment *segment, const Records *records, int list, int64_t start,
+                                int count, const Run *run, Words written) {
+    const Packing *from = &records->packings[list], *to = &run->packings[list];
+    Words read;
+    fetch(records->of[list] + (start + count) * from->stride, count * from->stride);
+    load_words(from, records->of[list] + start * from->stride, count, read);
+    clear_words(to, count, written);
+    for (int f = 0; f < to->fields; f++) {
+        if (start && !to->places[f].mask && !from->places[f].mask) continue;
+        if (lanes->coders[first_field(list) + f].coding == PLAIN && f != VALUE) {
+            if (to->places[f].mask) move_fields(from->places[f], read, to->places[f], written, count);
+            continue;
+        }
+        uint64_t numbers[STRIP];
+        get_fields(from->places[f], read, count, numbers);
+        TRY(recode(lanes, segment, first_field(list) + f, numbers, count));
+        if (list == BODIES && f == VALUE) widen_values(numbers, count, segment->header.value_type, run->value_type);
+        put_fields(to->places[f], written, count, numbers);
     }
-    int64_t had = groups->count;
-    groups->count += header.groups;
-    TRY(read_heads(lanes, header, &head, records, (uint32_t *)groups->lengths + had,
-                   (uint32_t *)groups->destinations + had));
-    TRY(repack(lanes, segment, HEADS, &head, records, header.groups, run,
-               (uint8_t *)groups->heads + had * groups->head_stride));
-    return repack(lanes, segment, BODIES, &body, records + head_bytes, header.rows, run,
-                  (uint8_t *)groups->bodies + rows * groups->body_stride);
+    return OK;
+}
+
+/* Appends a segment's groups to their lanes in the run. */
+static Status add_groups(Lanes *lanes, const Segment *segment, const Run *run, const uint32_t *lengths,
+                         const uint32_t *buckets, Cursor *cursors) {
+    Records records = records_of(lanes, segment);
+    const Packing *to = run->packings;
+    int64_t counts[LISTS] = {segment->header.groups, segment->header.rows};
+    Words words[LISTS];
+    if (counts[HEADS] == counts[BODIES]) {
+        for (int64_t start = 0; start < counts[HEADS]; start += STRIP) {
+            int count = smaller(STRIP, counts[HEADS] - start);
+            for (int list = 0; list < LISTS; list++)
+                TRY(repack(lanes, segment, &records, list, start, count, run, words[list]));
+            scatter_rows(&to[HEADS], words[HEADS], &to[BODIES], words[BODIES], count, buckets + start, cursors);
+        }
+        return OK;
+    }
+    uint8_t *packed[LISTS];
+    for (int list = 0; list < LISTS; list++) {
+        SCRATCH(packed[list], &lanes->buffers[PENDING_HEADS + list], counts[list] * to[list].stride);
+        for (int64_t start = 0; start < counts[list]; start += STRIP) {
+            int count = smaller(STRIP, counts[list] - start);
+            TRY(repack(lanes, segment, &records, list, start, count, run, words[list]));
+            store_words(&to[list], words[list], count, packed[list] + start * to[list].stride);
+        }
+    }
+    Groups groups = {counts[HEADS], to[HEADS].stride, to[BODIES].stride, packed[HEADS], packed[BODIES], lengths, buckets};
+    scatter_groups(&groups, cursors);
+    return OK;
 }
 
 /* Makes the ranges of coded fields those of the codes. Returns whether any now needs other bits. */
@@ -253,46 +297,51 @@ static bool fit_codes(const Lanes *lanes, Ranges *ranges) {
     return has_changed;
 }
 
-static Status gather_groups(Lanes *lanes, const Pending *pending, Run *run, Groups *groups) {
-    for (int list = 0; list < LISTS; list++) run->packings[list] = packing_for(&pending->ranges[list]);
-    *groups = (Groups){0, run->packings[HEADS].stride, run->packings[BODIES].stride};
-    SCRATCH(groups->heads, &lanes->buffers[PENDING_HEADS], pending->counts[HEADS] * groups->head_stride);
-    SCRATCH(groups->bodies, &lanes->buffers[PENDING_BODIES], pending->counts[BODIES] * groups->body_stride);
-    SCRATCH(groups->lengths, &lanes->buffers[LENGTHS], pending->counts[HEADS]);
-    SCRATCH(groups->destinations, &lanes->buffers[BUCKETS], pending->counts[HEADS]);
+static Status find_starts(Lanes *lanes, const Pending *pending, Run *run) {
+    Segment *segments = lanes->buffers[SEGMENTS].data;
+    uint32_t *lengths, *buckets;
+    SCRATCH(lengths, &lanes->buffers[LENGTHS], pending->counts[HEADS]);
+    SCRATCH(buckets, &lanes->buffers[BUCKETS], pending->counts[HEADS]);
+    TRY(buffer_reserve(&lanes->buffers[EXPANDED], 0, 0));
+    for (int64_t i = 0, groups = 0, expanded = 0; i < pending->segments; groups += segments[i++].header.groups) {
+        TRY(expand_segment(lanes, &segments[i], &expanded));
+        TRY(read_heads(lanes, &segments[i], lengths + groups, buckets + groups, run->starts + 1));
+    }
+    for (int64_t bucket = 0; bucket < 1 << lanes->bucket_bits; bucket++)
+        run->starts[bucket + 1].both += run->starts[bucket].both;
+    return OK;
+}
+
+/* Writes the run's records into a slab's room, but does not take it. */
+static Status fill_run(Lanes *lanes, const Pending *pending, Run *run, Slab **slab) {
     const Segment *segments = lanes->buffers[SEGMENTS].data;
-    for (int64_t i = 0, rows = 0; i < pending->segments; rows += segments[i++].header.rows)
-        TRY(add_groups(lanes, &segments[i], run, groups, rows));
+    const uint32_t *lengths = lanes->buffers[LENGTHS].data, *buckets = lanes->buffers[BUCKETS].data;
+    int64_t bucket_count = 1 << lanes->bucket_bits;
+    for (int list = 0; list < LISTS; list++) run->packings[list] = packing_for(&pending->ranges[list]);
+    TRY(find_room(lanes, lane_offset(run, bucket_count), slab));
+    run->records = room_in(*slab);
+    Cursor *cursors;
+    SCRATCH(cursors, &lanes->buffers[CURSORS], bucket_count);
+    for (int64_t bucket = 0; bucket < bucket_count; bucket++) cursors[bucket] = lane_of(run, bucket);
+    for (int64_t i = 0, groups = 0; i < pending->segments; groups += segments[i++].header.groups)
+        TRY(add_groups(lanes, &segments[i], run, lengths + groups, buckets + groups, cursors));
     return OK;
 }
 
 static Status make_run(Lanes *lanes, Pending *pending) {
     int64_t buckets = 1 << lanes->bucket_bits, bytes = sizeof(Run) + (buckets + 1) * sizeof(Start);
-    void *room;
-    TRY(take_room(lanes, bytes, &room));
-    Run *run = memset(room, 0, bytes);
+    Slab *slab;
+    TRY(find_room(lanes, bytes, &slab));
+    Run *run = memset(room_in(slab), 0, bytes);
+    take_room(lanes, slab, bytes);
     run->value_type = pending->ranges[BODIES].value_type;
     pending->ranges[HEADS].of[BUCKET] = (Range){0, 0};
-    Groups groups;
+    TRY(find_starts(lanes, pending, run));
     fit_codes(lanes, pending->ranges);
     do { /* Integers get their codes only as they are met, so a field may turn out too narrow. */
-        TRY(gather_groups(lanes, pending, run, &groups));
+        TRY(fill_run(lanes, pending, run, &slab));
     } while (fit_codes(lanes, pending->ranges));
-
-    for (int64_t i = 0; i < groups.count; i++) {
-        run->starts[groups.destinations[i] + 1].group++;
-        run->starts[groups.destinations[i] + 1].row += groups.lengths[i];
-    }
-    for (int64_t bucket = 0; bucket < buckets; bucket++) {
-        run->starts[bucket + 1].group += run->starts[bucket].group;
-        run->starts[bucket + 1].row += run->starts[bucket].row;
-    }
-    Cursor *cursors;
-    SCRATCH(cursors, &lanes->buffers[CURSORS], buckets);
-    TRY(take_room(lanes, lane_offset(run, buckets), &room));
-    run->records = room;
-    for (int64_t bucket = 0; bucket < buckets; bucket++) cursors[bucket] = lane_of(run, bucket);
-    scatter_groups(&groups, pending->counts[BODIES], cursors);
+    take_room(lanes, slab, lane_offset(run, buckets));
     run->next = lanes->runs;
     lanes->runs = run;
     lanes->rows += pending->counts[BODIES];

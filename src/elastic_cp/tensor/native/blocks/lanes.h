@@ -8,8 +8,11 @@
 #include "segment.h"
 #include "table.h"
 
-typedef struct {
-    uint32_t group, row;
+typedef union {
+    struct {
+        uint32_t group, row;
+    };
+    uint64_t both; /* to add them at once */
 } Start;
 
 typedef struct Run {
@@ -43,7 +46,7 @@ typedef struct {
     Ranges ranges[LISTS]; /* of all the runs */
     Run *runs;
     Slab *slabs;
-    int64_t rows, bytes;
+    int64_t rows, bytes, last_labels /* of the last tile, as a guess at the next */;
     Buffer buffers[BUFFERS];
 } Lanes;
 
@@ -54,7 +57,7 @@ INLINE int64_t lane_offset(const Run *run, int64_t bucket) {
 
 INLINE Start lane_size(const Run *run, int64_t bucket) {
     const Start *start = &run->starts[bucket];
-    return (Start){start[1].group - start->group, start[1].row - start->row};
+    return (Start){.both = start[1].both - start->both};
 }
 
 INLINE Cursor lane_of(const Run *run, int64_t bucket) {

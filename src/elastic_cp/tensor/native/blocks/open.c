@@ -25,12 +25,13 @@ static Place append_field(Layout *layout, int bits, uint64_t base, bool is_sorte
     return place;
 }
 
-static Layout lay_out(const Opening *opening, const Ranges *ranges) {
+static Layout lay_out(const Opening *opening, const Ranges *ranges, int slice_bits) {
     Layout layout = {.shape.words = 1, .free_bits = 64, .value_type = ranges->value_type};
     for (int turn = -1; turn < opening->modes; turn++) {
         if (turn == opening->slice_mode) continue;
         int mode = turn < 0 ? opening->slice_mode : turn;
-        Place place = layout.modes[mode] = append_field(&layout, bits_for(opening->sizes[mode] - 1), 0, true);
+        int bits = turn < 0 ? slice_bits : bits_for(opening->sizes[mode] - 1);
+        Place place = layout.modes[mode] = append_field(&layout, bits, 0, true);
         layout.cell_masks[place.word] |= place.mask << place.shift;
     }
     if (opening->settling == COUNT_EQUALS) memcpy(layout.compared_masks, layout.cell_masks, sizeof layout.cell_masks);
@@ -46,6 +47,17 @@ static Layout lay_out(const Opening *opening, const Ranges *ranges) {
     return layout;
 }
 
+/* A row need only tell its slice from those that are written with it. That often saves it a second word. */
+static Layout narrowest_layout(const Opening *opening, const Ranges *ranges, int64_t rows) {
+    int64_t slices = opening->sizes[opening->slice_mode], bits = bits_for(slices - 1);
+    Layout layout = lay_out(opening, ranges, bits);
+    while (--bits >= bits_for(STRIP * slices / larger(rows, 1))) {
+        Layout narrower = lay_out(opening, ranges, bits);
+        if (narrower.shape.words < layout.shape.words) return narrower;
+    }
+    return layout;
+}
+
 /* Puts a tile's rows at their places, as yet without their slices. */
 INLINE void gather(const Opening *opening, const Layout *layout, const Tile *tile, const uint32_t *places,
                    uint64_t *restrict gathered, int words) {
@@ -54,14 +66,16 @@ INLINE void gather(const Opening *opening, const Layout *layout, const Tile *til
     for (int64_t start = 0; start < tile->rows; start += STRIP) {
         int count = smaller(STRIP, tile->rows - start);
         uint64_t numbers[STRIP];
+        fetch(tile->records + (start + count) * from.stride, count * from.stride);
         load_words(&from, tile->records + start * from.stride, count, read);
         for (int w = 0; w < words; w++) memset(written[w], 0, count * sizeof(uint64_t));
         for (int mode = 0; mode < opening->modes; mode++) {
             if (mode == opening->slice_mode) continue;
-            const uint32_t *rows = opening->rows_by_code[mode];
-            get_fields(from.places[opening->mode_fields[mode]], read, count, numbers);
-            for (int i = 0; i < count; i++) numbers[i] = rows[numbers[i]];
-            put_fields(layout->modes[mode], written, count, numbers);
+            Place code = from.places[opening->mode_fields[mode]], row = layout->modes[mode];
+            uint32_t codes[STRIP], rows[STRIP];
+            for (int i = 0; i < count; i++) codes[i] = get_field(code, read, i);
+            look_up(opening->rows_by_code[mode], codes, count, rows);
+            for (int i = 0; i < count; i++) put_field(row, written, i, rows[i]);
         }
         for (int f = 0; f < from.fields; f++) {
             if (!layout->fields[f].mask) continue;
@@ -92,27 +106,28 @@ INLINE void tally_dates(Opening *opening, const Layout *layout, const uint64_t *
     }
 }
 
-INLINE void write_slices(Opening *opening, const Layout *layout, const uint32_t *ends, int words) {
+INLINE void write_slices(Opening *opening, Layout *layout, const uint32_t *ends, int words) {
     uint64_t *gathered = opening->buffers[GATHERED].data, *sorted = opening->buffers[SORTED].data;
     uint32_t *marks = opening->buffers[MARKS].data;
-    Place place = layout->modes[opening->slice_mode];
+    Place *place = &layout->modes[opening->slice_mode];
     int64_t slices = opening->sizes[opening->slice_mode];
     for (int64_t slice = 0, start = 0, waiting = 0; slice < slices; start = ends[slice++]) {
         uint64_t *rows = gathered + start * words, *out = sorted + waiting * words;
         int64_t count = ends[slice] - start;
         if (opening->settling >= KEEP_LAST) count = keep_last(opening, layout, rows, count, marks);
         if (opening->settling == LIST_SUPERSEDED) continue;
-        for (int64_t i = 0; i < count; i++) rows[i * words] |= (uint64_t)slice << place.shift;
-        sort_keys(&layout->shape, bits_for(place.mask), rows, out, count);
-        if ((waiting += count) < WRITTEN_ROWS && slice + 1 < slices) continue;
+        uint64_t own = (slice - place->base) << place->shift;
+        for (int64_t i = 0; i < count; i++) rows[i * words] |= own;
+        sort_keys(&layout->shape, bits_for(place->mask), rows, out, count);
+        if ((waiting += count) < WRITTEN_ROWS && slice + 1 < slices && slice - place->base < place->mask) continue;
         if (opening->settling == COUNT_EQUALS) count_equals(opening, layout, sorted, waiting, gathered, marks);
         if (opening->dated_field >= 0) tally_dates(opening, layout, sorted, waiting, words);
         write_cells(opening, layout, sorted, waiting);
-        waiting = 0;
+        waiting = 0, place->base = slice + 1;
     }
 }
 
-INLINE void open_rows(Opening *opening, const Layout *layout, const Tile *tiles, int64_t count, int words) {
+INLINE void open_rows(Opening *opening, Layout *layout, const Tile *tiles, int64_t count, int words) {
     uint32_t *next = opening->buffers[NEXT].data, *places = opening->buffers[PLACES].data;
     for (const Tile *tile = tiles; tile < tiles + count; tile++) {
         place_rows(tile->slices, tile->lengths, tile->labels, tile->rows, next, places);
@@ -135,7 +150,7 @@ VECTORISED Status open_bucket(Opening *opening, const Tile *tiles, int64_t count
         TRY(buffer_reserve(&buffers[PLACES], (tile->rows + PLACES_AT_ONCE) * sizeof(uint32_t), 0));
     }
     to_starts(next, slices);
-    Layout layout = lay_out(opening, &ranges);
+    Layout layout = narrowest_layout(opening, &ranges, rows);
     int words = layout.shape.words;
     TRY(buffer_reserve(&buffers[GATHERED], rows * words * sizeof(uint64_t), 0));
     TRY(buffer_reserve(&buffers[SORTED], (longest + WRITTEN_ROWS) * words * sizeof(uint64_t), 0));

@@ -42,6 +42,15 @@ typedef struct {
     int value_type, free_bits /* in the last word */;
 } Layout;
 
+/* Marks those of a strip of sorted rows that differ from the next in the first word of their cell, or are last. */
+INLINE void mark_cell_ends(const Layout *layout, const uint64_t *rows, int64_t left, int words,
+                           uint32_t *restrict is_last) {
+    uint64_t cell = layout->cell_masks[0];
+    for (int64_t i = 0, count = smaller(STRIP, left - 1); i < count; i++)
+        is_last[i] = ((rows[i * words] ^ rows[(i + 1) * words]) & cell) != 0;
+    if (left <= STRIP) is_last[left - 1] = true;
+}
+
 /* Takes one slice's rows, and room for 8 marks a row. Returns how many rows are left. */
 PRIVATE int64_t keep_last(Opening *opening, const Layout *layout, uint64_t *rows, int64_t count, uint32_t *marks);
 

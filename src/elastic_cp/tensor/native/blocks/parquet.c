@@ -23,7 +23,7 @@ INLINE Status read_varint(Unread *unread, uint64_t *number) {
     *number = 0;
     for (int shift = 0; shift < 64 && unread->at < unread->end; shift += 7) {
         *number |= (uint64_t)(*unread->at & 127) << shift;
-        if (*unread->at++ < 128) return OK;
+        if (*unread->at++ < (shift < 63 ? 128 : 2)) return OK;
     }
     return MALFORMED;
 }
@@ -144,7 +144,7 @@ INLINE void append_coded(Column *column, const uint32_t *restrict codes, int64_t
     if (column->keeps_codes) {
         memcpy(narrow, codes, count * sizeof *codes);
     } else if (column->width == 4) {
-        for (int64_t i = 0; i < count; i++) narrow[i] = words[codes[i]];
+        look_up(words, codes, count, narrow);
     } else if (column->width == 8) {
         uint64_t *restrict wide = (uint64_t *)column->values + column->rows;
         for (int64_t i = 0; i < count; i++) wide[i] = ((const uint64_t *)column->word_values)[codes[i]];

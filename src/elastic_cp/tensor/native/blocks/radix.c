@@ -1,7 +1,9 @@
 /* Least-significant-digit passes, whose cost does not depend on skew, sort by the top bits of the keys.
  * Keys that still tie, which are few, are then sorted by their next bits in the same way. A few hundred keys or
- * fewer, as in most slices, are ranked against each other instead. */
+ * fewer, as in most slices, go through a sorting network instead, or are ranked against each other. */
 #include "radix.h"
+
+#include "wide.h"
 
 enum { MAX_DIGIT_BITS = 10, MAX_PASSES = 4, FEW_KEYS = 4, RANKED_KEYS = 384, RANKED_BITS = 31 };
 
@@ -57,6 +59,29 @@ INLINE void move_by_rank(const uint64_t *from, uint64_t *to, int count, int word
     }
 }
 
+/* Sorts 32 bits for each key: its digit, and its position. Returns whether that has sorted the `whole` words. */
+INLINE bool move_by_network(const uint64_t *from, uint64_t *restrict to, int count, int words, int word, int shift,
+                            int bits, uint64_t whole) {
+    uint32_t digits[WIDE_SORTED + WIDE_LANES] __attribute__((aligned(64))), positions = low_bits(32 - bits);
+    for (int i = 0; i < count; i++) digits[i] = (uint32_t)(from[(int64_t)i * words + word] >> shift) << (32 - bits) | i;
+    wide_sort(digits, count);
+    uint64_t last = 0, falls = 0;
+    for (int64_t i = 0; i < count; i++) {
+        const uint64_t *key = from + (int64_t)(digits[i] & positions) * words;
+        for (int w = 0; w < words; w++) to[i * words + w] = key[w];
+        falls += (key[word] & whole) < last;
+        last = key[word] & whole;
+    }
+    return !falls;
+}
+
+VECTORISED __attribute__((noinline)) static bool network_pass(const uint64_t *from, uint64_t *to, int count, int words,
+                                                              int word, int shift, int bits, uint64_t whole) {
+    if (words == 1) return move_by_network(from, to, count, 1, 0, shift, bits, whole);
+    if (words == 2) return move_by_network(from, to, count, 2, word, shift, bits, whole);
+    return move_by_network(from, to, count, words, word, shift, bits, whole);
+}
+
 /* Kept apart from the recursion, so that its counts are on the stack only once. */
 VECTORISED __attribute__((noinline)) static void sort_pass(const uint64_t *from, uint64_t *to, int64_t count,
                                                            int words, int word, int shift, int bits) {
@@ -85,13 +110,20 @@ static uint64_t *sort_from(const KeyShape *shape, uint64_t *keys, uint64_t *spar
         return keys;
     }
 
-    bool is_ranked = count <= RANKED_KEYS;
-    int digit_bits = is_ranked ? RANKED_BITS : smaller(MAX_DIGIT_BITS, bits_for(count));
-    int bits = smaller(shape->sorted_bits[word] - done, is_ranked ? RANKED_BITS : MAX_PASSES * digit_bits);
+    bool is_networked = is_wide && count <= WIDE_SORTED, is_one_pass = is_networked || count <= RANKED_KEYS;
+    int digit_bits = is_networked  ? 32 - bits_for(count - 1)
+                     : is_one_pass ? RANKED_BITS
+                                   : smaller(MAX_DIGIT_BITS, bits_for(count));
+    int bits = smaller(shape->sorted_bits[word] - done, is_one_pass ? digit_bits : MAX_PASSES * digit_bits);
     int lowest = 64 - done - bits, shift = lowest;
-    for (int passes = is_ranked ? 1 : (bits + digit_bits - 1) / digit_bits; passes > 0; passes--) {
+    bool is_word_sorted = done + bits == shape->sorted_bits[word];
+    for (int passes = is_one_pass ? 1 : (bits + digit_bits - 1) / digit_bits; passes > 0; passes--) {
         int width = (64 - done - shift) / passes;
-        sort_pass(keys, spare, count, words, word, shift, width);
+        if (is_networked)
+            is_word_sorted = network_pass(keys, spare, count, words, word, shift, width,
+                                          ~low_bits(64 - shape->sorted_bits[word]));
+        else
+            sort_pass(keys, spare, count, words, word, shift, width);
         shift += width;
         uint64_t *sorted = spare;
         spare = keys;
@@ -99,7 +131,7 @@ static uint64_t *sort_from(const KeyShape *shape, uint64_t *keys, uint64_t *spar
     }
 
     done += bits;
-    if (done == shape->sorted_bits[word] && (word == words - 1 || !shape->sorted_bits[word + 1])) return keys;
+    if (is_word_sorted && (word == words - 1 || !shape->sorted_bits[word + 1])) return keys;
     for (int64_t start = 0, end; start < count; start = end) {
         uint64_t *ties = keys + start * words;
         for (end = start + 1; end < count && !((keys[end * words + word] ^ ties[word]) >> lowest);) end++;

@@ -5,7 +5,7 @@
  * is followed by PADDING bytes. */
 #pragma once
 
-#include "common.h"
+#include "wide.h"
 
 enum { PADDING = 8, MAX_FIELDS = 40 };
 
@@ -29,7 +29,7 @@ typedef struct {
 } Packing;
 
 /* A strip of records, by word. */
-typedef uint64_t Words[MAX_FIELDS][STRIP];
+typedef uint64_t Words[MAX_FIELDS][STRIP] __attribute__((aligned(64)));
 
 /* Where a list of groups is being written. */
 typedef struct {
@@ -39,20 +39,11 @@ typedef struct {
 /* A value's width names its type, and each type holds all the values of the narrower ones. */
 enum { UINT8 = 1, UINT16 = 2, FLOAT32 = 4, FLOAT64 = 8 };
 
-INLINE uint64_t low_bits(int bits) { return bits == 64 ? UINT64_MAX : ((uint64_t)1 << bits) - 1; }
-
 PRIVATE Packing packing_of(const Field *fields, int count);
 
 INLINE void load_words(const Packing *packing, const uint8_t *records, int count, Words words) {
-    int64_t stride = packing->stride;
-    for (int w = 0; w < packing->words; w++) {
-        const uint8_t *from = records + packing->offsets[w];
-        uint64_t *restrict to = words[w];
-        if (stride == 4) /* the usual case, which as a constant is vectorised */
-            for (int i = 0; i < count; i++) to[i] = ((const Unaligned32 *)from)[i];
-        else
-            for (int i = 0; i < count; i++) to[i] = load(from + i * stride, 8);
-    }
+    for (int w = 0; w < packing->words; w++)
+        load_strided(records + packing->offsets[w], packing->stride, count, words[w]);
 }
 
 INLINE void store_record(const Packing *packing, Words words, int i, uint8_t *record) {
@@ -63,6 +54,7 @@ INLINE void store_record(const Packing *packing, Words words, int i, uint8_t *re
 /* Leaves what follows the records as it was. */
 INLINE void store_words(const Packing *packing, Words words, int count, uint8_t *restrict records) {
     int64_t stride = packing->stride;
+    if (is_wide && packing->words == 1 && stride != 4) return wide_store(words[0], stride, count, records);
     uint64_t after = load(records + count * stride, 8);
     if (stride == 4)
         for (int i = 0; i < count; i++) ((Unaligned32 *)records)[i] = words[0][i];
@@ -115,7 +107,11 @@ typedef struct {
 } Groups;
 
 /* Appends each group at the cursor of its destination, unless that is NULL. */
-PRIVATE void scatter_groups(const Groups *groups, int64_t rows, Cursor *cursors);
+PRIVATE void scatter_groups(const Groups *groups, Cursor *cursors);
+
+/* The same for a strip of groups of one row each, as raw taps are, straight from their words. */
+PRIVATE void scatter_rows(const Packing *head, Words heads, const Packing *body, Words bodies, int count,
+                          const uint32_t *destinations, Cursor *cursors);
 
 /* Returns the end of what it wrote. */
 PRIVATE uint8_t *squeeze_records(const Packing *packing, const uint8_t *records, int64_t rows, uint8_t *out);

@@ -10,6 +10,7 @@ typedef struct {
     int64_t item_bytes, constant;
     const Labels *texts; /* for a field of TEXTS: those from `known` on */
     int64_t known;
+    const uint32_t *recoding; /* unless NULL, the items are places in it, of 4 bytes */
 } Column;
 
 typedef struct {
@@ -19,7 +20,7 @@ typedef struct {
 /* Mirrored too. */
 typedef struct {
     const Column *columns;
-    const uint32_t *lengths, *blocks; /* of each group */
+    const uint32_t *lengths, *blocks; /* Of each group. Without lengths, each has one row. */
     const bool *is_wanted;
     int64_t counts[LISTS], fields, value_type, block_count, squeeze;
     uint64_t vocabulary;
@@ -70,42 +71,51 @@ Status scatter_group(const void *items, int64_t item_bytes, uint32_t *parts, int
     return OK;
 }
 
-INLINE Range range_of_items(const void *items, int item_bytes, int64_t count) {
-    int64_t least = INT64_MAX, greatest = INT64_MIN;
-    for (int64_t i = 0; i < count; i++) {
-        least = smaller(least, item_at(items, item_bytes, i));
-        greatest = larger(greatest, item_at(items, item_bytes, i));
-    }
-    return (Range){least, greatest};
-}
+/* Compares in the items' own type, of which a vector holds the most. */
+#define RANGE_AS(type, items, count)                        \
+    ({                                                      \
+        const type *all = (items);                          \
+        type least = all[0], greatest = all[0];             \
+        for (int64_t i = 0; i < (count); i++) {             \
+            least = all[i] < least ? all[i] : least;        \
+            greatest = all[i] > greatest ? all[i] : greatest; \
+        }                                                   \
+        (Range){least, greatest};                           \
+    })
 
 VECTORISED static Range range_of(const Column *column, int64_t count) {
     if (!column->items) return (Range){column->constant, column->constant};
     if (column->texts) return (Range){0, column->known + column->texts->count - 1};
-    switch (column->item_bytes) { /* constants let the compiler vectorise */
-        case 1: return range_of_items(column->items, 1, count);
-        case 2: return range_of_items(column->items, 2, count);
-        case 4: return range_of_items(column->items, 4, count);
-        default: return range_of_items(column->items, 8, count);
+    switch (column->item_bytes) {
+        case 1: return RANGE_AS(uint8_t, column->items, count);
+        case 2: return RANGE_AS(uint16_t, column->items, count);
+        case 4: return RANGE_AS(int32_t, column->items, count);
+        default: return RANGE_AS(int64_t, column->items, count);
     }
 }
 
 /* Allows for every row to list its label. */
 static void count_texts(const Batch *batch, const Column *column, int list, Share *shares) {
     for (int64_t group = 0, i = 0; group < batch->counts[HEADS]; group++)
-        for (int64_t end = i + (list == HEADS ? 1 : batch->lengths[group]); i < end; i++) {
-            int64_t number = item_at(column->items, column->item_bytes, i) - column->known;
+        for (int64_t end = i + (list == HEADS || !batch->lengths ? 1 : batch->lengths[group]); i < end; i++) {
+            int64_t item = item_at(column->items, column->item_bytes, i);
+            int64_t number = (column->recoding ? column->recoding[item] : item) - column->known;
             if (number >= 0) shares[batch->blocks[group]].text_bytes += 5 + text_at(column->texts, number).length;
         }
+}
+
+static void count_shares(Batch batch, Share *restrict shares) {
+    for (int64_t i = 0; i < batch.counts[HEADS]; i++) {
+        shares[batch.blocks[i]].counts[HEADS]++;
+        if (batch.lengths) shares[batch.blocks[i]].counts[BODIES] += batch.lengths[i];
+    }
+    for (int64_t i = 0; !batch.lengths && i < batch.block_count; i++) shares[i].counts[BODIES] = shares[i].counts[HEADS];
 }
 
 /* Fills in `measures`, which is zeroed, and finds the room for each segment and then for scratch. */
 Status scatter_measure(const Batch *batch, Measures *measures, int64_t *room) {
     int64_t strides[LISTS], all_texts = 0, labels = 0;
-    for (int64_t i = 0; i < batch->counts[HEADS]; i++) {
-        measures->shares[batch->blocks[i]].counts[HEADS]++;
-        measures->shares[batch->blocks[i]].counts[BODIES] += batch->lengths[i];
-    }
+    count_shares(*batch, measures->shares);
     for (int list = 0; list < LISTS; list++) {
         Ranges *ranges = &measures->ranges[list];
         ranges->count = list == HEADS ? HEAD_FIELDS : batch->fields - HEAD_FIELDS;
@@ -135,27 +145,56 @@ Status scatter_measure(const Batch *batch, Measures *measures, int64_t *room) {
     /* Squeezed, a number takes at worst a byte more, and a column 5. */
     int64_t *scratch = &room[batch->block_count], spare = batch->squeeze ? 2 * batch->fields : 0;
     *scratch = 8 * labels + fixed;
-    for (int list = 0; list < LISTS; list++) *scratch += batch->counts[list] * (strides[list] + spare);
+    for (int list = 0; (batch->lengths || batch->squeeze) && list < LISTS; list++)
+        *scratch += batch->counts[list] * (strides[list] + spare);
     return OK;
 }
 
-VECTORISED static void pack(const Column *columns, const Packing *packing, int64_t rows, uint8_t *records) {
+VECTORISED static void pack_strip(const Column *columns, const Packing *packing, int64_t start, int count, Words words) {
+    clear_words(packing, count, words);
+    for (int f = 0; f < packing->fields; f++) {
+        Place place = packing->places[f];
+        if (!place.mask) continue;
+        const uint8_t *items = (const uint8_t *)columns[f].items + start * columns[f].item_bytes;
+        fetch(items + STRIP * columns[f].item_bytes, STRIP * columns[f].item_bytes);
+        uint32_t codes[STRIP];
+        if (columns[f].recoding) {
+            look_up(columns[f].recoding, (const uint32_t *)items, count, codes);
+            items = (const uint8_t *)codes;
+        }
+        switch (columns[f].item_bytes) {
+            case 1: put_items(place, words, items, 1, count); break;
+            case 2: put_items(place, words, items, 2, count); break;
+            case 4: put_items(place, words, items, 4, count); break;
+            default: put_items(place, words, items, 8, count);
+        }
+    }
+}
+
+static void pack(const Column *columns, const Packing *packing, int64_t rows, uint8_t *records) {
     Words words;
     for (int64_t start = 0; start < rows; start += STRIP) {
         int count = smaller(STRIP, rows - start);
-        clear_words(packing, count, words);
-        for (int f = 0; f < packing->fields; f++) {
-            Place place = packing->places[f];
-            if (!place.mask) continue;
-            const uint8_t *items = (const uint8_t *)columns[f].items + start * columns[f].item_bytes;
-            switch (columns[f].item_bytes) {
-                case 1: put_items(place, words, items, 1, count); break;
-                case 2: put_items(place, words, items, 2, count); break;
-                case 4: put_items(place, words, items, 4, count); break;
-                default: put_items(place, words, items, 8, count);
-            }
-        }
+        pack_strip(columns, packing, start, count, words);
         store_words(packing, words, count, records + start * packing->stride);
+    }
+}
+
+static void deal_out(const Batch *batch, const Packing *head, const Packing *body, uint8_t *scratch, Cursor *cursors) {
+    int64_t groups = batch->counts[HEADS];
+    if (batch->lengths) {
+        uint8_t *bodies = scratch + groups * head->stride + PADDING;
+        pack(batch->columns, head, groups, scratch);
+        pack(batch->columns + HEAD_FIELDS, body, batch->counts[BODIES], bodies);
+        return scatter_groups(
+            &(Groups){groups, head->stride, body->stride, scratch, bodies, batch->lengths, batch->blocks}, cursors);
+    }
+    Words heads, bodies;
+    for (int64_t start = 0; start < groups; start += STRIP) {
+        int count = smaller(STRIP, groups - start);
+        pack_strip(batch->columns, head, start, count, heads);
+        pack_strip(batch->columns + HEAD_FIELDS, body, start, count, bodies);
+        scatter_rows(head, heads, body, bodies, count, batch->blocks + start, cursors);
     }
 }
 
@@ -165,17 +204,19 @@ typedef struct {
 } Listing;
 
 /* Writes the list of the labels that one field of a segment uses, and renumbers the field to match. */
-static uint8_t *list_texts(const Column *column, Listing *listings, uint32_t segment, const Packing *packing,
-                           Place place, uint8_t *records, int64_t rows, uint8_t *out) {
+VECTORISED static uint8_t *list_texts(const Column *column, Listing *listings, uint32_t segment, const Packing *packing,
+                                      Place place, uint8_t *records, int64_t rows, uint8_t *out) {
     TextList list = {column->known, 0};
     uint8_t *at = out + sizeof list;
     Words words;
     for (int64_t start = 0; column->texts->count && start < rows; start += STRIP) {
         int count = smaller(STRIP, rows - start);
         load_words(packing, records + start * packing->stride, count, words);
-        for (int i = 0; i < count; i++) {
-            uint32_t number = get_field(place, words, i);
-            if (number < list.known) continue;
+        uint32_t is_listed[STRIP], positions[STRIP + WIDE_LANES];
+        for (int i = 0; i < count; i++) is_listed[i] = (uint32_t)get_field(place, words, i) >= list.known;
+        int found = positions_of(is_listed, count, positions);
+        for (int at_position = 0; at_position < found; at_position++) {
+            uint32_t i = positions[at_position], number = get_field(place, words, i);
             Listing *listing = &listings[number - list.known];
             if (listing->segment != segment) {
                 *listing = (Listing){segment, list.known + list.listed++};
@@ -186,7 +227,7 @@ static uint8_t *list_texts(const Column *column, Listing *listings, uint32_t seg
             }
             words[place.word][i] ^= (uint64_t)(number ^ listing->number) << place.shift;
         }
-        store_words(packing, words, count, records + start * packing->stride);
+        if (found) store_words(packing, words, count, records + start * packing->stride);
     }
     memcpy(out, &list, sizeof list);
     return at;
@@ -231,12 +272,7 @@ Status scatter_write(const Batch *batch, const Measures *measures, const int64_t
         uint8_t *bodies = heads + measures->shares[block].counts[HEADS] * head_stride + PADDING;
         cursors[block] = starts[block] < starts[block + 1] ? (Cursor){heads, bodies} : (Cursor){0};
     }
-    uint8_t *bodies = scratch + batch->counts[HEADS] * head_stride + PADDING;
-    pack(batch->columns, &packings[HEADS], batch->counts[HEADS], scratch);
-    pack(batch->columns + HEAD_FIELDS, &packings[BODIES], batch->counts[BODIES], bodies);
-    scatter_groups(
-        &(Groups){batch->counts[HEADS], head_stride, body_stride, scratch, bodies, batch->lengths, batch->blocks},
-        batch->counts[BODIES], cursors);
+    deal_out(batch, &packings[HEADS], &packings[BODIES], scratch, cursors);
 
     for (int64_t block = 0; block < batch->block_count; block++) {
         ends[block] = starts[block];

@@ -75,12 +75,15 @@ int64_t keep_last(Opening *opening, const Layout *layout, uint64_t *rows, int64_
 /* Copies the rows that share their cell with a neighbour, and returns their number. */
 INLINE int64_t sharing_cells(const Layout *layout, const uint64_t *sorted, int64_t count, uint64_t *restrict out,
                              int words) {
-    uint64_t cell = layout->cell_masks[0], found = 0, as_last = 0; /* The first word tells enough. */
-    for (int64_t i = 0; i < count; i++, sorted += words) {
-        uint64_t as_next = i + 1 < count && !((sorted[0] ^ sorted[words]) & cell);
-        copy_row(out + found * words, sorted, words);
-        found += as_last | as_next;
-        as_last = as_next;
+    uint32_t is_last[1 + STRIP] = {[STRIP] = true}, is_shared[STRIP], positions[STRIP + WIDE_LANES];
+    int64_t found = 0;
+    for (int64_t start = 0; start < count; start += STRIP, sorted += STRIP * words) {
+        int rows = smaller(STRIP, count - start);
+        is_last[0] = is_last[STRIP];
+        mark_cell_ends(layout, sorted, count - start, words, is_last + 1);
+        for (int i = 0; i < rows; i++) is_shared[i] = !(is_last[i] & is_last[i + 1]);
+        for (int shared = positions_of(is_shared, rows, positions), i = 0; i < shared; i++)
+            copy_row(out + found++ * words, sorted + (int64_t)positions[i] * words, words);
     }
     return found;
 }
@@ -105,11 +108,16 @@ INLINE void count_equals_of(Opening *opening, const Layout *layout, const uint64
     }
 }
 
-void count_equals(Opening *opening, const Layout *layout, const uint64_t *sorted, int64_t count, uint64_t *spare,
-                  uint32_t *marks) {
+VECTORISED static void count_any_equals(Opening *opening, const Layout *layout, const uint64_t *sorted, int64_t count,
+                                        uint64_t *spare, uint32_t *marks) {
     switch (layout->shape.words) {
         case 1: return count_equals_of(opening, layout, sorted, count, spare, marks, 1);
         case 2: return count_equals_of(opening, layout, sorted, count, spare, marks, 2);
         default: return count_equals_of(opening, layout, sorted, count, spare, marks, layout->shape.words);
     }
+}
+
+void count_equals(Opening *opening, const Layout *layout, const uint64_t *sorted, int64_t count, uint64_t *spare,
+                  uint32_t *marks) {
+    count_any_equals(opening, layout, sorted, count, spare, marks);
 }

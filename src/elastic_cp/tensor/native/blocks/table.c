@@ -1,5 +1,7 @@
 #include "table.h"
 
+#include "wide.h"
+
 enum {
     SMALL_LABELS = 1 << 16,
     FIRST_SLOTS = 1 << 11,
@@ -75,7 +77,10 @@ VECTORISED Status table_add_integers(Table *table, const int64_t *labels, int co
     for (int i = 0; i < count; i++) any_bits |= labels[i] - least;
     if (any_bits < SMALL_LABELS) {
         uint32_t *small = table->small, greatest = 0;
-        for (int i = 0; i < count; i++) codes[i] = small[labels[i] - least] - 1;
+        uint32_t places[STRIP];
+        for (int i = 0; i < count; i++) places[i] = labels[i] - least;
+        look_up(small, places, count, codes);
+        for (int i = 0; i < count; i++) codes[i]--;
         for (int i = 0; i < count; i++) greatest = codes[i] > greatest ? codes[i] : greatest;
         for (int i = 0; greatest == UINT32_MAX && i < count; i++) { /* Some label is new. */
             uint32_t *number = &small[labels[i] - least];

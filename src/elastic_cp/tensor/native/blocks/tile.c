@@ -1,7 +1,7 @@
 /* From a bucket's lane to a tile: number its ids, and put the bodies of each together. */
 #include "lanes.h"
 
-enum { FIRST_SLOTS = 1 << 10, FETCHED_BYTES = 2048 };
+enum { FETCHED_BYTES = 4096 };
 
 /* Mirrored in tiles/lanes.py. It points into scratch memory. */
 typedef struct {
@@ -12,46 +12,66 @@ typedef struct {
 
 /* A hash table of ids, each packed into `words` words. A bucket has few enough for it to stay in the cache. */
 typedef struct {
-    Buffer *slots, *ids; /* A slot has an id's number plus one. */
-    uint64_t count, mask;
+    Buffer *slots, *ids; /* Ids are numbered from 1, so that an empty slot has 0. */
+    uint64_t count, bits /* of a slot's place */;
 } Numbering;
+
+INLINE uint64_t mixed_in(uint64_t hash, uint64_t word) {
+    hash ^= word;
+    return (hash ^ hash >> 29) * 0x9e3779b97f4a7c15;
+}
 
 INLINE uint32_t *slot_of(const Numbering *numbering, const uint64_t *id, int words) {
     uint32_t *slots = numbering->slots->data;
     const uint64_t *ids = numbering->ids->data;
-    uint64_t at = 0;
-    for (int w = 0; w < words; w++) at = fold(at ^ id[w]);
-    for (;; at++) {
-        uint32_t *slot = &slots[at & numbering->mask];
+    uint64_t hash = 0;
+    for (int w = 0; w < words; w++) hash = mixed_in(hash, id[w]);
+    for (uint64_t at = hash >> (64 - numbering->bits), step = 1;; at += step++) {
+        uint32_t *slot = &slots[at & low_bits(numbering->bits)];
         if (!*slot) return slot;
         uint64_t differs = 0;
-        for (int w = 0; w < words; w++) differs |= id[w] ^ ids[(uint64_t)(*slot - 1) * words + w];
+        for (int w = 0; w < words; w++) differs |= id[w] ^ ids[(uint64_t)*slot * words + w];
         if (!differs) return slot;
     }
 }
 
-/* Makes room for a strip of new ids. */
-static Status make_room(Numbering *numbering, int words) {
-    uint64_t needed = numbering->count + STRIP, id_bytes = words * sizeof(uint64_t);
-    TRY(buffer_reserve(numbering->ids, needed * id_bytes, numbering->count * id_bytes));
-    if (4 * needed <= numbering->mask + 1) return OK;
-    numbering->mask = numbering->mask ? 4 * numbering->mask + 3 : FIRST_SLOTS - 1;
+/* Makes room for so many new ids. */
+static Status make_room(Numbering *numbering, int64_t more, int words) {
+    uint64_t needed = numbering->count + more + 1, id_bytes = words * sizeof(uint64_t);
+    uint64_t kept = numbering->count ? numbering->count + 1 : 0;
+    TRY(buffer_reserve(numbering->ids, needed * id_bytes, kept * id_bytes));
+    if (bits_for(needed) + 2u <= numbering->bits || numbering->bits == 32) return OK;
+    numbering->bits = smaller(bits_for(needed) + 3, 32);
     uint32_t *slots;
-    SCRATCH(slots, numbering->slots, numbering->mask + 1);
-    memset(slots, 0, (numbering->mask + 1) * sizeof *slots);
-    for (uint64_t i = 0; i < numbering->count; i++)
-        *slot_of(numbering, (uint64_t *)numbering->ids->data + i * words, words) = i + 1;
+    SCRATCH(slots, numbering->slots, (uint64_t)1 << numbering->bits);
+    memset(slots, 0, sizeof *slots << numbering->bits);
+    for (uint64_t i = 1; i <= numbering->count; i++)
+        *slot_of(numbering, (uint64_t *)numbering->ids->data + i * words, words) = i;
     return OK;
 }
 
+/* Most ids are known, and in the slot that their hash names. Those are found without a branch. */
 INLINE void number_strip(Numbering *numbering, Words packed, int count, int words, uint32_t *restrict labels) {
+    uint64_t *ids = numbering->ids->data, hashes[STRIP], shift = 64 - numbering->bits;
+    uint32_t places[STRIP + WIDE_LANES], is_missed[STRIP];
+    for (int i = 0; i < count; i++) hashes[i] = mixed_in(0, packed[0][i]);
+    for (int w = 1; w < words; w++)
+        for (int i = 0; i < count; i++) hashes[i] = mixed_in(hashes[i], packed[w][i]);
+    for (int i = 0; i < count; i++) places[i] = hashes[i] >> shift;
+    look_up(numbering->slots->data, places, count, labels);
     for (int i = 0; i < count; i++) {
-        uint64_t *id = (uint64_t *)numbering->ids->data + numbering->count * words;
-        for (int w = 0; w < words; w++) id[w] = packed[w][i];
+        uint64_t differs = !labels[i];
+        for (int w = 0; w < words; w++) differs |= packed[w][i] ^ ids[(uint64_t)labels[i] * words + w];
+        is_missed[i] = differs != 0;
+    }
+    for (int missed = positions_of(is_missed, count, places), at = 0; at < missed; at++) {
+        uint64_t *id = ids + (numbering->count + 1) * words;
+        for (int w = 0; w < words; w++) id[w] = packed[w][places[at]];
         uint32_t *slot = slot_of(numbering, id, words);
         if (!*slot) *slot = ++numbering->count;
-        labels[i] = *slot - 1;
+        labels[places[at]] = *slot;
     }
+    for (int i = 0; i < count; i++) labels[i]--;
 }
 
 /* Moves a strip of records to a packing that holds them. */
@@ -71,25 +91,22 @@ INLINE void convert(const Packing *from, Words read, int from_type, const Packin
     }
 }
 
-INLINE void fetch(const uint8_t *records, int64_t bytes) {
-    for (int64_t at = 0; at < smaller(bytes, FETCHED_BYTES); at += 64) __builtin_prefetch(records + at, 0, 2);
-}
-
 /* Finds each group's label and length. */
 VECTORISED static Status number_groups(const Lanes *lanes, int64_t bucket, const Packing *id, Numbering *numbering,
                                        uint32_t *labels, uint32_t *restrict lengths) {
     Words read, packed;
     for (const Run *run = lanes->runs; run; run = run->next) {
-        if (run->next)
-            fetch(lane_of(run->next, bucket).heads, lane_offset(run->next, bucket + 1) - lane_offset(run->next, bucket));
         const Packing *head = &run->packings[HEADS];
+        if (run->next)
+            fetch(lane_of(run->next, bucket).heads,
+                  smaller(lane_size(run->next, bucket).group * head->stride, FETCHED_BYTES));
         Place length = head->places[LENGTH];
         for (int64_t start = 0, groups = lane_size(run, bucket).group; start < groups; start += STRIP) {
             int count = smaller(STRIP, groups - start);
             load_words(head, lane_of(run, bucket).heads + start * head->stride, count, read);
             for (int i = 0; i < count; i++) lengths[i] = get_field(length, read, i);
             convert(head, read, UINT8, id, packed, UINT8, count);
-            TRY(make_room(numbering, id->words));
+            TRY(make_room(numbering, count, id->words));
             if (id->words == 1) /* the usual case, as a constant */
                 number_strip(numbering, packed, count, 1, labels);
             else
@@ -105,7 +122,9 @@ VECTORISED static void place_bodies(const Lanes *lanes, int64_t bucket, const Pa
     Words read, written;
     for (const Run *run = lanes->runs; run; run = run->next) {
         const Packing *from = &run->packings[BODIES];
-        if (run->next) fetch(lane_of(run->next, bucket).bodies, lane_size(run->next, bucket).row * from->stride);
+        if (run->next)
+            fetch(lane_of(run->next, bucket).bodies,
+                  smaller(lane_size(run->next, bucket).row * from->stride, FETCHED_BYTES));
         for (int64_t start = 0, rows = lane_size(run, bucket).row; start < rows; start += STRIP) {
             int count = smaller(STRIP, rows - start);
             load_words(from, lane_of(run, bucket).bodies + start * from->stride, count, read);
@@ -125,7 +144,7 @@ static Status spell_labels(Lanes *lanes, const Packing *id, int64_t count, Label
     SCRATCH(values, &lanes->buffers[OUT_VALUES], count + 1);
     TRY(buffer_reserve(text, 0, 0));
     for (int64_t i = 0; i < count; i++) {
-        const uint64_t *packed = (uint64_t *)lanes->buffers[IDS].data + i * id->words;
+        const uint64_t *packed = (uint64_t *)lanes->buffers[IDS].data + (i + 1) * id->words;
         if (!lanes->has_text_ids) {
             values[i] = field_in(packed, id->places[ID + FIRST_WORD]);
             continue;
@@ -161,7 +180,9 @@ Status tile_make(Lanes *lanes, int64_t bucket, MadeTile *tile, Ranges *ranges) {
     uint64_t *placed;
     SCRATCH(labels, &buffers[LABELS], groups);
     SCRATCH(lengths, &buffers[LENGTHS], groups);
+    TRY(make_room(&numbering, smaller(lanes->last_labels, groups), id.words));
     TRY(number_groups(lanes, bucket, &id, &numbering, labels, lengths));
+    lanes->last_labels = numbering.count;
     SCRATCH(tile->lengths, &buffers[OUT_LENGTHS], numbering.count);
     SCRATCH(next, &buffers[NEXT], numbering.count);
     SCRATCH(places, &buffers[PLACES], rows + PLACES_AT_ONCE);

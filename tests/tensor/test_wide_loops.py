@@ -1,0 +1,53 @@
+"""Blocks are right with the loops for AVX-512 and without them, on both sides of each loop's limits."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.hours import in_quarters
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.scatter.ids import text_ids
+from tests.tensor.samples import batch_of, schema_of
+from tests.tensor.test_blocks import check, random_case
+
+
+@pytest.fixture(params=[False, True], ids=["plain", "wide"])
+def either_loops(request):
+    call("wide_allow", request.param)
+    yield
+    call("wide_allow", True)
+
+
+@pytest.mark.parametrize("seed", range(200, 215))
+def test_random_tensors_match_the_reference(either_loops, seed):
+    check(*random_case(seed))
+
+
+@pytest.mark.parametrize("sizes", [(3, 40), (2000, 2000, 9), (3000, 3000, 3000, 3000, 3000)])
+def test_single_events_are_counted_in_slices_of_any_length(either_loops, sizes):
+    """The last sizes leave a row's word only a few bits for its slice."""
+    rng = np.random.default_rng(0)
+    lengths = [*range(1, 35), 47, 48, 49, 100, 128, 129, 256, 257, 300, 513, 700, 1024, 1025]
+    riders = rng.permutation(np.repeat(np.arange(len(lengths)), lengths))
+    cells = rng.integers(0, sizes, (len(riders), len(sizes)))
+    cells[::3, :-1] = cells[0, :-1]
+    batch = batch_of(riders, *cells.T, values=np.ones(len(riders), np.uint8))
+    check([[batch]], schema_of(*["integer"] * (1 + len(sizes))), Grid((1,) * (1 + len(sizes)), 0))
+
+
+@pytest.mark.parametrize("length", [7, 8, 9, 15, 16, 17, 32, 36, 40, 41, 64, 80, 81])
+def test_ids_of_one_length_meet_their_equals_among_those_of_many(either_loops, length):
+    rng = np.random.default_rng(length)
+    alphabets = ["0123456789ABCDEF"] * 300 + ["09", "0123456789abcdef", "0aA", "/:@G`g0", "0\0"] * 4
+    ids = ["".join(rng.choice(np.array([*letters], object), length)) for letters in alphabets]
+    assert np.array_equal(text_ids(pa.array(ids)[1:])[1], Labels.from_strings(ids[1:]).hashes())
+    batches = [batch_of(own, [0] * len(own), values=np.ones(len(own))) for own in (ids, [*ids, "x"])]
+    check([batches], schema_of("text", "integer"), Grid((3, 1), 0))
+
+
+@pytest.mark.parametrize("reach", [10**5, 2**31, 6 * 10**10])
+def test_times_are_split_into_quarters_however_far_apart(reach):
+    seconds = np.random.default_rng(0).integers(-reach, reach, 5000)
+    assert np.array_equal(in_quarters(seconds), np.divmod(seconds, 900))
