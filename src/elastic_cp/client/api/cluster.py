@@ -23,6 +23,7 @@ from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, paths_in
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.tables import as_paths
+from elastic_cp.client.unknown import given_cells
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.errors import InputError, require_local
@@ -152,10 +153,12 @@ class Cluster:
         rows = (earlier.modes, warm.rows_of(earlier, settings, assigned, named)) if earlier else None
         reading = warm.reading_as(earlier, values) if earlier else InputOptions.for_new_job(values)
         if earlier and assigned:
-            own = {name: getattr(reading, name) for name in ("multiline", "since", "until", "closed")}
+            own = {
+                name: getattr(reading, name) for name in ("multiline", "since", "until", "closed", "unknown")
+            }
             reading = msgspec.structs.replace(earlier.summary.reading(), **own)
         notes = public.notes_on(named, reading.modes, earlier)
-        with as_paths(data) as paths:
+        with as_paths(given_cells(data) if settings.only_given else data) as paths:
             spec = Spec(
                 inputs=tuple(paths),
                 options=reading,

@@ -28,6 +28,7 @@ def later_reading(result: ResultFolder, stated: Options, multiline: bool) -> Inp
         since=own.since,
         until=own.until,
         closed=own.closed,
+        unknown=own.unknown or options.unknown,
         value_is=own.value_is or options.value_is,
         multiline=multiline or options.multiline,
     )
@@ -51,7 +52,10 @@ def margin_of(
             margin = nodes.margin(paths, options, result.modes, asked.modes, asked.clock)
     options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     period = replace(InputOptions.for_new_job({}), since=options.since, until=options.until)
-    require_dates(margin.days, replace(period, closed=options.closed).closed_by_filters(margin.seen))
+    require_dates(
+        margin.days,
+        replace(period, closed=options.closed, unknown=options.unknown).closed_by_filters(margin.seen),
+    )
     return margin
 
 

@@ -11,6 +11,7 @@ from elastic_cp import resources
 from elastic_cp.client.options import Location, cluster_of_dataset, dataset_in
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.tables import as_paths
+from elastic_cp.client.unknown import given_cells
 from elastic_cp.client.verify.entries import Input, OnStep, Rows, UnknownLabel, files_of
 from elastic_cp.client.verify.verification import Verification, recompute
 from elastic_cp.tensor.source import Batch, InputOptions
@@ -59,6 +60,7 @@ def verify(
         options = replace(options, modes=options.modes or folder.modes)
         with connected(cluster or cluster_of_dataset(data)) as nodes:
             return nodes.read_dataset(name, options, summary.loss_name, of_dataset)
+    data = given_cells(data) if summary.only_given else data
     with as_paths(data) as paths, resources.thread_pool() as pool:
         source = Input(folder, files_of(folder, paths), pool)
         source.settle((), memory_bytes, tell)

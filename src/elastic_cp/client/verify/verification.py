@@ -8,6 +8,7 @@ import msgspec
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.verify.entries import Entries, OnStep, Rows
+from elastic_cp.client.verify.weights import mask_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Settings
@@ -75,6 +76,7 @@ def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomput
         summary.nnz,
         summary.epsilon,
         summary.sampling,
+        mask_of(result),
     )
 
 
