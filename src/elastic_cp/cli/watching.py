@@ -11,8 +11,8 @@ from typing import TYPE_CHECKING
 import elastic_cp
 from elastic_cp import submissions
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
-from elastic_cp.cli.time_left import TimeLeft
 from elastic_cp.client.status import OnStatus, Status
+from elastic_cp.client.time_left import TimeLeft
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import Stalled
 
