@@ -21,7 +21,8 @@ LEAST_KERNEL_EPSILON = 1e-30
 
 
 def score(loss: Loss, block: Block, all_cells: AllCells, factors: Sequence[Array]) -> Score:
-    factors = [padded(rows) for rows in factors]
+    if not loss.closed_form:  # Only a sample needs all the slices' rows at once.
+        factors = [padded(rows) for rows in factors]
     rows = factors[block.slice_mode]
     others = [other for mode, other in enumerate(factors) if mode != block.slice_mode]
     dense = block.has_no_zeros_to_add

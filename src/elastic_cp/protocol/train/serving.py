@@ -35,7 +35,6 @@ from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.tensor.dictionary import Dictionary, joined
 from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows, is_respelled
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.needs import pages_rows
 
 PAGED_SHARDS_AT_ONCE = 2
 """That are in memory while they are restored or saved."""
@@ -157,7 +156,7 @@ class Serving:
     def _choose_paged(self, request: m.Serve) -> None:
         """Private slices' rows, if they were cut into shards for that, or their block is paged."""
         session, problem, sharding = self._session, request.problem, request.sharding
-        if not (problem.has_private_slices and pages_rows(problem.settings)):
+        if not problem.has_private_slices:
             return
         mode, pool = problem.slice_mode, session.pool
         for block in {sharding.blocks_of(s)[0] for s in request.shards if mode in sharding.modes_of(s)}:
