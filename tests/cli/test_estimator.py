@@ -17,6 +17,8 @@ SLOW = (
     "transformer_general",
     "not_an_array",
     "idempotent",
+    "pickle",
+    "nan_inf",
 )
 CHECKS = [
     pytest.param(check, id=check.func.__name__)

@@ -44,6 +44,7 @@ from elastic_cp.protocol.nodes.greeting import keep_greeting
 from elastic_cp.protocol.nodes.heartbeats import Heartbeat, Probe, Rouse
 from elastic_cp.protocol.nodes.messages import GetSpeed, Leave
 from elastic_cp.protocol.nodes.speeds import tell_speed
+from elastic_cp.protocol.nodes.usage import GetUsage, tell_usage
 from elastic_cp.protocol.search import messages as search
 from elastic_cp.protocol.search.searcher import Searches, Searching
 from elastic_cp.protocol.storage import messages as storage
@@ -194,6 +195,7 @@ class Node:
         of_sums = keys.KeysOfSums(host, self._peers, self._reader)
         self._handlers: dict[type, Handler] = {
             Probe: self._probe,
+            GetUsage: functools.partial(tell_usage, host),
             Heartbeat: self._following.hear,
             Rouse: self._following.roused,
             Forward: self._forwarder.forward,

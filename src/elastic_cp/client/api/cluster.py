@@ -18,6 +18,7 @@ from elastic_cp.client.api.datasets import Dataset
 from elastic_cp.client.api.fixed_result import FixedResult
 from elastic_cp.client.api.fixing import modes_to_fix
 from elastic_cp.client.api.job import Job, look_at_unended, status_of
+from elastic_cp.client.api.machines import Machine, machines
 from elastic_cp.client.api.own_files import Comparison
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, paths_in
@@ -265,6 +266,10 @@ class Cluster:
             )
             for node in listed
         ]
+
+    def machines(self) -> list[Machine]:
+        """With their memory, disks and speed. Those that need the operator come first."""
+        return self._run(machines(self._control))
 
     def drain(self, name: str, *, undo: bool = False) -> None:
         """Moves work and copies off a node or a machine, or lets it have them again."""

@@ -9,7 +9,7 @@ from elastic_cp.client.api import passing
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.fitting import fit
 from elastic_cp.client.api.result import Result
-from elastic_cp.client.options import Location, Options
+from elastic_cp.client.options import Location, Options, cluster_of_dataset
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.people import mode_to_assign
 from elastic_cp.client.status import OnStatus
@@ -55,6 +55,7 @@ def score(
     """
     for name in options.keys() & {"loss", "fix"}:
         raise InputError(f"score takes no {name!r}: it has the result's loss, and fixes all modes but one")
+    cluster = cluster or cluster_of_dataset(data)
     with objects.patience(stall_timeout):
         result = result if isinstance(result, Result) else Result(result)
         free = (result.summary.names.called(mode) or mode) if mode else mode_to_assign(result)

@@ -20,6 +20,7 @@ from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.server import serve
 from elastic_cp.cluster.processes.launch import NodePlan
 from elastic_cp.cluster.processes.node_log import log_to
+from elastic_cp.cluster.processes.own_memory import resident_bytes
 from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.cluster.storage import disk
 from elastic_cp.cluster.storage.spills import SpillFolder
@@ -102,6 +103,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         wall_clock=time.time,
         cores=resources.cores(),
         release_memory=resources.release_memory,
+        resident_bytes=resident_bytes,
         disk_bytes=shutil.disk_usage(me.data_dir).total,
         declared=config.file.declaration(),
         mounts=mounts.table,

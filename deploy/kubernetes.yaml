@@ -1,0 +1,86 @@
+# A standing cluster. docs/deploying.md makes the ConfigMap and the Secret that it needs.
+apiVersion: v1
+kind: Service
+metadata:
+  name: elastic-cp
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app: elastic-cp}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: elastic-cp
+spec:
+  # Kubernetes cannot tell when the copies are whole again. Drain a machine with elastic-cp, then delete its pod.
+  maxUnavailable: 0
+  selector:
+    matchLabels: {app: elastic-cp}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: elastic-cp
+spec:
+  serviceName: elastic-cp
+  replicas: 3
+  podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete}
+  selector:
+    matchLabels: {app: elastic-cp}
+  template:
+    metadata:
+      labels: {app: elastic-cp}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 60
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 7400
+        fsGroupChangePolicy: OnRootMismatch
+      affinity:
+        # A pod counts as a machine, so two on one host could hold both copies of a file.
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: elastic-cp}
+      containers:
+        - name: node
+          image: elastic-cp
+          args:
+            - node
+            - --cluster=/etc/elastic-cp/cluster.json
+            - --data-dir=/var/lib/elastic-cp/data
+            - --address=$(POD_IP)
+          env:
+            - name: POD_IP
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - {name: XDG_STATE_HOME, value: /var/lib/elastic-cp/state}
+          resources:
+            limits: {cpu: "8", memory: 32Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: cluster, mountPath: /etc/elastic-cp/cluster.json, subPath: cluster.json, readOnly: true}
+            - {name: keys, mountPath: /etc/elastic-cp/cluster.keys, readOnly: true}
+            - {name: data, mountPath: /var/lib/elastic-cp}
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - name: cluster
+          configMap: {name: elastic-cp}
+        - name: keys
+          secret: {secretName: elastic-cp, defaultMode: 0440}
+        - name: tmp
+          emptyDir: {}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 200Gi}
