@@ -123,6 +123,10 @@ class ReadingFlags:
     first_index: Annotated[
         int | None, _input(metavar="0|1", help="Where a coordinate file's indices start. Default: 1.")
     ] = None
+    unknown: Annotated[
+        str | None,
+        _input(metavar="FILE", help="What was not observed, such as outages: station,start,end[,weight]."),
+    ] = None
     closed: Annotated[
         str | None,
         _input(metavar="DATES", help="Dates that rightly have no rows, such as sun,2024-12-24..2024-12-26."),
@@ -176,6 +180,10 @@ class FitFlags(InputFlags):
             "negative-binomial, beta or huber. A parameter follows a colon, as in huber:0.5. "
             "Default: the warm start's, or else poisson."
         ),
+    ] = None
+    absent: Annotated[
+        Literal["zero", "unknown"] | None,
+        _model(help="What a cell without rows is. Default: the warm start's, or else zero."),
     ] = None
     ridge: Annotated[float, _model(help="The weight of a penalty on the factors' squares.")] = 0.0
     fix: Annotated[

@@ -57,6 +57,9 @@ class Options(TypedDict, total=False):
     leave_out: Mapping[str, Location | Iterable[object]] | None
     where: str | Sequence[str] | Mapping[str, object] | None
     day_starts: time | str | None
+    unknown: Any
+    """A file, or a table in any form that `fit` takes."""
+    absent: Literal["zero", "unknown"] | None
     public: Sequence[str] | None
     method: Method
     grid: Sequence[int] | None
@@ -107,7 +110,9 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
     if unknown := options.keys() - Options.__annotations__.keys():
         raise InputError(f"unknown option {min(unknown)!r}; there are {', '.join(Options.__annotations__)}")
     values: dict[str, Any] = {}
-    for name, value in sorted({"rank": rank, **options}.items(), key=lambda item: item[0] == "closed"):
+    for name, value in sorted(
+        {"rank": rank, **options, "unknown": None}.items(), key=lambda item: item[0] == "closed"
+    ):
         flag = "--" + name.replace("_", "-")
         try:
             plain = read_lists(value) if name == "leave_out" and value else value
@@ -139,12 +144,18 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
         raise InputError("--count-rows counts each row as 1, so it cannot go with --value")
     if values.get("method") == "tied" and values.get("pull") is not None and not 0 < values["pull"] <= 1:
         raise InputError("--pull is a fraction of the way for --method tied: above 0, and at most 1")
+    if options.get("unknown") is not None:
+        from elastic_cp.client.unknown import read_unknown  # It imports Arrow.
+
+        values["unknown"] = read_unknown(options["unknown"], values)
     return values
 
 
 def settled(options: Options) -> Options:
     """Checked, and with each list read. A pipe or a generator would be empty for whoever read it next."""
-    return cast(Options, {name: value for name, value in checked(1, options).items() if name != "rank"})
+    # That list is read later, while the nodes start.
+    values = checked(1, options | {"unknown": None}) | {"unknown": options.get("unknown")}
+    return cast(Options, {name: values[name] for name in options})
 
 
 def _listed(given: Any) -> list[Any]:
