@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from tests.simulation import inputs
 
 FIRST_DAY, DAYS = datetime(2025, 3, 3), 18
-FEEDS, FILES, TAPS = 8, 6, 150
+FEEDS, FILES = 8, 6
 
 
 class Row(NamedTuple):
@@ -39,16 +39,19 @@ class Feed(NamedTuple):
 
 @functools.cache
 def feeds():
-    return [_write(Path(inputs.top(), f"feed-{number}"), number) for number in range(FEEDS)]
+    return [write_feed(Path(inputs.top(), f"feed-{number}"), number) for number in range(FEEDS)]
 
 
-def _write(folder, number):
+def write_feed(folder, number, taps=150):
     draw, has_key, files = random.Random(number), number % 4 > 0, [[] for _ in range(FILES)]
-    for tap in range(TAPS):
-        rider, time = draw.randrange(30), FIRST_DAY + timedelta(seconds=tap * DAYS * 86400 // TAPS + tap)
+    for tap in range(taps):
+        rider, time = (
+            draw.randrange(taps // 5),
+            FIRST_DAY + timedelta(seconds=tap * DAYS * 86400 // taps + tap % 1000),
+        )
         rider = f"card {rider}" if number % 2 else 7 * rider
         row = Row(rider, f"stop {draw.randrange(8)}", draw.randrange(3), draw.randint(1, 5), time, tap)
-        place = min(tap * FILES // TAPS + draw.choice([0] * 9 + [2]), FILES - 1)
+        place = min(tap * FILES // taps + draw.choice([0] * 9 + [2]), FILES - 1)
         files[place].append(row)
         while has_key and draw.random() < 0.25:
             moved = time + timedelta(hours=draw.randint(-80, 80))
@@ -58,7 +61,7 @@ def _write(folder, number):
     folder.mkdir()
     named = {str(folder / f"night-{index}.parquet"): rows for index, rows in enumerate(files)}
     unseen = [row._replace(time=row.time + timedelta(seconds=1)) for row in files[-1]]
-    bad = {str(folder / "torn.parquet"): [*unseen, unseen[0]._replace(rider=None, transaction=TAPS)]}
+    bad = {str(folder / "torn.parquet"): [*unseen, unseen[0]._replace(rider=None, transaction=taps)]}
     for path, rows in (named | bad).items():
         pq.write_table(pa.Table.from_pylist([row._asdict() for row in rows]), path)
     return Feed(named, has_key, *bad)

@@ -111,6 +111,8 @@ class ChangeChecker:
         versions = self.versions[since:]
         if job.id in self._made:
             has_cause = False
+        elif spec.change and "No space left on device" in job.reason:
+            return
         elif not spec.change:
             has_cause = not all(each.window(spec.options.since, spec.options.until) for each in versions)
             if empty := re.match(r"the input has no rows on \w+ ([-0-9]+)", job.reason):

@@ -4,6 +4,8 @@ import math
 
 import xxhash
 
+from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.core.registry import decode
 from tests.simulation.checkers.records import ENDED, is_sound
 from tests.simulation.checkers.zones import shared_zone
 
@@ -80,7 +82,8 @@ class DatasetChecker:
 
     def _check_readers(self, record, given_up):
         for job in self._world.records.values():
-            read = job.layout and job.layout.dataset
+            fixed = self._world.ledger.entries.get(f"inputs/{job.id}/{job.run}")
+            read = given_up and fixed and decode(fixed, Inputs).dataset
             is_reading = read and read.name == record.name and job.state not in ENDED
             if is_reading and given_up & self._versions[read.name, read.version]:
                 self._world.complain(

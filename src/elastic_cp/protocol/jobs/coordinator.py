@@ -6,9 +6,11 @@ same: raise the epoch, and resume from the newest center that is left, at worst 
 
 import asyncio
 import dataclasses
+import errno
 import functools
 import logging
 import math
+import os
 
 from msgspec.structs import replace
 
@@ -373,6 +375,11 @@ class Coordinator:
         await self._writer.set_state("stalled", reason)
         room = await refuges.measure(view.down, self._cluster.members)
         if not view.turn_to(room):
+            if (
+                view.spec.change and os.strerror(errno.ENOSPC) in reason
+            ):  # It would hold up every later change.
+                await self._fail(f"the dataset is unchanged, since {reason}", bad_input=False)
+                return None
             return await self._stall(Hindrance(reason), refuges.on_two_machines(room))
         self._stalls.note(reason, refuges.on_two_machines(room))
         return reason

@@ -59,11 +59,11 @@ class Purging:
         return 0 if self._catalog.unreadable else min(versions, default=record.version)
 
     def _ended_claims(self, record: DatasetRecord) -> int:
-        """With one whose epoch is over."""
+        """With that of a job that has ended. Until then it keeps the job's turn, also between epochs."""
         if (epoch := record.claimed_by) is None or epoch.job in self._catalog.unreadable:
             return record.ended_claims
         job = self._catalog.records.get(epoch.job)
-        return record.claim if job is None or job.ended or job.epoch > epoch.number else record.ended_claims
+        return record.claim if job is None or job.ended else record.ended_claims
 
     async def _purge(self, name: str) -> float:
         """Returns when to look again without a new occasion."""
@@ -79,7 +79,7 @@ class Purging:
         return AUDIT_EVERY_S if has_removed else math.inf
 
     async def _let_go(self, name: str) -> None:
-        """Ends the claim of an epoch that is over, and gives up the retired files that no job needs."""
+        """Ends the claim of a job that has ended, and gives up the retired files that no job needs."""
         record = self._catalog.datasets[name]
         await self._catalog.scan()
         oldest, ended = self._oldest_read(record), self._ended_claims(record)

@@ -1,0 +1,65 @@
+"""The manual's steps for backup and restore, on clusters that hold a dataset."""
+
+from elastic_cp import Cluster
+from elastic_cp.cluster import local
+from tests.cli.running import run
+from tests.cluster.machines import Machines
+from tests.cluster.test_backups import follow
+from tests.cluster.waiting import eventually
+from tests.simulation.checkers.changes import Contents
+from tests.simulation.feeds import write_feed
+
+
+def assert_is_back_and_says_so(path, feed, result):
+    with Cluster(path) as cluster:
+        dataset = cluster.dataset("taps")
+        eventually(lambda: dataset.show().restored_in == 1)
+        assert not dataset.show().keeps_files
+        summary = cluster.submit(dataset, 1, modes=["rider", "station"]).finish(result).summary
+    assert summary.total == sum(row.count for *_, row in Contents().after(feed, feed.files).rows)
+    assert "Later erasures cannot be applied" in " ".join(run("status", "--cluster", path).stdout.split())
+
+
+def test_a_dataset_that_is_rewritten_between_two_machines_backups_comes_back_whole(tmp_path):
+    feed = write_feed(tmp_path / "feed", 1)
+
+    def on(some, block):
+        for machine in some:
+            follow(block, DATA=machine.data_dir, BACKUP=tmp_path / f"{machine.name}.tgz")
+
+    machines = Machines(tmp_path, count=5, data_folders=[tmp_path / "feed"])
+    for ledger_host in machines[:3]:
+        ledger_host.nodes = 0
+    with machines:
+        with Cluster(machines.path) as cluster:
+            (dataset := cluster.dataset("taps")).add(list(feed.files), **feed.options)
+            run("dataset", "keep-files", "--cluster", machines.path)
+            on(machines[:3], 0)
+            dataset.erase({"rider": ["card 1", "card 2"]})
+            eventually(lambda: dataset.show().erasure.machines)
+            on(machines[3:], 0)
+            run("dataset", "keep-files", "--undo", "--cluster", machines.path)
+            eventually(lambda: not dataset.show().erasure)
+        for machine in machines:
+            machine.kill()
+        on(machines, 1)
+        for machine in machines:
+            machine.start()
+        machines.wait_ready()
+        assert_is_back_and_says_so(machines.path, feed, tmp_path / "result")
+
+
+def test_the_copy_of_a_local_cluster_says_that_it_lacks_later_erasures(tmp_path):
+    feed, path, copy = write_feed(tmp_path / "feed", 1), tmp_path / "cluster", tmp_path / "copy"
+    try:
+        local.up(path, 2)
+        with Cluster(path) as cluster:
+            cluster.dataset("taps").add(list(feed.files), **feed.options)
+        follow(2, CLUSTER=path, COPY=copy)
+    finally:
+        local.down(path)
+    try:
+        local.up(copy, 2)
+        assert_is_back_and_says_so(copy, feed, tmp_path / "result")
+    finally:
+        local.down(copy)
