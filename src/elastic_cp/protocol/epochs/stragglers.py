@@ -12,7 +12,6 @@ from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.nodes import speeds
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
 from elastic_cp.protocol.nodes.messages import GetSpeed
@@ -84,13 +83,15 @@ async def twice_if_late(
 ) -> T:
     """Calls the node, and another reader of the sources too if it lags. The first answer stands."""
 
-    def quick_readers() -> list[Member]:
-        able = set(view.members).intersection(*(readers(view, source) for source in sources))
-        return [each for each in view.members if each in able and not lags(view, each)]
+    def can_stand_in(other: Member) -> bool:
+        troubled = ({*view.hung, *view.blind.faults}, *view.blind.machines.values())
+        if lags(view, other) or any(other.machine in machines for machines in troubled):
+            return False
+        return all(not s.upload and (s.machines is None or other.machine in s.machines) for s in sources)
 
     async def again() -> T:
         await asyncio.sleep(LATE_S)
-        while not (lags(view, node) and (others := quick_readers())):
+        while not (lags(view, node) and (others := list(filter(can_stand_in, view.workers)))):
             await asyncio.sleep(TICK_S)
         other = others[next(view.second_calls) % len(others)]
         log.info("job %s: %s lags, so %s does its task too", view.epoch.job, node.id, other.id)
