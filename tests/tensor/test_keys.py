@@ -19,6 +19,7 @@ from elastic_cp.tensor.repeats import superseded
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
 from elastic_cp.tensor.source import InputOptions
+from tests.simulation.spills import small_pool
 
 from .feeds import write_feed
 from .reading_support import cut_finely, read, save, write
@@ -50,7 +51,8 @@ def test_the_blocks_hold_what_duckdb_finds(tmp_path, monkeypatch, seed):
         form.vocabularies[names.index("station")] = Labels.from_strings(["S3", "never seen", "S0"])
     if in_buckets := form.settling == Settling.KEEP_LAST:
         source.superseded = superseded.NONE
-    builders = [builder.BlockBuilder(form, block) for block in range(grid.blocks)]
+    memory = small_pool(20_000, room=rng.choice([0, 1500, 30_000])) if seed % 2 else None
+    builders = [builder.BlockBuilder(form, block, pool=memory) for block in range(grid.blocks)]
     for piece in rng.sample(source.pieces, len(source.pieces)):
         for block, chunk in split(source.read(piece, schema), form, squeeze=rng.random() < 0.5).items():
             builders[block].add(chunk)

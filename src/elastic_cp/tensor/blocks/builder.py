@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.paging.paged import pieces_of
+from elastic_cp.model.paging.paged import is_lost, pieces_of
 from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Totals
 from elastic_cp.tensor.blocks.opening import BlockOpener, KeyOpener, Opened, Tally
@@ -49,13 +49,17 @@ class BlockBuilder:
         self._superseded: Superseded | None = None
         self._is_sealed = self._is_finished = False
 
+    @property
+    def is_lost(self) -> bool:
+        return self._opened is not None and is_lost(self._opened.block.indices, self._opened.block.values)
+
     def add(self, *chunks: Chunk) -> None:
         """Keeps no reference to the chunks."""
         with self._lock:
             if self._is_sealed:
                 raise RuntimeError("the block is already sorted")
             if self._lanes.held_bytes >= min(LANE_BYTES, SHARE_FOR_LANES * self._pool.budget):
-                self._tiles.add(self._lanes.empty())
+                self._tiles.add(self._lanes)
             self._lanes.add(chunks)
 
     def sort(self) -> Extent:

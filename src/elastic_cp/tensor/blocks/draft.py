@@ -5,6 +5,7 @@ import threading
 from collections import deque
 from collections.abc import Iterator, Sequence
 
+from elastic_cp.model.paging.pool import SpillError
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.needs import Extent
 from elastic_cp.tensor.repeats.superseded import Superseded
@@ -17,8 +18,7 @@ class Draft:
 
     def __init__(self, builder: BlockBuilder, pieces: int) -> None:
         self.receipts = Receipts.none(pieces)
-        self.failure: Exception | None = None
-        """After one, the builder may not have what the receipts say."""
+        self._failure: Exception | None = None
         self.waiting: deque[Chunk] = deque()
         self._accepted_bytes = self._absorbed_bytes = 0
         self._builder = builder
@@ -29,6 +29,13 @@ class Draft:
         if self.receipts.enter(stretches) and chunk is not None:
             self._accepted_bytes += chunk.nbytes
             self.waiting.append(chunk)
+
+    @property
+    def failure(self) -> Exception | None:
+        """After one, the builder may not have what the receipts say."""
+        if self._failure is None and self._builder.is_lost:
+            return SpillError("the disk has lost a part of a block")
+        return self._failure
 
     @property
     def waiting_bytes(self) -> int:
@@ -66,5 +73,5 @@ class Draft:
                     chunks.clear()
                 yield self._builder
             except Exception as error:
-                self.failure = error
+                self._failure = error
                 raise

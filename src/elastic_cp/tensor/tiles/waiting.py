@@ -1,12 +1,13 @@
 """A block's tiles until they are opened: in memory while there is room, and else on the node's disk."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Claim, Page, Pool, Writer
 from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.tiles.lanes import Lanes
 from elastic_cp.tensor.tiles.tile import Tile
 
 WRITERS = 8
@@ -22,17 +23,21 @@ class WaitingTiles:
         self._spilled: list[list[Page]] = [[] for _ in range(buckets)]
         self._writers = [(Writer(pool), each.tolist()) for each in np.array_split(range(buckets), WRITERS)]
 
-    def add(self, tiles: Sequence[Tile | None]) -> None:
-        """One for each bucket. They may share memory, so all stay or all go."""
-        if self.claim.grow(sum(map(_bytes, filter(None, tiles)))):
+    def add(self, lanes: Lanes) -> None:
+        """Empties the lanes. Their tiles are about as large as they are."""
+        before = self.claim.size
+        if self.claim.grow(lanes.held_bytes):
+            tiles = lanes.empty()
+            self.claim.resize(before + sum(map(_bytes, filter(None, tiles))))
             for held, tile in zip(self._held, tiles, strict=True):
                 held += filter(None, [tile])
             return
         for writer, buckets in self._writers:
-            pages = {bucket: Page(_packed(tile)) for bucket in buckets if (tile := tiles[bucket])}
+            pages = {bucket: Page(_packed(tile)) for bucket in buckets if (tile := lanes.tile(bucket))}
             writer.spill(list(pages.values()))
             for bucket, page in pages.items():
                 self._spilled[bucket].append(page)
+        lanes.forget()
 
     def take(self) -> Iterator[list[Tile]]:
         """Each bucket's, which are let go when the next are asked for."""
