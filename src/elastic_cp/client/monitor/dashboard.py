@@ -9,21 +9,24 @@ import ipaddress
 import socket
 import ssl
 import time
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from elastic_cp.client.api.cluster import Cluster
-from elastic_cp.client.monitor.metrics import exposition
+from elastic_cp.client.api.machines import Machine
+from elastic_cp.client.monitor.metrics import exposition, of_resources
 from elastic_cp.client.pages.rendering import CONTENT_POLICY, Curve, fit_curve, render
 from elastic_cp.client.results.summary import Event, without_paths
 from elastic_cp.client.status import Node, Status
+from elastic_cp.client.time_left import TimeLeft
 from elastic_cp.client.wording import in_natural_order
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.records import SUCCEEDED
 
 REFRESH_S = 2
@@ -63,6 +66,10 @@ class Snapshot:
     nodes: list[Node]
     trouble: str | None
     """Why the snapshot is incomplete."""
+    machines: Sequence[Machine] = ()
+    datasets: Sequence[DatasetState] = ()
+    seconds_left: Mapping[str, float | None] = field(default_factory=dict)
+    """By job, of the step under way."""
 
     @property
     def is_down(self) -> bool:
@@ -91,20 +98,34 @@ def token_for(config: ClusterConfig) -> str:
     return hmac.new(config.secret, b"elastic-cp dashboard 1", "sha256").hexdigest()[:32]
 
 
-def take_snapshot(cluster: Cluster) -> Snapshot:
+def take_snapshot(cluster: Cluster, paces: dict[str, TimeLeft] | None = None) -> Snapshot:
+    """`paces` is kept from one snapshot to the next."""
     jobs: list[Status] = []
-    details, nodes, trouble = [], [], None
+    details, nodes, machines, datasets, trouble = [], [], [], [], None
+    left: dict[str, float | None] = {}
     try:
         jobs = list(map(_without_input, cluster.jobs()))
+        left = _seconds_left(jobs, {} if paces is None else paces)
         ended = sorted((job for job in jobs if job.ended), key=lambda job: job.ended_at or 0)
         active = [status for status in jobs if not status.ended and status.state != "queued"]
         for status in [*active, *reversed(ended[-_ENDED_JOBS_SHOWN:])]:
             with contextlib.suppress(InputError):  # It has been deleted since it was listed.
                 details.append(_detail(cluster, status))
         nodes = sorted(cluster.nodes(), key=lambda node: (node.alive, in_natural_order(node.id)))
+        machines, datasets = cluster.machines(), cluster.datasets()
     except ElasticError as error:
         trouble = str(error)
-    return Snapshot(time.time(), jobs, details, nodes, trouble)
+    return Snapshot(time.time(), jobs, details, nodes, trouble, machines, datasets, left)
+
+
+def _seconds_left(jobs: Sequence[Status], paces: dict[str, TimeLeft]) -> dict[str, float | None]:
+    unended, now_s = {job.job: job for job in jobs if not job.ended}, time.monotonic()
+    for id in paces.keys() - unended:
+        del paces[id]
+    return {
+        id: paces.setdefault(id, TimeLeft()).seconds((job.phase, job.state, job.epoch), job.phase_done, now_s)
+        for id, job in unended.items()
+    }
 
 
 def _detail(cluster: Cluster, status: Status) -> Detail:
@@ -127,12 +148,13 @@ def _is_fresh(taken: asyncio.Future[Snapshot]) -> bool:
 def application(cluster: Cluster) -> web.Application:
     token = token_for(cluster.config).encode()
     latest: asyncio.Future[Snapshot] | None = None
+    paces: dict[str, TimeLeft] = {}
 
     async def snapshot() -> Snapshot:
         """Shared by all viewers, so that their number does not load the ledger."""
         nonlocal latest
         if latest is None or (latest.done() and not _is_fresh(latest)):
-            latest = asyncio.ensure_future(asyncio.to_thread(take_snapshot, cluster))
+            latest = asyncio.ensure_future(asyncio.to_thread(take_snapshot, cluster, paces))
         try:
             return await asyncio.wait_for(asyncio.shield(latest), ANSWER_WITHIN_S)
         except TimeoutError:
@@ -157,6 +179,7 @@ def application(cluster: Cluster) -> web.Application:
     async def metrics(_: web.Request) -> web.Response:
         now = await snapshot()
         text = exposition(now.jobs, now.nodes, reachable=now.trouble is None)
+        text += of_resources(now.machines, now.datasets, now.seconds_left)
         return web.Response(body=text.encode(), headers={"Content-Type": "text/plain; version=0.0.4"})
 
     app = web.Application(middlewares=[guard])

@@ -1,9 +1,11 @@
 """The cluster's state in Prometheus's text format."""
 
 import typing
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
+from elastic_cp.client.api.machines import Machine
 from elastic_cp.client.status import Node, Status
+from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.records import State
 
 _JOB_GAUGES: dict[str, tuple[str, Callable[[Status], float | None]]] = {
@@ -14,6 +16,26 @@ _JOB_GAUGES: dict[str, tuple[str, Callable[[Status], float | None]]] = {
     "job_exchanges": ("Exchanges so far, as a mean per worker.", lambda job: job.exchanges),
     "job_exchanged_bytes": ("Bytes exchanged so far.", lambda job: job.bytes_exchanged),
     "job_stragglers": ("Nodes that lag behind the others.", lambda job: len(job.stragglers)),
+    "job_step_done": ("The finished part of the step under way.", lambda job: job.phase_done),
+}
+_MACHINE_GAUGES: dict[str, tuple[str, Callable[[Machine], float | None]]] = {
+    "machine_memory_bytes": ("The memory that its nodes may use.", lambda own: own.memory_bytes),
+    "machine_memory_used_bytes": ("The memory that its nodes use.", lambda own: own.memory_used_bytes),
+    "machine_disk_bytes": ("The size of its fullest disk.", lambda own: own.disk_bytes),
+    "machine_disk_free_bytes": ("The room on that disk.", lambda own: own.disk_free_bytes),
+    "machine_slow": ("1 while it is known to be slow.", lambda own: own.slow is not None),
+    "machine_speed_ratio": ("Of a slow machine: its share of the others' speed.", lambda own: own.slow),
+}
+_DATASET_GAUGES: dict[str, tuple[str, Callable[[DatasetState], float]]] = {
+    "dataset_version": ("Rises with each change.", lambda own: own.version),
+    "dataset_rows": ("The rows of that version.", lambda own: own.rows),
+    "dataset_bytes": ("The size of one copy.", lambda own: own.copies.bytes),
+    "dataset_copies": ("Every file is on this many running nodes.", lambda own: own.copies.fewest),
+    "dataset_unreachable_files": ("Files that no running node has.", lambda own: own.copies.out_of_reach),
+    "dataset_erasure_pending": (
+        "1 while a disk may hold erased labels.",
+        lambda own: own.erasure is not None,
+    ),
 }
 _ESCAPES = str.maketrans({"\\": r"\\", '"': r"\"", "\n": r"\n"})
 
@@ -33,6 +55,19 @@ def exposition(jobs: Sequence[Status], nodes: Sequence[Node], reachable: bool) -
     # Prometheus keeps the label `job` for itself.
     for name, (meaning, read) in _JOB_GAUGES.items():
         lines += _gauge(name, meaning, [({"job_id": job.job}, read(job)) for job in jobs if not job.ended])
+    return "\n".join(lines) + "\n"
+
+
+def of_resources(
+    machines: Sequence[Machine], datasets: Sequence[DatasetState], seconds_left: Mapping[str, float | None]
+) -> str:
+    left = [({"job_id": job}, seconds) for job, seconds in seconds_left.items()]
+    lines = _gauge("job_step_left_seconds", "The time left in the step under way, at its pace so far.", left)
+    for name, (meaning, of_machine) in _MACHINE_GAUGES.items():
+        samples = [({"machine": own.name, "zone": own.zone or ""}, of_machine(own)) for own in machines]
+        lines += _gauge(name, meaning, samples)
+    for name, (meaning, of_dataset) in _DATASET_GAUGES.items():
+        lines += _gauge(name, meaning, [({"dataset": own.name}, of_dataset(own)) for own in datasets])
     return "\n".join(lines) + "\n"
 
 
