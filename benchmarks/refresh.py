@@ -59,6 +59,8 @@ class Weekly:
         )
         if total != taps or not run["converged"] or run["failures"]:
             raise SystemExit(f"total {total} of {taps}: {run}")
+        with Cluster(self.cluster[1]) as cluster:
+            cluster.job(cluster.jobs()[-1].job).delete()
         return {key: run[key] for key in ("seconds", "fit", "nnz", "exchanges", "phases")}
 
     def show(self) -> dict:

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.model.paging.pool import Pool
 from elastic_cp.protocol.changes import adding, writing
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes.notes import Added
@@ -133,6 +134,9 @@ class HeldDataset:
     @property
     def inventory(self):
         return Inventory({name: [ME] for name in self.files})
+
+    def pool_for_loading(self, *_):
+        return Pool()
 
     async def read(self, name, offset, size):
         return self.files[name][offset : offset + size].tobytes()

@@ -20,7 +20,7 @@ from elastic_cp.tensor.stored.reading import Portion, steps
 from elastic_cp.tensor.stored.rows import bounds
 from elastic_cp.tensor.stored.window import Question, Window, fields_for
 
-BUCKET_ROWS = 1 << 18
+BUCKET_ROWS = 1 << 20
 
 
 class OpenWindow(Request[None], frozen=True):

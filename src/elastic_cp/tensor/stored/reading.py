@@ -95,7 +95,7 @@ def common_codes(lists: Sequence[Labels]) -> tuple[Labels, list[Array]]:
     return labels, np.split(codes, np.cumsum([len(own) for own in lists[:-1]], dtype=np.int64))
 
 
-def steps(low: int, high: int, rows: float, rows_a_step: int) -> list[tuple[int, int]]:
-    """Cuts a range of hashes into equal ones."""
-    count = max(1, min(round(rows / rows_a_step), high - low))
+def steps(low: int, high: int, rows: float, most_rows: int) -> list[tuple[int, int]]:
+    """Cuts a range of hashes into equal ones. Their number is a power of two, so few tiles are cut."""
+    count = min(1 << int(rows / most_rows).bit_length(), high - low)
     return [(low + (high - low) * at // count, low + (high - low) * (at + 1) // count) for at in range(count)]

@@ -1,6 +1,7 @@
 /* The loops behind tensor/stored/. A packed column holds each number less the least, in as few bits as the greatest
  * needs, the first in the lowest bits. That is at most 56, or else 64. PADDING bytes follow it. */
 #include "rows.h"
+#include "wide.h"
 
 #define LEFT_OUT UINT32_MAX
 
@@ -16,10 +17,36 @@ INLINE uint64_t number_at(Packed column, int64_t row) {
     return (load(column.data + bit / 8, 8) >> bit % 8 & low_bits(column.bits)) + column.least;
 }
 
+enum { LANES = 16, NARROW_BITS = 30 };
+
+/* A strip of a narrow column of `rows`, without its least. Sixteen numbers take a whole number of bytes. */
+INLINE void unpack_strip(Packed column, int64_t start, int64_t rows, uint32_t *restrict numbers) {
+    int count = smaller(STRIP, rows - start), i = 0;
+#ifndef __clang__
+    typedef uint32_t __attribute__((vector_size(4 * LANES), aligned(1), may_alias)) Lanes;
+    uint64_t bit = (column.first + start) * column.bits;
+    Lanes at = (Lanes){0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15} * (uint32_t)column.bits + (uint32_t)(bit % 8);
+    for (; i < count && (rows - start - i) * column.bits >= 32 * LANES; i += LANES) {
+        Lanes words = *(const Lanes *)(column.data + bit / 8 + i / 8 * column.bits);
+        Lanes low = __builtin_shuffle(words, at / 32), high = __builtin_shuffle(words, at / 32 + 1);
+        *(Lanes *)(numbers + i) = (low >> at % 32 | high << 1 << (31 - at % 32)) & (uint32_t)low_bits(column.bits);
+    }
+#endif
+    for (; i < count; i++) numbers[i] = column.bits ? number_at(column, start + i) - column.least : 0;
+}
+
 /* Of the given rows, or else of the first `count`. */
 VECTORISED Status stored_unpack(const Packed *packed, const int64_t *rows, int64_t count, uint64_t *restrict numbers) {
     Packed column = *packed;
-    for (int64_t i = 0; i < count; i++) numbers[i] = number_at(column, rows ? rows[i] : i);
+    if (rows || column.bits > NARROW_BITS) {
+        for (int64_t i = 0; i < count; i++) numbers[i] = number_at(column, rows ? rows[i] : i);
+        return OK;
+    }
+    for (int64_t start = 0; start < count; start += STRIP) {
+        uint32_t strip[STRIP];
+        unpack_strip(column, start, count, strip);
+        for (int i = 0, own = smaller(STRIP, count - start); i < own; i++) numbers[start + i] = strip[i] + column.least;
+    }
     return OK;
 }
 
@@ -116,19 +143,6 @@ typedef struct {
     int64_t leaves_out;
 } Source;
 
-/* The usual case, in one loop: short codes that leave no row out. Returns how many rows it has taken. */
-INLINE int put_codes(const Source *source, int64_t start, int count, int shift, uint64_t *restrict words) {
-    Packed column = source->column;
-    const uint32_t *codes = source->codes + column.least;
-    uint64_t bit = (column.first + start) * column.bits, mask = low_bits(column.bits);
-    int at = 0;
-    for (; at + 4 <= count; at += 4, bit += 4 * column.bits) {
-        uint64_t four = load(column.data + bit / 8, 8) >> bit % 8;
-        for (int i = 0; i < 4; i++, four >>= column.bits) words[at + i] |= (uint64_t)codes[four & mask] << shift;
-    }
-    return at;
-}
-
 /* Makes a tile's records of those rows that `is_kept` marks and no source leaves out, and marks only them. */
 VECTORISED Status stored_records(const Source *sources, int64_t source_count, int64_t rows, const Ranges *ranges,
                                  uint8_t *restrict is_kept, uint8_t *records, int64_t *kept_rows) {
@@ -138,20 +152,23 @@ VECTORISED Status stored_records(const Source *sources, int64_t source_count, in
         int count = smaller(STRIP, rows - start), kept = 0;
         clear_words(&packing, count, words);
         for (const Source *source = sources; source < sources + source_count; source++) {
-            uint64_t numbers[STRIP];
             Packed column = source->column;
-            const uint32_t *codes = source->codes;
-            if (codes && !source->leaves_out && column.bits <= 14) {
-                Place place = packing.places[source->field];
-                if (put_codes(source, start, count, place.shift, words[place.word]) == count) continue;
+            Place place = source->field < 0 ? (Place){0} : packing.places[source->field];
+            if (column.bits > NARROW_BITS) {
+                for (int i = 0; i < count; i++) put_field(place, words, i, number_at(column, start + i));
+                continue;
             }
-            if (codes) {
-                for (int i = 0; i < count; i++) numbers[i] = codes[number_at(column, start + i)];
-                for (int i = 0; i < count; i++) is_kept[i] &= numbers[i] != LEFT_OUT;
-            } else {
-                for (int i = 0; i < count; i++) numbers[i] = number_at(column, start + i);
+            if (!(place.mask || source->leaves_out)) continue;
+            uint32_t numbers[STRIP], codes[STRIP];
+            unpack_strip(column, start, rows, numbers);
+            if (!source->codes) {
+                for (int i = 0; i < count; i++) put_field(place, words, i, numbers[i] + column.least);
+                continue;
             }
-            if (source->field >= 0) put_fields(packing.places[source->field], words, count, numbers);
+            look_up(source->codes + column.least, numbers, count, codes);
+            for (int i = 0; i < count; i++) put_field(place, words, i, codes[i]);
+            if (source->leaves_out)
+                for (int i = 0; i < count; i++) is_kept[i] &= codes[i] != LEFT_OUT;
         }
         for (int i = 0; i < count; i++) kept += is_kept[i];
         for (int w = 0; kept < count && w < packing.words; w++)
