@@ -1,10 +1,13 @@
 """A fit of a dataset has the tensor of the same files, however they were added."""
 
 import random
+from pathlib import Path
 
 import pytest
 
 from elastic_cp import InputError, fit, verify
+from elastic_cp.protocol.changes.notes import Notes
+from elastic_cp.protocol.core import packing
 from tests.tensor.feeds import write_feed
 from tests.tensor.reading_support import save
 from tests.tensor.test_counted_once import NAMES, TIMED, taps
@@ -62,3 +65,24 @@ def test_an_add_whose_ids_have_lost_their_zeros_here_and_there_leaves_the_datase
     with pytest.raises(InputError, match="'1500' and '001500'"):
         dataset.add(tmp_path)
     assert (dataset.show().rows, dataset.show().version) == (2000, 1)
+
+
+def test_no_stored_file_spells_out_an_erased_rider(cluster, tmp_path):
+    dataset, ids = cluster.dataset("private"), [f"00{number}" for number in range(551234701419, 551234701439)]
+    dataset.add(save(tmp_path / "a.parquet", {"card": ids, "station": ["S"] * 20}), modes=["card", "station"])
+
+    def notes():
+        (path, *_) = Path(cluster.path).glob(f"nodes/*/files/{dataset._record().notes.name}")
+        return repr(packing.unpack(packing.as_array(path.read_bytes()), Notes))
+
+    assert ids[0] in notes()
+    assert dataset.erase({"card": ids[:1]}).erased == 1
+    assert ids[0] not in notes()
+
+
+def test_a_later_column_of_counts_is_not_passed_over(cluster, tmp_path):
+    dataset, rows = cluster.dataset("uncounted"), {"card": ["a", "b"], "station": ["S", "T"]}
+    dataset.add(save(tmp_path / "a.parquet", rows), modes=list(rows))
+    dataset.erase({"card": ["a"]})
+    with pytest.raises(InputError, match=r"has no values.*b\.parquet has the column 'count'"):
+        dataset.add(save(tmp_path / "b.parquet", rows | {"count": [7, 9]}))

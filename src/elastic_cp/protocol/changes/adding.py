@@ -10,20 +10,24 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import notes as notes_of
 from elastic_cp.protocol.changes.notes import Added, Notes
+from elastic_cp.protocol.changes.spellings import stored_lists
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.view import Superseded, View, some
 from elastic_cp.protocol.listing import inputs as listing
-from elastic_cp.protocol.load import shuffling
+from elastic_cp.protocol.load import gridding, judging, shuffling
 from elastic_cp.protocol.windows.versions import existing
+from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.input.reading import merge_schemas
+from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.repeats.verdict import DEVIATIONS, SUSPECT_SHARE
 from elastic_cp.tensor.scatter.row_format import Settling
 from elastic_cp.tensor.stored import schemas
 from elastic_cp.tensor.stored.columns import stored_form
 from elastic_cp.tensor.stored.rewriting import Counts
-from elastic_cp.tensor.survey import Survey, estimate_sizes
+from elastic_cp.tensor.survey import VOCABULARY_BYTES, VOCABULARY_LABELS, Survey, estimate_sizes
 
+RECENT_FILES = 1000
 SHORT_LABELS = 20_000
 """Where no column has more, any of them will do as the long one."""
 
@@ -49,18 +53,35 @@ async def fixed_files(view: View, dataset: DatasetRecord, notes: Notes) -> tuple
     await view.writer.write(lambda record: replace(record, changed=begun))
     if not (found or read):
         raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
-    if not found:
+    if read and not any(own.modes for _, own in found):
         return None, notes
     schema = merge_schemas([*notes.described, *found], view.spec.options)
     schema = replace(schema, is_one_table=all(own.is_one_table for _, own in found))
-    described = [*notes.described, *(own for own in found if own[1].modes)]
-    notes = replace(notes, described=(described[0], described[-1]))
+    if read and (schema.value or "").lower() != (read.schema.value or "").lower():
+        has = f"its values in {read.schema.value!r}" if read.schema.value else "no values, and counts rows"
+        theirs = f"the column {schema.value!r}" if schema.value else "no such column"
+        raise InputError(f"dataset {dataset.name} has {has}, but {found[0][0].path} has {theirs}")
+    notes = replace(notes, described=(*notes.described, *(own for own in found if own[1].modes))[-1:])
     return await listing.fix(
         view, new, schemas.for_adding(schema, read.schema) if read else schema, read
     ), notes
 
 
-def choose_long_mode(inputs: Inputs, survey: Survey) -> int:
+async def place(view: View, dataset: DatasetRecord, inputs: Inputs) -> tuple[Grid, dict[int, Labels]]:
+    """The ranges that the rows go to, and the vocabularies with which they travel."""
+    survey = None if dataset.exists else await gridding.survey(view, inputs)
+    if not (survey or dataset.exists):
+        raise judging.no_entries(view, inputs)
+    long_mode = _choose_long_mode(inputs, survey) if survey else dataset.long_mode
+    rows = dataset.rows + shuffling.rows_of(inputs)
+    grid = gridding.place_ranges(view, inputs.schema, long_mode, dataset.tile_files, rows)
+    gridding.check_least_room(view, inputs, grid)
+    if survey:
+        return grid, gridding.vocabularies(view, grid, survey)
+    return grid, {} if shuffling.drafted(view)[grid] else await _stored_vocabularies(view, dataset)
+
+
+def _choose_long_mode(inputs: Inputs, survey: Survey) -> int:
     schema, sizes = inputs.schema, estimate_sizes(survey, shuffling.rows_of(inputs))
     labelled = sorted(
         (at for at, mode in enumerate(schema.modes) if not mode.time_part), key=lambda at: -sizes[at]
@@ -73,6 +94,20 @@ def choose_long_mode(inputs: Inputs, survey: Survey) -> int:
     longest = schema.modes[labelled[0]].source
     key = ",".join([longest, *(column.source for column in schema.key)])
     raise InputError(f"a dataset's key must include its long column, {longest!r}; say --key {key}")
+
+
+async def _stored_vocabularies(view: View, dataset: DatasetRecord) -> dict[int, Labels]:
+    """The short lists of the largest recent file, in place of a survey."""
+    at_hand = [own for own in dataset.tile_files if all(view.inventory.of(file.name) for file in own.named())]
+    if not (at_hand and dataset.schema):
+        return {}
+    largest = max(at_hand[-RECENT_FILES:], key=lambda own: own.rows)
+    _, lists = await stored_lists(view, dataset.schema, dataset.long_mode, largest)
+    return {
+        mode: own
+        for mode, own in lists.items()
+        if own.text is not None and len(own) <= VOCABULARY_LABELS and len(own.text) <= VOCABULARY_BYTES
+    }
 
 
 def file_of_piece(inputs: Inputs | None, notes: Notes) -> Array:

@@ -158,24 +158,11 @@ class Changing:
 
     async def _gather(self, inputs: Inputs) -> tuple[Grid, list[Added]]:
         """Brings the new rows to the nodes of their ranges."""
-        view, dataset, rows = self._view, self._dataset, shuffling.rows_of(inputs)
+        view = self._view
         view.writer.enter("survey")
         await check_readers(view, inputs.sources)
-        vocabularies = {}
-        if (grid := gridding.resume(view, inputs)) is None:
-            survey = await gridding.survey(view, inputs)
-            if not (survey or dataset.exists):
-                raise judging.no_entries(view, inputs)
-            long_mode = (
-                adding.choose_long_mode(inputs, survey)
-                if survey and not dataset.exists
-                else dataset.long_mode
-            )
-            grid = gridding.place_ranges(
-                view, inputs.schema, long_mode, dataset.tile_files, dataset.rows + rows
-            )
-            gridding.check_least_room(view, inputs, grid)
-            vocabularies = gridding.vocabularies(view, grid, survey) if survey else {}
+        resumed = gridding.resume(view, inputs)
+        grid, vocabularies = (resumed, {}) if resumed else await adding.place(view, self._dataset, inputs)
         view.writer.enter("shuffle")
         earlier, sources = judging.earlier_receipts(view, grid), shuffling.in_order(inputs)
         _, digests = await both(
@@ -204,7 +191,8 @@ def _with_erasures(notes: Notes, dataset: DatasetRecord, columns: Schema, change
                 f"dataset {dataset.name} has no column of labels called {name!r}; it has {names}"
             )
         erased[column.name] = erasures.joined(erased.get(column.name, b""), listed)
-    return replace(notes, erased=erased)
+    is_emptied = change.before and max(dataset.rows_by_day, default=0) < day_of(change.before)
+    return replace(notes, erased=erased, described=() if change.erases or is_emptied else notes.described)
 
 
 def _with_clocks(columns: Schema, earlier: Schema | None, replies: Sequence[m.Rewritten]) -> Schema:

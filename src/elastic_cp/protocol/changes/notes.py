@@ -37,7 +37,7 @@ class Notes(msgspec.Struct, frozen=True):
     added: tuple[Added, ...] = ()
     """A stored row names its file by its place here."""
     described: tuple[tuple[InputFile, Schema], ...] = ()
-    """What the first and the latest file said, with which new ones must agree."""
+    """What the latest file said, with which new ones must agree. It has some of that file's labels."""
     erased: dict[str, bytes] = {}
     """Digests, by column."""
 

@@ -3,7 +3,7 @@
 from collections.abc import AsyncIterator
 from functools import partial
 
-from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load.admission import refuse_pairs_among
 from elastic_cp.protocol.storage.store import Store
@@ -12,6 +12,7 @@ from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored.columns import columns_of, stored_form
+from elastic_cp.tensor.stored.reading import OpenFile
 from elastic_cp.tensor.stored.rows import HASHES
 
 MOST_STORED_ROWS = 500_000_000
@@ -26,12 +27,7 @@ async def refuse_new_spellings(view: View, old: DatasetRecord, new: DatasetRecor
 async def _latest_labels(
     view: View, dataset: DatasetRecord, schema: Schema
 ) -> AsyncIterator[tuple[int, Labels]]:
-    host, peers, names = view.cluster.host, view.cluster.peers, [mode.name for mode in schema.modes]
-    parts, columns = (
-        Parts(host, peers, Store(host, peers)),
-        columns_of(stored_form(schema, dataset.long_mode)),
-    )
-    listed, rows = [at for at, column in enumerate(columns) if column.role == "label"], 0
+    rows = 0
     await ranges.find(view, dataset.current_files())
     for tiles in sorted(dataset.tile_files, key=lambda own: -own.last_day):
         if (
@@ -39,8 +35,25 @@ async def _latest_labels(
             and (rows := rows + tiles.rows) > MOST_STORED_ROWS
         ):
             continue
-        file = await parts.open(located := ranges.locate_tiles(view, tiles), listed)
-        for at in listed:
-            yield names.index(columns[at].name), file.lists[at]
-        for cut in (await parts.portion(located, file, (), 0, HASHES)).cuts(0, HASHES):
+        file, lists = await stored_lists(view, schema, dataset.long_mode, tiles)
+        for own in lists.items():
+            yield own
+        for cut in (await _parts(view).portion(ranges.locate_tiles(view, tiles), file, (), 0, HASHES)).cuts(
+            0, HASHES
+        ):
             yield dataset.long_mode, cut.labels
+
+
+async def stored_lists(
+    view: View, schema: Schema, long_mode: int, tiles: TileFile
+) -> tuple[OpenFile, dict[int, Labels]]:
+    """A file's labels by mode, but for the long one's."""
+    columns, names = columns_of(stored_form(schema, long_mode)), [mode.name for mode in schema.modes]
+    listed = [at for at, column in enumerate(columns) if column.role == "label"]
+    file = await _parts(view).open(ranges.locate_tiles(view, tiles), listed)
+    return file, {names.index(columns[at].name): file.lists[at] for at in listed}
+
+
+def _parts(view: View) -> Parts:
+    host, peers = view.cluster.host, view.cluster.peers
+    return Parts(host, peers, Store(host, peers))

@@ -33,8 +33,8 @@ from elastic_cp.tensor.stored.writing import FileWriter, Written
 from elastic_cp.tensor.tiles.tile import Tile
 
 QUARTERS_A_DAY = 96
-FILE_BYTES = 128 << 20
-"""A file that has grown to this is ended."""
+FILE_BYTES = 24 << 20
+"""A file that has grown to this is ended, and saved while the next is made."""
 STEP_ROWS = 1 << 17
 """Stored rows that are unpacked at a time."""
 
