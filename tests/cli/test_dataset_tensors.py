@@ -1,7 +1,6 @@
 """A fit of a dataset has the tensor of the same files, however they were added."""
 
 import random
-from pathlib import Path
 
 import pytest
 
@@ -72,7 +71,7 @@ def test_no_stored_file_spells_out_an_erased_rider(cluster, tmp_path):
     dataset.add(save(tmp_path / "a.parquet", {"card": ids, "station": ["S"] * 20}), modes=["card", "station"])
 
     def notes():
-        (path, *_) = Path(cluster.path).glob(f"nodes/*/files/{dataset._record().notes.name}")
+        (path, *_) = tmp_path.parent.glob(f"cluster*/nodes/*/files/{dataset._record().notes.name}")
         return repr(packing.unpack(packing.as_array(path.read_bytes()), Notes))
 
     assert ids[0] in notes()
