@@ -109,6 +109,13 @@ def test_a_dataset_from_its_first_table_to_its_deletion(cluster, tmp_path, monke
         life.add(rows, since="2025-03-05")
 
 
+def test_a_time_from_two_columns_is_kept_whole(cluster):
+    rows = {"card": ["a", "b"], "day": ["2025-03-03"] * 2, "clock": ["08:20", "25:10"]}
+    (stored := cluster.dataset("joined")).add(rows, modes=["card", "day+clock"])
+    found = inspect(stored, cluster=cluster, modes=["card", "day+clock:15min"], day_starts="04:00")
+    assert (set(found.modes[1].busiest), found.rows_by_day) == ({"33", "4"}, {"2025-03-03": 2})
+
+
 def shell(script, **how):
     program = f'set -e\nelastic-cp() {{ {shlex.join(COMMAND)} "$@"; }}\n'
     return subprocess.run(

@@ -12,7 +12,7 @@ WHERE = ["tapped_at:weekday=mon..fri", "station!=Exchange", "card!=C000300"]
 
 def wanted(table):
     rows = table.to_pandas()
-    is_workday = (rows.tapped_at - pd.Timedelta("08:00:00")).dt.weekday < 5
+    is_workday = (rows.tapped_at - pd.Timedelta("08:00:00")).dt.day_of_week < 5
     return int((is_workday & (rows.station != "Exchange") & (rows.card != "C000300")).sum())
 
 

@@ -83,6 +83,15 @@ def test_a_column_of_any_type_and_its_empty_cells(tmp_path, cells, label):
         assert inspect(path, **options).rows == len(kept)
 
 
+def test_a_price_matches_as_a_number_and_as_text(tmp_path):
+    write(tmp_path / "a.parquet", {"a": ["p", "q"], "b": [5, 5], "price": [2.5, 25.0]})
+    write(tmp_path / "b.csv", "a,b,price\nr,5,2.50\ns,5,2.05\n")
+    options = {"modes": ["a", "b"], "count_rows": True}
+    assert [inspect(tmp_path, where=f"price={text}", **options).rows for text in ("2.5", "2.500")] == [2, 2]
+    assert inspect(tmp_path, where="price=2.50", exact_labels=True, **options).rows == 1
+    assert inspect(tmp_path, where=f"a!=@{write(tmp_path / '.none', '')}", **options).rows == 4
+
+
 def test_the_value_is_not_respelled_by_being_filtered(tmp_path):
     path = write(tmp_path / "a.csv", "a;b;count\nx;y;1.000\nx;z;5\n")
     assert read(path, where="count!=5", thousands=".").rows == [("x", "y", 1000)]
@@ -131,6 +140,8 @@ def test_the_service_day_moves_no_column_of_dates(tmp_path, issued):
     path = write(tmp_path / "a.parquet", {"issued": [issued], "t": [datetime(2025, 3, 4, 1, 30)]})
     options = {"modes": ["t:date", "issued:month"], "day_starts": "04:00", "until": "2025-03-03"}
     assert read(path, **options).rows == [("2025-03-03", "2025-01-01", 1)]
+    with pytest.raises(InputError, match="a whole quarter"):
+        read(path, **options | {"day_starts": "04:10"})
     with pytest.raises(InputError, match="--day-starts needs"):
         read(path, modes=["issued:week", "issued:month"], day_starts="04:00")
 

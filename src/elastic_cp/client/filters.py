@@ -105,7 +105,9 @@ def _time(part: str, text: str) -> Any:
 
 
 def time_of_day(given: object) -> str:
-    """For `--day-starts`."""
-    if not (found := re.fullmatch(r"([01]?[0-9]|2[0-3]):([0-5][0-9])(:00)?", str(given).strip())):
-        raise InputError(f"--day-starts takes a time of day such as 04:00, not {given!r}")
+    """For `--day-starts`. A dataset folds its times by the quarter of an hour."""
+    if not (found := re.fullmatch(r"([01]?[0-9]|2[0-3]):(00|15|30|45)(:00)?", str(given).strip())):
+        raise InputError(
+            f"--day-starts takes a whole quarter of an hour, such as 04:00 or 03:30, not {given!r}"
+        )
     return f"{int(found[1]):02}:{found[2]}"

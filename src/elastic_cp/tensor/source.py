@@ -11,10 +11,12 @@ import pyarrow as pa
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor import left_out
+from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.calendar import TIME_PARTS, date_of
 from elastic_cp.tensor.input.columns import listed_dates
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.input.unknown.declared import Unknown
+from elastic_cp.tensor.spellings import fractions_in
 
 Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
@@ -47,10 +49,15 @@ class Filter(msgspec.Struct, frozen=True, kw_only=True):
     keeps: bool
     """Whether the rows with these labels are kept, or all others."""
     listed: str | None
-    """As `left_out.packed` gives the labels. None once they are stripped from a result."""
+    """As `packed` gives the labels. None once they are stripped from a result."""
     labels: tuple[str, ...] = ()
     """Unless they were a list, which is not recorded."""
     is_inherited: bool = False
+
+    @staticmethod
+    def packed(labels: Sequence[str], is_exact: bool) -> str:
+        fractions = [] if is_exact else fractions_in(text_array(labels))
+        return listed_dates.packed([*labels, *(text.rstrip("0") for text in fractions)])
 
     @property
     def time_part(self) -> str | None:
@@ -129,7 +136,7 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
             if labels
         ]
         where = [
-            {**each, "listed": listed_dates.packed(each["labels"])}
+            {**each, "listed": Filter.packed(each["labels"], bool(values.get("exact_labels")))}
             | ({"labels": ()} if each["is_list"] else {})
             for each in values.get("where") or ()
         ]

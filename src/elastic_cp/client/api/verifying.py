@@ -64,7 +64,13 @@ def verify(
     with as_paths(data) as paths, resources.thread_pool() as pool:
         source = Input(folder, files_of(folder, paths), pool)
         source.settle((), memory_bytes, tell)
-        return recompute(folder, source, len(source.superseded), memory_bytes, tell)
+        found = recompute(folder, source, len(source.superseded), memory_bytes, tell)
+    if summary.dataset and not found.agrees:
+        why = (
+            f"it is of dataset {summary.dataset.name}, whose adds, drops and erasures may have left rows out"
+        )
+        return replace(found, disagreements=[*found.disagreements, why])
+    return found
 
 
 class _Stored(Rows):

@@ -31,7 +31,7 @@ from elastic_cp.protocol.epochs.allocation import Borrow
 from elastic_cp.protocol.listing import manifests
 from elastic_cp.protocol.listing.inputs import refuse_twins
 from elastic_cp.protocol.listing.messages import Describe, HashInput
-from elastic_cp.protocol.listing.reads import machine_at_fault
+from elastic_cp.protocol.listing.reads import fault_text, machine_at_fault
 from elastic_cp.protocol.load.messages import ReadOrder
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
@@ -266,8 +266,12 @@ class Summer:
         cancelled = await every(self._reader.check_upload(replace(own, upload=None)) for own in stored)
         try:
             return await self._reader.watched("the input", read)
-        except Refused:
-            await every(map(self._reader.check_upload, stored))
-            raise
+        except Refused as error:
+            if not stored or error.code != "missing":
+                raise
+            for source in stored:
+                with contextlib.suppress(Refused):
+                    await self._reader.check_upload(source)
+            raise Refused("unseen", fault_text(InputError(error), self._host.me.machine)) from None
         finally:
             del cancelled

@@ -49,7 +49,7 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     if not table.rows:
         line = tuple(table.stored.untyped) if options.reader_edition >= 5 else ()
         return Schema(modes=(), value=None, only_line=line) if line else None
-    asked = [_split_mode(table, text) for text in options.modes or ()]
+    asked = [_split_mode(table, _with_part(table, text, options)) for text in options.modes or ()]
     named = [table.find(name) for each in asked for name in (each.column, each.clock_column) if name]
     value, key = _value_column(table, options, named), _key_columns(table, options)
     if not asked:  # A key of one column is unique by row, and so is no mode.
@@ -238,6 +238,12 @@ def _with_spellings(evidence: Evidence, cells: pa.Array, options: InputOptions, 
     fractions = fractions_in(cells)[:_MOST_FRACTIONS] if is_text(cells.type) else []
     digits = None if options.strip_zeros else samples.digits_of(cells, are_all=are_all)
     return replace(evidence, digits=digits, fractions=tuple(fractions))
+
+
+def _with_part(table: Table, text: str, options: InputOptions) -> str:
+    """A dataset keeps `date+time` whole, so no part of it need be named."""
+    is_joined = "+" in text and ":" not in text and text.strip().lower() not in map(str.lower, table.types)
+    return f"{text}:date" if is_joined and options.keeps_times else text
 
 
 def _split_mode(table: Table, text: str, option: str = "--modes") -> _Asked:

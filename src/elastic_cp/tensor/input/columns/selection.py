@@ -11,12 +11,12 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor import left_out
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text, text_array
 from elastic_cp.tensor.calendar import MORNING, day_of
 from elastic_cp.tensor.input.columns import cells, listed_dates
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, time_labels
 from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema, Seen
-from elastic_cp.tensor.spellings import TWO_SPELLINGS
+from elastic_cp.tensor.spellings import TWO_SPELLINGS, fractions_in
 
 
 class Selected(NamedTuple):
@@ -95,7 +95,9 @@ def _named(own: Filter, mode: Mode, found: frozenset[object], options: InputOpti
 
     def is_respelled(label: str) -> bool:
         with suppress(cells.BadCell):  # It only resembles one that another of the labels stands for.
-            return bool(listed("", mode, listed_dates.packed([label]), asked, options).any())
+            return bool(
+                listed("--where", mode, Filter.packed([label], options.exact_labels), asked, options).any()
+            )
         return False
 
     return [label for label in own.labels if label in texts or (texts and is_respelled(label))]
@@ -104,6 +106,9 @@ def _named(own: Filter, mode: Mode, found: frozenset[object], options: InputOpti
 def listed(option: str, mode: Mode, hashes: str, labels: pa.Array, options: InputOptions) -> np.ndarray:
     """As between two files, `007` and `7` are one id or two only once the user has said which."""
     found = left_out.among(labels, hashes, but_for_zeros=options.strip_zeros)
+    if option == "--where" and not options.exact_labels and is_text(labels.type):
+        fractions = fractions_in(labels)
+        found |= _among_as_numbers(labels, fractions, hashes) if fractions else False
     if mode.label_type == "bool" and options.reader_edition >= 6:
         truths = left_out.among_but_for_case(text_array(["false", "true"]), hashes)
         found |= truths.take(as_numpy(labels.cast(pa.int64())))
@@ -122,3 +127,9 @@ def listed(option: str, mode: Mode, hashes: str, labels: pa.Array, options: Inpu
         cause = f"and one in the list of {option} differ only in case, and {TWO_SPELLINGS}"
         cells.refuse(labels, left_out.among_but_for_case(labels, hashes) & ~found, cause)
     return found
+
+
+def _among_as_numbers(labels: pa.Array, fractions: list[str], hashes: str) -> np.ndarray:
+    """One file may have a price as the number 2.5, and another as the text 2.50."""
+    is_listed = left_out.among(text_array([text.rstrip("0") for text in fractions]), hashes)
+    return as_numpy(pc.is_in(labels, text_array(fractions).filter(as_arrow(is_listed))))
