@@ -173,6 +173,7 @@ def anomalies(
     since: later_input.Since = None,
     until: later_input.Until = None,
     closed: later_input.Closed = None,
+    unknown: later_input.Unknown = None,
     multiline: later_input.Multiline = False,
     value_is: Annotated[
         Literal["count", "amount"] | None, Option(help="What the value is, unless the result records that.")
@@ -198,6 +199,7 @@ def anomalies(
             since=since,
             until=until,
             closed=closed.split(",") if closed else None,
+            unknown=unknown,
             multiline=multiline,
             value_is=value_is,
             earlier=earlier or None,

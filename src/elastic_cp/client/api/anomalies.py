@@ -37,6 +37,7 @@ def anomalies(
     since: date | str | None = None,
     until: date | str | None = None,
     closed: Sequence[date | str] | None = None,
+    unknown: Any = None,
     value_is: Literal["count", "amount"] | None = None,
     multiline: bool = False,
     earlier: Any = None,
@@ -57,7 +58,7 @@ def anomalies(
     asked = question(result, several(by))
     for each in results:
         asked.check(each)
-    stated = Options(since=since, until=until, closed=closed, value_is=value_is)
+    stated = Options(since=since, until=until, closed=closed, unknown=unknown, value_is=value_is)
     options = later_reading(result, stated, multiline)
     require_kind_of_value(options)
     with contextlib.ExitStack() as stack:

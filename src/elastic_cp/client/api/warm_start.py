@@ -31,7 +31,7 @@ from elastic_cp.tensor.source import InputOptions
 _SPELLING = (
     *("timezone", "date_order", "time_format", "thousands", "missing", "drop_incomplete"),
     *("exact_labels", "strip_zeros", "allow_overlap", "key", "multiline", "trust_quotes"),
-    *("where", "day_starts"),
+    *("where", "day_starts", "unknown"),
 )
 _COLUMNS = ("modes", "columns", "first_index", "shape")
 _NOTE, _RELISTED = "warm_start", "relisted"
@@ -39,7 +39,8 @@ _NOTE, _RELISTED = "warm_start", "relisted"
 
 def continued(earlier: ResultFolder, options: Options) -> Options:
     """With the earlier loss where none is given."""
-    return Options(loss=earlier.summary.loss_name) | options
+    absent = options.get("absent") or earlier.summary.options.get("absent")
+    return Options(loss=earlier.summary.loss_name) | options | Options(absent=absent)
 
 
 def reading_as(earlier: ResultFolder, given: Mapping[str, Any]) -> InputOptions:
@@ -123,7 +124,9 @@ def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:
     summary = earlier.summary
     if not summary.has_counts or summary.omitted_components or not settings.is_poisson:
         return None
-    gain = (summary.null_loss - summary.loss) / sum(summary.weights)
+    gain = (summary.null_loss - summary.loss) / (
+        (summary.unknown_in and summary.total) or sum(summary.weights)
+    )
     is_known = not summary.may_be_cut and (mode := mode_of_days(earlier)) and has_the_dates(earlier, mode)
     return Earlier(tuple(summary.weights), gain, tuple(summary.weekdays) if is_known else ())
 
@@ -133,7 +136,9 @@ def notes_on(earlier: ResultFolder) -> dict[str, str]:
     period = dates[:1] + dates[-1:]
     has_counts = summary.has_counts and not summary.omitted_components
     origin = Origin(earlier.location, *summary.identity, summary.weights, period, has_counts)
-    origin = replace(origin, total=summary.total, weekdays=summary.weekdays, may_be_cut=summary.may_be_cut)
+    origin = replace(
+        origin, total=summary.full_total, weekdays=summary.weekdays, may_be_cut=summary.may_be_cut
+    )
     origin = replace(origin, weekday_hours=summary.weekday_hours, weekday_bounds=summary.weekday_bounds)
     origin = replace(origin, spread=spreads_to_keep(earlier))
     if dates and not summary.without_dates_of(hidden_modes(earlier)).dates:
