@@ -27,9 +27,10 @@ ROWS_A_NODE = 300_000
 """With fewer, another node costs more in start-up and exchanges than it saves."""
 LAUNCHER_BYTES = 150_000_000
 """The command that starts the nodes, and their parent."""
-BYTES_A_NODE = 350_000_000
+BYTES_A_NODE = 450_000_000
 """With less, a node's buffers leave no room for a large job. So by default fewer nodes are started."""
 LEAST_BYTES = 300_000_000
+_ADDRESSES_AT_REST = 1_000_000_000
 _OWN_CGROUPS = Path("/proc/self/cgroup")
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _MEMORY_LIMITS = (("", "memory.max"), ("", "memory.high"), ("memory", "memory.limit_in_bytes"))
@@ -72,14 +73,21 @@ def parse_memory(memory: int | str | None) -> int | None:
     return count
 
 
-def usual_nodes(memory: int | None = None) -> int:
+def usual_nodes(memory: int | None = None, bytes_a_node: int = BYTES_A_NODE) -> int:
     """One a core, as far as the memory goes."""
-    return max(1, min(cores(), (_memory_together(memory) - LAUNCHER_BYTES) // BYTES_A_NODE))
+    return max(1, min(cores(), (_memory_together(memory) - LAUNCHER_BYTES) // bytes_a_node))
 
 
 def node_bytes(nodes: int, memory: int | None = None) -> int:
     """What each of a host's nodes may use, if all its processes may use `memory`."""
-    return min(max(1, (_memory_together(memory) - LAUNCHER_BYTES) // nodes), memory_bytes())
+    # These count addresses, of which libraries, stacks and untouched room take as many as the data.
+    alone = [max(limit // 4, (limit - _ADDRESSES_AT_REST) // 2) for limit in _ulimits(resource.RLIMIT_AS)]
+    alone += [limit // 2 for limit in _ulimits(resource.RLIMIT_DATA)]
+    return min([max(1, (_memory_together(memory) - LAUNCHER_BYTES) // nodes), *alone])
+
+
+def limits_addresses() -> bool:
+    return bool(_ulimits(resource.RLIMIT_AS, resource.RLIMIT_DATA))
 
 
 def memory_bytes(processes: int = 1) -> int:

@@ -8,6 +8,7 @@ from typer import Argument, Option
 import elastic_cp
 from elastic_cp.cli import later_input
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.clusters import Memory
 from elastic_cp.cli.output import answer, answer_json, say
 from elastic_cp.cli.watching import watching
 from elastic_cp.errors import STALL_TIMEOUT_S
@@ -26,6 +27,7 @@ def assign(
     closed: later_input.Closed = None,
     multiline: later_input.Multiline = False,
     nodes: Annotated[int | None, Option(help="Of the local cluster that fits INPUT.")] = None,
+    memory: Memory = None,
     cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
     upload: p.Upload = None,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
@@ -50,6 +52,7 @@ def assign(
             multiline=multiline,
             cluster=cluster,
             nodes=nodes,
+            memory=memory,
             upload=upload,
             stall_timeout=stall_timeout,
             on_status=on_status,

@@ -25,8 +25,10 @@ LANE_BYTES = 128 << 20
 SHARE_FOR_LANES = 0.1
 """Or this part of its node's memory."""
 LANE_ROW_BYTES = 15
-READ_ROW_BYTES = 75
-"""Of raw taps, for a node that does not know their labels yet."""
+READ_ROW_BYTES = 125
+"""Of raw taps, with what the allocator keeps of them."""
+LEAST_LOADING_BYTES, LEAST_KEPT_BYTES = 200_000_000, 100_000_000
+"""Of a block that spills: its lanes and tiles, and later its pages and shards, that are on their way."""
 SHARE_FOR_STREAMING = 0.3
 """Of a node's memory: the pages and shards that are on their way, and what the allocator keeps."""
 KEY_BYTES = {"integer": 5, "text": 10}
@@ -89,9 +91,12 @@ class Memory(msgspec.Struct, frozen=True, array_like=True):
 
     def least(self) -> "Memory":
         """With all spilled that can be."""
-        building, fitting = self.building - self.tiles_mb * 10**6, self.fitting - self.rows_mb * 10**6
+        tiles, rows = self.tiles_mb * 10**6, self.rows_mb * 10**6
+        building = max(self.building - tiles, min(self.building, LEAST_LOADING_BYTES))
+        kept = min(self.kept, LEAST_KEPT_BYTES)
+        fitting = self.fitting - rows + min(rows, LEAST_KEPT_BYTES - kept)
         reading = self.reading * LEAST_SPLIT_ROWS * 2 // ROWS_IN_FLIGHT
-        return Memory(reading, building, 0, self.searching, fitting, self.afresh)
+        return Memory(reading, building, kept, self.searching, fitting, self.afresh)
 
 
 def split_rows(budget: float) -> int:
@@ -238,7 +243,3 @@ def fitting_bytes(nodes: Sequence[Sequence[Memory]]) -> int:
 def version_bytes(shape: Sequence[int], rank: int) -> int:
     """For one copy of one version."""
     return 4 * rank * sum(shape)
-
-
-def pages_rows(settings: Settings) -> bool:
-    return _spillable_copies(settings) > 0

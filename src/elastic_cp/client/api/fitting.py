@@ -94,7 +94,11 @@ def fit(
                 absent = options.get("absent") or (warm_start and warm_start.summary.options.get("absent"))
                 data = given_cells(data) if absent == "unknown" else data
                 paths = stack.enter_context(as_paths(data, work))
-            count = sizing.nodes_for(paths, options.get("grid"), memory) if nodes is None else nodes
+            count = (
+                sizing.nodes_for(paths, options.get("grid"), memory, options.get("loss"))
+                if nodes is None
+                else nodes
+            )
             starting = stack.enter_context(local.starting(count, work, memory=memory))
             cluster, data, upload = starting.folder, paths, bool(upload)
 

@@ -12,8 +12,11 @@ _BYTES_A_ROW = {".parquet": 3, ".pq": 3, ".gz": 6}
 _BYTES_A_TEXT_ROW = 20
 
 
-def nodes_for(patterns: Sequence[str], grid: Sequence[int] | None, memory: int | None = None) -> int:
-    cores = resources.usual_nodes(memory)
+def nodes_for(
+    patterns: Sequence[str], grid: Sequence[int] | None, memory: int | None = None, loss: str | None = None
+) -> int:
+    """The other losses' searches and scores take about twice the memory of Poisson's."""
+    cores = resources.usual_nodes(memory, resources.BYTES_A_NODE * (1 if loss in (None, "poisson") else 2))
     if grid:
         return min(cores, math.prod(grid))
     rows = 0

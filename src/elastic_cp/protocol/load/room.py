@@ -143,7 +143,7 @@ def check_room(
     Blocks count once their `entries` are known, since any part of the rows may be repeats.
     """
     if reason := memory_shortage(view, by_block):
-        _refuse(view, reason)
+        _refuse(view, f"{reason}. Labels, shared rows and buffers cannot be spilled; fewer nodes need less")
     _require_room_for_spills(view, by_block, entries is not None)
 
     def version_bytes(rank: int) -> int:

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from elastic_cp import resources
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.paged import Appender, rows_a_page
 from elastic_cp.model.paging.pool import Claim, Pool
@@ -18,7 +19,8 @@ class Entries:
         """Entries that are in pages."""
         self._pages: list[Appender] = []
         # Untouched room costs nothing but addresses, which `ulimit -v` counts.
-        may_fit = rows * (others * kind.itemsize + 1) <= pool.room
+        least, most = (rows * (others * kind.itemsize + width) for width in (1, max(VALUE_TYPES)))
+        may_fit = (most if resources.limits_addresses() else least) <= pool.room
         self._provide(rows if may_fit else 0)
         if not may_fit:
             self._begin_pages()
