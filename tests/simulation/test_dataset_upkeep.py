@@ -141,6 +141,16 @@ async def test_lost_copies_are_replaced_and_the_spares_go_when_their_machine_ret
     assert (state.copies.files, state.copies.fewest, state.moving) == (14, 3, 0)
 
 
+@scenario(machines=4)
+async def test_a_short_absence_costs_only_a_few_copies(world):
+    await add(world, weeks=30)
+    world.wires.delays.append(lambda flight: flight.kind == "Get" and 2.0)
+    (absent := followers(world)[0]).kill()
+    await world.when(request("Copy"), lambda _: absent.start())
+    await asyncio.sleep(60)
+    assert sum(len(world.written[name]) - 3 for name in names_of(world)) <= 3 * 6
+
+
 @pytest.mark.parametrize("zones", ["-" * 12, "abc" * 4])
 def test_new_machines_take_their_share_and_each_holds_one_range_in_all_weeks(zones):
     async def story(world):

@@ -43,7 +43,7 @@ def named_by(inputs: tuple[str, ...]) -> str | None:
     return checked_name(inputs[0].removeprefix(PREFIX))
 
 
-class TileFile(msgspec.Struct, frozen=True, array_like=True):
+class TileFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The tiles of one range of the long column's hashes, with some of one week's rows."""
 
     file: Named
@@ -65,7 +65,7 @@ class TileFile(msgspec.Struct, frozen=True, array_like=True):
         return [self.file, *filter(None, [self.cancelled])]
 
 
-class Retired(msgspec.Struct, frozen=True, array_like=True):
+class Retired(msgspec.Struct, frozen=True, array_like=True, gc=False):
     file: Named
     since: int
     """The first version without it."""

@@ -3,7 +3,7 @@
 import msgspec
 
 
-class Stored(msgspec.Struct, frozen=True, array_like=True):
+class Stored(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A file that never changes, and the ids of the nodes known to have made it durable."""
 
     checksum: int
@@ -29,6 +29,6 @@ class Folder(msgspec.Struct, frozen=True):
         return {self.name(index): file for index, file in enumerate(self.files) if file != UNSAVED}
 
 
-class Named(msgspec.Struct, frozen=True, array_like=True):
+class Named(msgspec.Struct, frozen=True, array_like=True, gc=False):
     name: str
     stored: Stored

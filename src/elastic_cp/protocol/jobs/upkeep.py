@@ -220,7 +220,10 @@ class Upkeep:
                 jobs.discard(record.id)
             self._drains.note_copies(record.id, closed, set(), [])
             return 0.0 if is_running else math.inf
-        topology = Topology(usable)
+        topology, copier = (
+            Topology(usable),
+            inventory.InTurn(down) if isinstance(record, DatasetRecord) else down,
+        )
         sound = {copy for copy in self._sound.pop((record.id, generation), ()) if copy[0] in files}
 
         async def count() -> Inventory:
@@ -236,11 +239,11 @@ class Upkeep:
                 if any(map(found.of, inventory.wanting(part, found, usable, topology))):
                     self.being_copied.add(record.id)
                 has_tried |= await inventory.replace_copies(
-                    down, part, found, usable, members.known(), topology, sound
+                    copier, part, found, usable, members.known(), topology, sound
                 )
                 await asyncio.sleep(0)
             for part in inventory.in_parts(files):
-                has_tried |= await inventory.prove(down, part, found, usable, sound)
+                has_tried |= await inventory.prove(copier, part, found, usable, sound)
                 await asyncio.sleep(0)
             return await count() if has_tried else found, has_tried
 

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import Caller, ask
-from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.core.ports import Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import every
@@ -28,6 +28,7 @@ T = TypeVar("T")
 MOST_TARGETS = 64
 """That one repair tries for a file."""
 FILES_AT_A_TIME = 2000
+ASKED_AT_ONCE = 6
 
 
 @dataclasses.dataclass(frozen=True)
@@ -98,6 +99,18 @@ class Inventory:
     def can_read(self, folder: Folder, index: int = 0) -> bool:
         """What can be made again is not worth waiting for a disk that may never read it."""
         return bool(self.of(name := folder.name(index))) and name not in self.unreadable
+
+
+class InTurn:
+    """A Caller with few calls under way to each node. A node goes on with any copy that it was asked for."""
+
+    def __init__(self, caller: Caller) -> None:
+        self._caller = caller
+        self._turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(ASKED_AT_ONCE))
+
+    async def call(self, address: str, request: Request[T]) -> T:
+        async with self._turns[address]:
+            return await self._caller.call(address, request)
 
 
 async def repair(
