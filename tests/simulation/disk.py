@@ -99,6 +99,8 @@ class Disk:
 
     def __init__(self, platter, process):
         self._platter, self._process = platter, process
+        for file in platter.files.values():  # As a `FolderDisk` does, for what a killed process has left.
+            platter.sync(file)
 
     async def write(self, name, data):
         self._process.check()

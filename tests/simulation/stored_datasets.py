@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.datasets import dataset_state
 from elastic_cp.protocol.core import homes, placement
-from elastic_cp.protocol.core.datasets import Change, TileFile
+from elastic_cp.protocol.core.datasets import Change, Changed, TileFile
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.protocol.core.stored import Named, Stored
@@ -28,7 +28,7 @@ def names_of(world):
 
 
 def held_by(place):
-    return {name for name in place.platter.files if name.startswith("dataset-")}
+    return {name for name in place.platter.files if name.startswith("dataset-") and "/records/" not in name}
 
 
 def on_disks(world):
@@ -74,6 +74,7 @@ async def commit(world, job, files, *, erases=False):
     def change(old):
         assert old.claimed_by.job == job
         new = replace(old, schema=Schema(modes=(), value=None), tile_files=(*old.tile_files, *files))
+        new = replace(new, changes=(*old.changes, Changed(job=job, version=old.version + 1)))
         return old.followed_by(
             replace(new, tile_files=tuple(files), erased_in=old.version + 1) if erases else new
         )

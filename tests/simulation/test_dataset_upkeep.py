@@ -13,9 +13,10 @@ from elastic_cp.protocol.access.forgetting import forget
 from elastic_cp.protocol.access.overview import delete_job, unended_jobs
 from elastic_cp.protocol.core.dataset_states import Pending
 from elastic_cp.protocol.core.datasets import Pin
+from elastic_cp.protocol.core.packing import as_array
 from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.jobs import upkeep
-from elastic_cp.protocol.storage.messages import Copy, DropSpares, Located, MarkSpares
+from elastic_cp.protocol.storage.messages import Copy, DropSpares, Located, MarkSpares, Put
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.checkers.zones import declare
@@ -108,6 +109,23 @@ async def test_an_erasure_is_pending_on_a_disk_that_cannot_be_listed(world):
     await asyncio.sleep(60)
     assert (await state_of(world)).erasure == Pending((), (broken.machine,))
     broken.platter.broken = False
+    await only_named_files_are_left(world, 40)
+
+
+@scenario(machines=4)
+async def test_an_erasure_is_pending_on_a_copy_that_is_on_its_way(world):
+    await add(world)
+    file = record_of(world).tile_files[0].file
+    (slow,) = {*world.places} - {*holders(world, file.name)}
+    delay_s, slow.platter.delay_s = slow.platter.delay_s, lambda: 20.0
+    put = Put(slow.member.incarnation, file.name, file.stored.checksum, as_array(file.name.encode()))
+    writing = asyncio.ensure_future(world.control.network.call(slow.member.address, put))
+    await asyncio.sleep(0.1)
+    slow.platter.delay_s = delay_s
+    await erase(world)
+    await asyncio.sleep(15)
+    assert (await state_of(world)).erasure == Pending((), (slow.machine,))
+    await writing
     await only_named_files_are_left(world, 40)
 
 
@@ -322,9 +340,9 @@ async def test_no_file_leaves_a_disk_during_a_backup(world):
     await only_named_files_are_left(world)
 
 
-async def go_back_over_an_add(world):
+async def go_back_over(world, change):
     backup, records = Backup(world), dict(world.datasets.records)
-    await add(world)
+    await change(world)
     await asyncio.sleep(20)
     await outage(world, 2)
     backup.restore_ledger()
@@ -340,14 +358,40 @@ async def go_back_over_an_add(world):
 @scenario()
 async def test_the_files_of_an_add_that_the_ledger_has_lost_stay_until_an_erasure(world):
     await add(world)
-    await go_back_over_an_add(world)
+    await go_back_over(world, add)
     await erase(world)
     await only_named_files_are_left(world)
 
 
 @scenario()
+async def test_a_ledger_that_goes_back_to_files_that_are_gone_takes_the_version_that_the_disks_have(world):
+    await add(world)
+    await go_back_over(world, erase)
+    state = await state_of(world)
+    assert (state.version, state.restored_in, state.copies.fewest, state.erasure) == (2, 2, 3, None)
+
+
+@scenario()
+async def test_no_file_goes_while_the_ledgers_version_lacks_some(world):
+    async def erase_and_lose_the_saved_records(world):
+        await erase(world)
+        await asyncio.sleep(20)
+        for name in world.written:
+            for file in world.written[name]:
+                file.damaged = "/records/" in name
+
+    await add(world)
+    await go_back_over(world, erase_and_lose_the_saved_records)
+    left, (job, _) = on_disks(world), await begin(world)
+    await world.control.delete(job)
+    await asyncio.sleep(30)
+    assert left <= on_disks(world) and (await state_of(world)).copies.out_of_reach == 8
+    await delete_dataset(world.control, NAME)
+
+
+@scenario()
 async def test_a_dataset_that_the_ledger_has_lost_stays_until_it_is_deleted(world):
-    await go_back_over_an_add(world)
+    await go_back_over(world, add)
     (folder,) = {name.partition("/")[0] for name in on_disks(world)}
     assert f"`elastic-cp delete {folder}`" in await notes(world)
     await delete_job(world.control, folder)

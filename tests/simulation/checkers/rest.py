@@ -55,8 +55,11 @@ def litter(world):
     """Files that no record keeps."""
     kept = {name for record in world.records.values() for name in kept_files(record)}
     kept |= world.datasets.kept().keys()
+    records = tuple(
+        f"{each.id}/records/{each.version:010d}-" for each in world.datasets.records.values() if each.schema
+    )
     for place in running(world):
-        if extra := place.platter.files.keys() - kept:
+        if extra := [name for name in place.platter.files.keys() - kept if not name.startswith(records)]:
             return f"cleanup: {place} still has {min(extra)}"
     return None
 

@@ -6,6 +6,7 @@ Rules:
   it, and its claim has ended. No later record names such a file, so a late order does no harm.
 - The files of a claim that the record has not reached are from before the ledger went back. They stay until
   later claims pass them, since a newer log may yet name them, or until something is erased.
+- While the current version lacks files, only an erasure removes any. The others may be all that is left.
 """
 
 import asyncio
@@ -20,6 +21,7 @@ from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tasks import Scope, every
+from elastic_cp.protocol.jobs import saved_records
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.duties import Duties, Rota
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, STOCK_TIMEOUT_S, TURN_S, Upkeep
@@ -113,6 +115,18 @@ class Purging:
         if any(f"{before.id}/{RESTORED}" in each for each in listings.values()):
             await catalog.update_dataset(name, DatasetRecord.restored)
         record = catalog.datasets[name]
+        saved = {node: each.get(f"{record.id}/{saved_records.FOLDER}", []) for node, each in listings.items()}
+        present = set[str]()
+        for listing in listings.values():
+            present.update(f"{path}/{each}" for path, names in listing.items() for each in names)
+            await asyncio.sleep(0)
+        if not saved_records.is_whole(before, present):
+            if later := await saved_records.later(down, before, saved, present):
+                await catalog.update_dataset(
+                    name, functools.partial(saved_records.taken_up, later, before.version)
+                )
+            if later or not record.is_purging:
+                return {node.id for node in listings}, set()
         files, litter = record.files(), dict[Member, tuple[str, ...]]()
         folders = set(folders_of(files))
         for node, listing in listings.items():
@@ -120,6 +134,7 @@ class Purging:
                 litter[node] = names
             await asyncio.sleep(0)
         if not record.keeps_files:
+            await saved_records.save(down, record, saved, members.usable())
             await every(
                 members.while_alive(
                     node, ask(down, node.address, Remove(node.incarnation, names), REMOVE_TIMEOUT_S)
@@ -142,6 +157,14 @@ def _litter(
     record: DatasetRecord, files: Container[str], folders: Container[str], listing: Mapping[str, list[str]]
 ) -> Iterator[str]:
     for path, names in listing.items():
+        if path == f"{record.id}/{saved_records.FOLDER}":
+            yield from (
+                f"{path}/{name}"
+                for name in names
+                if (record.is_purging or saved_records.version_in(name) <= record.version)
+                and not saved_records.is_of(name, record)
+            )
+            continue
         number = path.rpartition("/")[2].partition("-")[0]
         is_open = record.claimed_by is not None and path == record.claim_folder
         is_ahead = number.isdecimal() and int(number) > record.claim
