@@ -23,6 +23,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Fit every row of the slice mode, and leave the other modes alone. The passes do not apply."""
     final: bool = False
     """With `refit`: no training follows, so negligible entries may be set to zero."""
+    look: bool = False
+    """With `final`: only gauge, and propose nothing. That tells whether the last refit is due."""
     seconds: float | None = None
     """Under a time limit. A refit makes only as many rounds as this allows, and at least one. A period that
     the user gave ends after it."""

@@ -87,6 +87,7 @@ class _State(ctypes.Structure):
         *_fields(ctypes.c_int64, "slices batch cursor in_batch unspilled unshown"),
         *_fields(ctypes.c_void_p, "slices_observed rows_observed"),
         ("observed_stride", ctypes.c_int64),
+        *_fields(ctypes.c_double, "guard likelihood"),
     ]
 
 
@@ -381,6 +382,14 @@ class Kernel:
         done = self.advance(entries)
         state.counts, state.drop_negligible = counts, False
         return done
+
+    def scored(self, run: Callable[[], None], shared: Sequence[Array], guard: float) -> float:
+        """The `log_likelihood` of the slices that `run` refits in place, against these very rows."""
+        self.set_chances(shared)
+        self._state.guard, self._state.likelihood = guard, 0.0
+        run()
+        self._state.guard = 0.0
+        return float(self._state.likelihood)
 
     def count(self, run: Callable[[], None]) -> list[Array]:
         """The counts of the slices that `run` advances over, while the replica stays as it is.

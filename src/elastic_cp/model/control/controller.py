@@ -14,6 +14,7 @@ In TRAIN, each round of gauges leads to one of these:
     a plateau, and not precise   halve the step
     at rest, and precise         finish
     the next is expected to be   let the last refit gauge it; if it is not, train on
+    the next may be              where passes are long, look: gauge without a pass
 
 The controller does no I/O, and knows no time but the `now` that it is given.
 """
@@ -35,7 +36,7 @@ from elastic_cp.model.losses import Huber, loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.steps import LEAST_STEP, are_listed
 from elastic_cp.model.solvers.thresholds import came_from_far
-from elastic_cp.model.training.budget import REFIT_SHARE, first_share
+from elastic_cp.model.training.budget import REFIT_SHARE, first_share, has_long_passes
 from elastic_cp.model.training.groups import gauged_part
 from elastic_cp.model.training.merging import center_rate
 
@@ -159,10 +160,13 @@ class Controller:
             self._memory.guessed = False
             if (is_at_rest := self._gauges.residual <= 1) or self._stopping:
                 self._memory.stage, self._memory.converged = Stage.FINISH, is_at_rest and not self._doubt
-        if done.final and self.stage is Stage.FINISH:
+            elif done.look:
+                self._heed_gauges(tally)
+        if done.final and not done.look and self.stage is Stage.FINISH:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
             return Decision(rule=rule, plan=done, verdict=verdict, doubt=self._doubt)
-        self._quorum.close({block: entries for block, (entries, _) in tally.work.items()}, now)
+        work = {block: whole if done.look else entries for block, (entries, whole) in tally.work.items()}
+        self._quorum.close(work, now)
         if self.stage is Stage.START:
             self._memory.started += 1
             if is_out_of_time or self._memory.started >= _starting_steps(self._problem):
@@ -180,7 +184,8 @@ class Controller:
             self.plan = Plan(barrier=True, passes=0, gauge=False)
         elif self._may_guess(tally):
             self._memory.guessed, self._ungauged = True, 0
-            self.plan = self._timed(replace(self._refit_plan(final=True), gauge=True), now)
+            plan = replace(self._refit_plan(final=True), gauge=True, look=has_long_passes(self._problem))
+            self.plan = self._timed(plan, now)
         else:
             self.plan = self._timed(self._next_plan(first=done.refit and not done.final), now)
         return Decision(rule=rule, plan=self.plan, may_save=self.stage is not Stage.START)
@@ -211,6 +216,8 @@ class Controller:
     def _is_out_of_time(self, tally: Tally, now: float) -> bool:
         """Whether another period and the last refit would end too late. Unless timed, a refit is a period."""
         took_s = tally.longest_s
+        if self.plan.look:
+            return False  # The pass before it has just said so.
         if self.plan.refit:
             self._refit_s = took_s / 2
             return now + self._refit_s >= self._deadline
@@ -231,8 +238,11 @@ class Controller:
         self._measure_pull(tally)
         self._status["period_passes"] = passes
         self._status["pass_seconds"] = tally.typical.pass_seconds
-        if not done.gauge:
-            return
+        if done.gauge:
+            self._heed_gauges(tally)
+
+    def _heed_gauges(self, tally: Tally) -> None:
+        memory, gauges = self._memory, self._gauges
         self._status["probe_loss"] = gauges.rounds[-1].loss
         # EM's rate on a row is about the gain g for each count. So after a step of x, x² / g is left of g.
         gauged = gauged_part(self._problem) * self._problem.totals.nnz
@@ -287,16 +297,25 @@ class Controller:
         self._memory.share = min(2.0 ** math.ceil(math.log2(share)), 1.0)
 
     def _may_guess(self, tally: Tally) -> bool:
-        """A gauge tells of the center before its step, so waiting to know costs a whole pass more."""
+        """A gauge tells of the center before its step, so waiting to know costs a whole pass more.
+
+        Where passes are long, a look costs little and risks nothing, so it is taken whenever there is hope.
+        """
         is_cheap = self._is_em and self._problem.has_private_slices and not self._memory.guessed
-        is_whole = len(tally.work) == self._problem.blocks and self._memory.whole > 1 and not self.plan.refit
+        is_whole = len(tally.work) == self._problem.blocks and not self.plan.refit
+        if not (self.stage is Stage.TRAIN and is_cheap and is_whole and tally.precise):
+            return False
+        if has_long_passes(self._problem):
+            residual, whole = self._gauges.residual, self._memory.whole
+            is_early = self._problem.warm and whole <= 2
+            return whole > 0 and self._is_gauge_due() and (is_early or residual <= NEAR_REST)
         fall = self._gauges.fall**0.8  # Falls grow a little milder.
         if self._problem.warm or first_share(self._problem) <= 1 / 2:
             # Of what other slices left to gain, the first whole pass takes nearly all. If much more is needed
             # the data differ, and the pace may swing.
             fall = 0 if self._memory.whole == 2 else fall if self._memory.whole < SHORT_FIT else 1
         expected = self._gauges.residual * min(max(fall, 1 / NEAR_REST), 1)
-        return self.stage is Stage.TRAIN and is_cheap and is_whole and expected <= 1 and tally.precise
+        return self._memory.whole > 1 and expected <= 1
 
     def _refit_plan(self, *, final: bool) -> Plan:
         return replace(self._common_plan(), barrier=True, anew=True, refit=True, final=final, gauge=False)
@@ -332,8 +351,7 @@ class Controller:
         # Only counts can be kept up block by block. Other steps add up to the right one only all together.
         waits = first or settings.method in ("sync", "average") or self._loss.log_link
         waits |= settings.method == "elastic" and not self._loss.by_counts
-        gauge = self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1
-        if gauge:
+        if gauge := self._is_gauge_due():
             self._ungauged = 0
         return replace(
             self._common_plan(),
@@ -347,6 +365,9 @@ class Controller:
             pull=self._pull(),
             gauge=gauge,
         )
+
+    def _is_gauge_due(self) -> bool:
+        return self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1
 
     def _momentum(self) -> float:
         steps = self._memory.accelerated

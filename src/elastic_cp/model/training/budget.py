@@ -17,6 +17,12 @@ LEAST_SLICES_PER_ROW = 160
 """Of the longest shared mode, in a share. Fewer would be learnt by heart, which takes passes to undo."""
 LEAST_SHARE_ENTRIES = 1 << 22
 """In a block. Shares cost two exchanges more, which shorter periods would not make up for."""
+LONG_PASS_ENTRIES = 1 << 24
+"""For each thread. A pass over so many takes longer than an exchange."""
+
+
+def has_long_passes(problem: Problem) -> bool:
+    return problem.totals.nnz >= LONG_PASS_ENTRIES * problem.blocks * problem.threads
 
 
 def share_after_search(problem: Problem) -> float:

@@ -29,11 +29,11 @@ from elastic_cp.model.solvers.drowning import floor_lift, hubs_hide_patterns, is
 from elastic_cp.model.solvers.exposure import observed_shares
 from elastic_cp.model.solvers.steps import lists_its_cells
 from elastic_cp.model.solvers.units import ridge_for_counts
-from elastic_cp.model.training.budget import Budget
+from elastic_cp.model.training.budget import Budget, has_long_passes
 from elastic_cp.model.training.filling import filled
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
-from elastic_cp.model.training.scoring import poisson_null_losses, poisson_score
+from elastic_cp.model.training.scoring import kernel_can_score, poisson_null_losses, poisson_score
 from elastic_cp.model.training.several_hubs import is_drowned_by_several_modes
 
 INNER = Inner(30, 0.02, floor=0.1)
@@ -52,6 +52,8 @@ BATCH_ENTRIES_PER_ROW = 8
 MOST_BATCHES = 16
 POLL_FLOATS = 1 << 24
 """Nonzeros times rank between looks at whether the epoch has ended: some milliseconds."""
+MOST_UNSCALED_MODES = 4
+"""A product of more shares may be too small for float32."""
 TINY = 1e-300
 
 
@@ -104,16 +106,23 @@ class PoissonReplica:
         """What the held counts of replicated slices have beyond the observed ones."""
         self._tied: list[Array] = []
         """For `tied`: the replica's columns, which outlive an exchange."""
+        self._has_passed = False
+        self._scored: tuple[list[Array], float] | None = None
+        """The factors that the last refit left, and their likelihood."""
 
     def score(self, factors: list[Array]) -> Score:
-        return poisson_score(self._problem, self._block, factors)
+        scored, mode, likelihood = self._scored, self._block.slice_mode, None
+        if scored and scored[0][mode] is factors[mode]:
+            is_same = all(np.array_equal(scored[0][each], factors[each]) for each in self._shared_modes)
+            likelihood = scored[1] if is_same else None
+        return poisson_score(self._problem, self._block, factors, likelihood)
 
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
         mode, starts = self._block.slice_mode, self._block.starts
         # A share is the last slices, since the first are gauged and must not be known by heart.
-        first_slice = int(np.searchsorted(starts, (1 - plan.share) * starts[-1], side="right")) - 1
+        first_slice = int(np.searchsorted(starts, int((1 - plan.share) * starts[-1]), side="right")) - 1
         entries = int(starts[-1] - starts[first_slice])
         batches = min(max(1, entries // (BATCH_ENTRIES_PER_ROW * self._shared_rows + 1)), MOST_BATCHES)
         if self._problem.threads > 1:
@@ -123,11 +132,18 @@ class PoissonReplica:
         budget = Budget(self._settings, plan, entries, math.ceil(entries / batches), stopped)
         center, self._tolerance = self._start(factors), plan.tolerance
         # Private rows are refitted in place, and those that a period does not reach stay as they were.
-        own, self._unproposed = self._unproposed, None
+        own, self._unproposed, self._scored = self._unproposed, None, None
         if own is None:
             own = center.own.copy() if self._private else self._replicated_counts(center)
         gauge = self._gauge(center, own) if plan.gauge else None
         is_late, self._turn = plan.turn > self._turn + 1, plan.turn
+        if plan.look:
+            self._unproposed, seen = own, int(starts[self._groups.slices])
+            passes = seen / entries if seen else 1.0
+            report = Report(
+                seconds=budget.seconds, entries=seen or entries, passes=passes, stride=0.0, gauge=gauge
+            )
+            return [None] * len(factors), report
         if plan.refit:
             self._refit(center, own, budget, plan.final, stopped)
             self._solve_faint(center, own)
@@ -154,6 +170,7 @@ class PoissonReplica:
         counts, looseness, weight = self._run_period(plan, budget, start, own)
         self._unobserved = self._complete_replicated(start, own)
         self._started = _sampled(start.shared)
+        self._has_passed |= budget.done >= len(self._block.values) > 0
         weight *= SHARE_WEIGHT if plan.share < 1 else 1
         proposals, mass = self._propose(plan, start, counts, own, weight)
         if plan.share < 1:
@@ -333,13 +350,37 @@ class PoissonReplica:
     ) -> None:
         entries, drops = len(self._block.values), final and self._lift == 1
         self._load_slices(center, own, REFIT_INNER)
-        self._kernel.set_shared(center.shared)
         self._expose_private(self._slices_observed(center))
         self._kernel.seek(0)
-        while budget.done < entries and not stopped():
-            budget.spend(self._kernel.refit(min(self._chunk(entries), entries - budget.done), drops))
-        if self._private and not np.allclose(center.exposure, 1, rtol=1e-5):
-            own /= np.maximum(center.exposure, 1e-30).astype(np.float32)
+
+        def run() -> None:
+            while budget.done < entries and not stopped():
+                budget.spend(self._kernel.refit(min(self._chunk(entries), entries - budget.done), drops))
+
+        is_whole = not self._private or np.allclose(center.exposure, 1, rtol=1e-5)
+        exposure = np.maximum(center.exposure, 1e-30).astype(np.float32)
+        if final and self._scores_in_the_refit():
+            *shared, last = center.shared
+            shared.append(last if is_whole else last / exposure)
+            likelihood = self._kernel.scored(run, shared, self._problem.epsilon)
+            if budget.done == entries:
+                self._scored = center.with_own(own, self._block.slice_mode), likelihood
+        else:
+            self._kernel.set_shared(center.shared)
+            run()
+        if not is_whole:
+            own /= exposure
+
+    def _scores_in_the_refit(self) -> bool:
+        """That takes the shared rows without their floor. After a whole pass, no entry rests on the floor."""
+        return (
+            self._private
+            and self._has_passed
+            and has_long_passes(self._problem)
+            and len(self._shared_modes) <= MOST_UNSCALED_MODES
+            and kernel_can_score(self._problem, self._block)
+            and not self._is_faint
+        )
 
     def _expose_private(self, observed: Array) -> None:
         self._kernel.expose_slices(observed if self._private and self._block.mask else None)

@@ -45,18 +45,27 @@ def _beyond_absent(loss: Loss, block: Block, factors: Sequence[Array], dense: bo
     )
 
 
-def poisson_score(problem: Problem, block: Block, factors: Sequence[Array]) -> Score:
-    """By the float32 kernel where that is exact enough, which is for small, sparse counts.
+def kernel_can_score(problem: Problem, block: Block) -> bool:
+    """Whether the float32 kernel is exact enough, which it is for small, sparse counts.
 
     It errs by about 1e-7 of each value, and only there is the deviance sure to be of the values' own size.
     """
+    sparse = 2 * problem.totals.nnz < math.prod(problem.shape)
+    return sparse and block.values.dtype == np.uint8 and problem.epsilon >= LEAST_KERNEL_EPSILON
+
+
+def poisson_score(
+    problem: Problem, block: Block, factors: Sequence[Array], likelihood: float | None = None
+) -> Score:
+    """`likelihood` is the kernel's for these factors, if that is known."""
     mass = float(np.prod([column_sums(rows) for rows in factors], axis=0).sum())
     if block.mask:
         mass -= lost_mass(block.mask, factors)
     if not len(block.values):
         return Score(mass)
-    sparse = 2 * problem.totals.nnz < math.prod(problem.shape)
-    if sparse and block.values.dtype == np.uint8 and problem.epsilon >= LEAST_KERNEL_EPSILON:
+    if likelihood is not None:
+        return Score(mass - likelihood)
+    if kernel_can_score(problem, block):
         shared = [rows for mode, rows in enumerate(factors) if mode != block.slice_mode]
         kernel = kernel_for(block, factors[0].shape[1], threads=problem.threads)
         return Score(mass - kernel.log_likelihood(factors[block.slice_mode], shared, problem.epsilon))

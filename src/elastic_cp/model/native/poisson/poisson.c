@@ -64,16 +64,18 @@ int64_t poisson_advance(struct state *s, int64_t entries) {
     if (!s->starts[s->slices]) return 0;
     const struct kernel *kernel = kernel_for(s->lanes);
     double sums[MOST_WIDTH];
+    work *visit = s->guard ? kernel->refit_and_score : kernel->visit;
     int64_t done = 0;
     while (done < entries) {
         if (s->cursor >= s->slices) s->cursor = 0;
         int64_t wanted = entries - done;
         if (s->counts) wanted = smaller(wanted, smaller(s->batch - s->in_batch, room_in_counts(s) + 1));
-        struct sweep sweep = over_slices(s, kernel->visit, NULL, s->cursor, end_of_run(s, wanted));
+        struct sweep sweep = over_slices(s, visit, NULL, s->cursor, end_of_run(s, wanted));
         sweep.at_end = kernel->hand_in;
         const int64_t copied = share_out(s, &sweep, sums), held = s->starts[sweep.end] - s->starts[s->cursor];
         s->cursor = sweep.end;
         done += held;
+        s->likelihood += sums[0];
         if (!s->counts) continue;
         s->in_batch += held;
         if (copied) s->unspilled += held;

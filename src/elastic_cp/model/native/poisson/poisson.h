@@ -72,6 +72,9 @@ struct state {
      * component, in `width` floats. Rows are at full exposure, and counts are those that were observed. */
     const float *slices_observed, *rows_observed;
     int64_t observed_stride; /* From one slice's shares to the next one's. With 0, all have the same. */
+
+    /* With a guard, a refit in place adds up value * log(model + guard) for the rows that it leaves. */
+    double guard, likelihood;
 };
 
 /* Works on a run of slices or rows, and may add to `width` sums. */
@@ -102,7 +105,7 @@ static inline int64_t room_in_counts(const struct state *s) {
 
 /* One instruction set's build of sweep.h and batch.h. */
 struct kernel {
-    work *visit, *likelihood, *gauge;
+    work *visit, *refit_and_score, *likelihood, *gauge;
     void (*hand_in)(struct state *), (*end_batch)(struct state *);
     double (*entropy)(const float *first, const float *second, int64_t length);
 };

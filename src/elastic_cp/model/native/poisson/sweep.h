@@ -11,6 +11,7 @@
 
 enum { MOST_VECTORS = MOST_WIDTH / LANES, CACHE_LINE_FLOATS = 16 };
 
+enum { AHEAD = 64 };          /* Entries, whose rows are asked for. */
 enum { EXACT_ENTRIES = 192 }; /* Fit the buffer at any width, and 255 * 128 of each sum to less than 2^24. */
 
 /* An entry below this part of its row changes no fit that could be measured. */
@@ -31,14 +32,12 @@ INLINE double value_at(const struct state *s, int64_t entry) {
     }
 }
 
-INLINE void read_amounts(const struct state *s, int64_t first, int64_t count) {
+INLINE void read_amounts(const struct state *s, int64_t first, int64_t count, float scale) {
     float *restrict amounts = s->amounts;
-    const float scale = 1 / s->unit;
     if (s->value_type == UINT8 && first + count + LANES <= s->starts[s->slices]) {
         /* The usual case, in whole vectors: the excess is cleared below. */
         const uint8_t *restrict values = (const uint8_t *)s->values + first;
-        for (int64_t e = 0; e < count; e += LANES)
-            for (int64_t lane = 0; lane < LANES; lane++) amounts[e + lane] = values[e + lane] * scale;
+        for (int64_t e = 0; e < count; e += LANES) *(vector *)(amounts + e) = widened(values + e) * scale;
     } else {
         for (int64_t e = 0; e < count; e++) amounts[e] = value_at(s, first + e) * scale;
     }
@@ -74,6 +73,22 @@ INLINE void multiply_rows(const struct state *s, int64_t first, int64_t count, i
             EACH(v) p[v] *= rows[m][row + v];
             if (large[m]) prefetch(counts[m] + row, rows[m] + index_at(indices, wide, place + ahead) * n, n);
         }
+        EACH(v) product[v] = p[v];
+    }
+}
+
+/* The usual case of `multiply_rows`: three narrow indices, of which only the first may be of a large mode. */
+INLINE void multiply_three(const struct state *s, int64_t first, int64_t count, int64_t n) {
+    const vector *outer = (const vector *)s->rows, *middle = outer + s->first_row[1] * n;
+    const vector *inner = outer + s->first_row[2] * n, *counts = s->counts ? (const vector *)s->counts : outer;
+    const uint16_t *index = (const uint16_t *)s->indices + 3 * first, *end = index + 3 * count;
+    const int64_t large = s->large[0], ahead = first + count + AHEAD <= s->starts[s->slices] ? 3 * AHEAD : 0;
+    for (int64_t at = 0; at < 3 * count; at += 32) __builtin_prefetch(index + 16 * AHEAD + at);
+    for (vector *product = (vector *)s->products; index < end; index += 3, product += n) {
+        const int64_t a = index[0] * n, b = index[1] * n, c = index[2] * n;
+        vector p[MOST_VECTORS];
+        EACH(v) p[v] = outer[a + v] * middle[b + v] * inner[c + v];
+        if (large) prefetch(counts + a, outer + index[ahead] * n, n);
         EACH(v) product[v] = p[v];
     }
 }
@@ -131,8 +146,9 @@ INLINE void add_runs(struct state *s, int64_t first, int64_t count, const vector
 /* Buffers the values of some entries, and the products of their shared rows. Entries are then taken LANES
  * at a time: those past the end have no amount, so their stale products count for nothing. */
 INLINE void gather(const struct state *s, int64_t first, int64_t count, int64_t n) {
-    read_amounts(s, first, count);
+    read_amounts(s, first, count, 1 / s->unit);
     if (s->long_runs) multiply_runs(s, first, count, n);
+    else if (s->modes == 3 && !s->wide_indices && !s->large[1] && !s->large[2]) multiply_three(s, first, count, n);
     else if (s->modes == 3 && !s->wide_indices) multiply_rows(s, first, count, n, 3, 0);
     else if (s->modes == 2) multiply_rows(s, first, count, n, 2, s->wide_indices);
     else multiply_rows(s, first, count, n, s->modes, s->wide_indices);
@@ -220,19 +236,22 @@ INLINE const vector *observed_of(const struct state *s, int64_t slice) {
     return s->slices_observed ? (const vector *)(s->slices_observed + slice * s->observed_stride) : NULL;
 }
 
-/* Reads a row of the slice mode, times the exposure. */
-INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int64_t n) {
-    if (!s->slice_rows) {
-        EACH(v) own[v] = ((const vector *)s->exposure)[v];
-        return;
-    }
+INLINE void load_own_row(const struct state *s, int64_t slice, vector *own, int64_t n) {
     const float *row = s->slice_rows + slice * s->rank;
+    for (int64_t v = 0; v < n; v += CACHE_LINE_FLOATS / LANES) __builtin_prefetch(row + 4 * s->rank + v * LANES, 1);
     vector padded[MOST_VECTORS];
     if (s->rank != n * LANES) {
         padded[n - 1] = splat(0);
         row = memcpy(padded, row, s->rank * sizeof(float));
     }
-    EACH(v) own[v] = ((const vector *)row)[v] * ((const vector *)s->exposure)[v];
+    EACH(v) own[v] = ((const vector *)row)[v];
+}
+
+/* Reads a row of the slice mode, times the exposure. */
+INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int64_t n) {
+    EACH(v) own[v] = splat(1);
+    if (s->slice_rows) load_own_row(s, slice, own, n);
+    EACH(v) own[v] *= ((const vector *)s->exposure)[v];
 }
 
 INLINE void write_own_row(const struct state *s, int64_t slice, const vector *own, int64_t n) {
@@ -345,18 +364,21 @@ INLINE void visit_slice(struct state *s, int64_t slice, int64_t n) {
 
 /* The sum of value * log(model + guard) over a slice, with its row as it is. The values are small integers,
  * so that their products with the exponents are exact, and only the mantissas' logarithms are rounded. */
-INLINE double slice_likelihood(struct state *s, int64_t slice, float guard, int64_t n) {
+INLINE double slice_likelihood(struct state *s, int64_t slice, float guard, int gathered, int64_t n) {
     int64_t first = s->starts[slice], end = s->starts[slice + 1];
     vector own[MOST_VECTORS];
-    read_own_row(s, slice, own, n);
+    load_own_row(s, slice, own, n);
+    gathered &= end - first <= s->buffered;
     double likelihood = 0;
     for (int64_t piece = first; piece < end; piece += EXACT_ENTRIES) {
         int64_t count = smaller(end - piece, EXACT_ENTRIES);
-        gather(s, piece, count, n);
+        const vector *products = (const vector *)s->products + (gathered ? (piece - first) * n : 0);
+        if (!gathered) gather(s, piece, count, n);
+        read_amounts(s, piece, count, 1);
         vector doublings = splat(0), rest = splat(0), exponent;
         for (int64_t e = 0; e < count; e += LANES) {
             const vector amounts = *(const vector *)(s->amounts + e);
-            const vector model = predict((const vector *)s->products + e * n, own, n) + guard;
+            const vector model = predict(products + e * n, own, n) + guard;
             rest += amounts * (log_of_mantissa(model, &exponent) + 0 * model); /* An overflow gives NaN. */
             doublings += amounts * exponent;
         }
@@ -405,10 +427,28 @@ static TARGET void visit(struct state *s, const void *none, int64_t first, int64
 static TARGET void likelihood(struct state *s, const void *details, int64_t first, int64_t end, double *sums) {
     const float guard = *(const double *)details;
     switch (s->width / LANES) {
-    case 1: EACH_SLICE *sums += slice_likelihood(s, slice, guard, 1); break;
-    case 2: EACH_SLICE *sums += slice_likelihood(s, slice, guard, 2); break;
-    case 4: EACH_SLICE *sums += slice_likelihood(s, slice, guard, 4); break;
-    default: EACH_SLICE *sums += slice_likelihood(s, slice, guard, s->width / LANES);
+    case 1: EACH_SLICE *sums += slice_likelihood(s, slice, guard, 0, 1); break;
+    case 2: EACH_SLICE *sums += slice_likelihood(s, slice, guard, 0, 2); break;
+    case 4: EACH_SLICE *sums += slice_likelihood(s, slice, guard, 0, 4); break;
+    default: EACH_SLICE *sums += slice_likelihood(s, slice, guard, 0, s->width / LANES);
+    }
+}
+
+/* Scores a row that has just been fitted in place, while its products are in the buffer. */
+INLINE double refit_slice(struct state *s, int64_t slice, int64_t n) {
+    vector own[MOST_VECTORS], before[MOST_VECTORS];
+    fit_own_row(s, slice, own, before, n);
+    write_own_row(s, slice, own, n);
+    return slice_likelihood(s, slice, s->guard, s->most_inner > 0, n);
+}
+
+static TARGET void refit_and_score(struct state *s, const void *none, int64_t first, int64_t end, double *sums) {
+    (void)none;
+    switch (s->width / LANES) {
+    case 1: EACH_SLICE *sums += refit_slice(s, slice, 1); break;
+    case 2: EACH_SLICE *sums += refit_slice(s, slice, 2); break;
+    case 4: EACH_SLICE *sums += refit_slice(s, slice, 4); break;
+    default: EACH_SLICE *sums += refit_slice(s, slice, s->width / LANES);
     }
 }
 

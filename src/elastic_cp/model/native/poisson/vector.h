@@ -1,6 +1,9 @@
 /* Vectors of LANES floats. The including file defines LANES, TARGET and the shuffles' index lists. */
 #pragma once
 #include <stdint.h>
+#if LANES > 4
+#include <immintrin.h>
+#endif
 
 #define INLINE static inline __attribute__((always_inline)) TARGET
 #define EACH(v) _Pragma("GCC unroll 8") for (int64_t v = 0; v < n; v++)
@@ -15,6 +18,17 @@ typedef int32_t mask __attribute__((vector_size(4 * LANES)));
 #endif
 
 INLINE vector splat(float x) { return x - (vector){0}; }
+
+/* LANES bytes. Compilers take several instructions more for the loop. */
+INLINE vector widened(const uint8_t *bytes) {
+#if LANES == 16
+    return _mm512_cvtepi32_ps(_mm512_cvtepu8_epi32(_mm_loadu_si128((const __m128i *)bytes)));
+#elif LANES == 8
+    return _mm256_cvtepi32_ps(_mm256_cvtepu8_epi32(_mm_loadl_epi64((const __m128i *)bytes)));
+#else
+    return (vector){bytes[0], bytes[1], bytes[2], bytes[3]};
+#endif
+}
 
 /* Returns b where either is NaN. */
 INLINE vector larger(vector a, vector b) {

@@ -1,0 +1,82 @@
+"""Where passes are long, a fit looks before its last refit, and that refit scores."""
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.kernel import Kernel
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.training import budget
+from tests.model.inprocess import Job
+from tests.model.planted import full, partitioned
+
+
+@pytest.fixture
+def long_passes(monkeypatch):
+    monkeypatch.setattr(budget, "LONG_PASS_ENTRIES", 1)
+
+
+def week(seed):
+    """Some riders have no taps, and one has more entries than the kernel's buffer at rank 32."""
+    random = np.random.default_rng(0)
+    means = 30_000 * full([random.dirichlet([0.1] * size, 4).T for size in (1500, 100, 24)])
+    means[5] += 2.5
+    means[6] += 0.3
+    return partitioned(np.random.default_rng(seed).poisson(means).clip(max=255).astype(float), (3, 1, 1))
+
+
+def job_on(tensor, earlier=None, slowdowns=None, **settings):
+    return Job(
+        tensor,
+        Settings(**{"rank": 5} | settings),
+        earlier,
+        entry_s=1e-5,
+        searchers=1,
+        slowdowns=slowdowns or {},
+    )
+
+
+def plans_of(job):
+    plans = []
+    while job.verdict is Verdict.CONTINUE:
+        plans.append(job.controller.plan)
+        job.step()
+    return plans
+
+
+@pytest.mark.parametrize("slowdowns", [{}, {1: 6}])
+@pytest.mark.parametrize("warm", [False, True])
+def test_looks_waste_no_refit_and_end_at_the_same_fit(warm, slowdowns, monkeypatch):
+    earlier = job_on(week(1)).run().factors() if warm else None
+    plain = job_on(week(2), earlier, slowdowns).run()
+    monkeypatch.setattr(budget, "LONG_PASS_ENTRIES", 1)
+    plans = plans_of(job := job_on(week(2), earlier, slowdowns))
+    assert job.verdict is Verdict.CONVERGED and job.fit() == pytest.approx(plain.fit(), rel=3e-4)
+    assert [plan for plan in plans if plan.refit and not plan.look] == plans[-1:]
+    assert slowdowns or any(plan.look for plan in plans)
+
+
+def test_a_look_moves_nothing_and_a_failure_at_it_costs_only_time(long_passes):
+    job = job_on(week(2), job_on(week(1)).run().factors())
+    while not job.controller.plan.look:
+        job.step()
+    before = job.factors()
+    job.step()
+    assert all(map(np.array_equal, job.factors(), before))
+    job.restore()
+    assert job.run().verdict is Verdict.CONVERGED
+
+
+@pytest.mark.parametrize("settings", [{}, {"rank": 32}, {"ridge": 1e-3}, {"method": "sync"}])
+def test_the_last_refit_gives_the_score_of_its_own_rows_and_of_no_others(long_passes, settings, monkeypatch):
+    job = job_on(week(1), **settings).run(6)
+    for index, replica in enumerate(job.replicas):
+        factors, fresh = job.read(index), job._make_replica(index)
+        factors[0] = job.center[0][index]
+        exact = fresh.score(factors).loss
+        with monkeypatch.context() as patch:
+            patch.delattr(Kernel, "log_likelihood")
+            assert replica.score(factors).loss == pytest.approx(exact, rel=1e-7)
+        for mode in range(3):
+            other = [rows * np.float32(1.5) if n == mode else rows for n, rows in enumerate(factors)]
+            assert replica.score(other) == fresh.score(other)
