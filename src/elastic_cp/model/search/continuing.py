@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from itertools import zip_longest
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -62,7 +63,10 @@ def counted(
     `by_days` has the rows to count with for each mode of days, under the new calendar. Others have None.
     """
     unit, rank = problem.totals.absolute / problem.totals.nnz, problem.settings.rank
-    block, shared = sample.weighed(), [np.fmax(each, np.float32(UNKNOWN)) for each in rows]
+    block, shared = (
+        (leading := next(sample.runs())).weighed(),
+        [np.fmax(each, np.float32(UNKNOWN)) for each in rows],
+    )
     shares = np.array(earlier.weights) / sum(earlier.weights)
     lifted = list(map(np.multiply, margins, shared_lifts(block)))
     overlaps = [
@@ -72,14 +76,26 @@ def counted(
     if not len(block.values):
         return Counted(np.zeros(rank + 1), np.zeros(rank + 1), 0.0, distance)
     rows = [own if dated is None else dated for own, dated in zip_longest(rows, by_days)]
-    own, gain = _divided(problem, block, margins, [np.fmax(each, np.float32(UNKNOWN)) for each in rows])
-    observed = float(block.values.sum(dtype=np.float64)) / unit
+
+    def count(patterns: list[Array]) -> list[Any]:
+        """The counts and their variances, with all new patterns as one; the gain; and the observed total."""
+        terms = []
+        for run in sample.runs():
+            weighed = block if run is leading else run.weighed()
+            own, gain = _divided(problem, weighed, margins, patterns)
+            if own.shape[1] > rank:
+                own = np.add.reduceat(own, np.arange(rank + 1), axis=1)
+            chances = np.minimum(min(1, COUNTED / problem.totals.nnz) / run.scales, 1)
+            variances = (1 - chances) @ np.square(own / unit, dtype=np.float64)
+            total = float(weighed.values.sum(dtype=np.float64)) / unit
+            terms.append((own.sum(axis=0, dtype=np.float64) / unit, variances, gain, total))
+        return [sum(each) for each in zip(*terms, strict=True)]
+
+    *sums, gain, observed = count([np.fmax(each, np.float32(UNKNOWN)) for each in rows])
     if _has_changed(earlier, gain / observed, distance) and (
         more := with_new_patterns(block, unit, rows, lifted, np.array(earlier.weights), problem.threads)
     ):
-        own = np.add.reduceat(_divided(problem, block, margins, more)[0], np.arange(rank + 1), axis=1)
-    chances = np.minimum(min(1, COUNTED / problem.totals.nnz) / sample.scales, 1)
-    sums = own.sum(axis=0, dtype=np.float64) / unit, (1 - chances) @ np.square(own / unit, dtype=np.float64)
+        sums = count(more)[:2]
     counts, variances = (np.pad(each, (0, rank + 1 - len(each))) for each in sums)
     return Counted(counts, variances, gain, distance, float(counts.sum()) - observed if block.mask else 0.0)
 

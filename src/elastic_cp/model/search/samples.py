@@ -6,18 +6,20 @@ Giants that would drown the rest count for less than they should, or else come w
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.losses import loss_named, loss_of
 from elastic_cp.model.mask import Mask
+from elastic_cp.model.paging import paged
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search.giants import giants_in
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
-from elastic_cp.model.solvers.chunks import other_sizes
+from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
 from elastic_cp.model.training.masked_samples import for_a_trial
 
 TRAINING = (16, 2_000_000, 6_000_000)
@@ -73,6 +75,17 @@ class Sample(msgspec.Struct, frozen=True, eq=False):
     def lightened(self) -> "Sample":
         scales = self.scales if self.lighter is None else self.scales * self.lighter
         return Sample(self.block, scales, self.places)
+
+    def runs(self) -> Iterator["Sample"]:
+        """Of slices, each in memory."""
+        if not (paged.is_paged(self.block.values) and len(self.scales)):
+            yield self
+            return
+        first = 0
+        while first < len(self.scales):
+            end = slices_holding(self.block, first, 2 * LEAST_COUNTED)
+            yield Sample(run_of_slices(self.block, first, end), self.scales[first:end])
+            first = end
 
     def weighed(self, values: Array | None = None, unit: float = 1.0) -> Block:
         """With its values, or these in their place, times their slices' scales and in this unit."""
@@ -147,7 +160,7 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     block = block if cut.whole else for_a_trial(problem, block)
     if cut.leading:
         count = math.ceil(cut.part * len(margins))
-        return Sample(run_of_slices(block, 0, count), np.ones(count), _middles(margins[:count]))
+        return Sample(_leading(block, count), np.ones(count), _middles(margins[:count]))
     loss, totals, lengths = loss_of(problem), problem.totals, np.diff(block.starts)
     random = np.random.default_rng([cut.seed, _layer(problem, cut.block, problem.slice_mode)])
     mean, usual = totals.nnz / problem.shape[problem.slice_mode], margins * (totals.nnz / totals.absolute)
@@ -197,6 +210,13 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     taken_block = _block(block, block.sizes, taken, block.indices.take(entries, axis=0), values, mask)
     scales = np.sqrt(scales) if loss.signed else scales
     return Sample(taken_block, scales, places, lighter[slices] if lighter.min(initial=1) < 1 else None)
+
+
+def _leading(block: Block, slices: int) -> Block:
+    """It is paged if the block is."""
+    run = run_of_slices(replace(block, indices=block.indices[:0], values=block.values[:0]), 0, slices)
+    indices, values = (paged.part(each, 0, int(run.starts[-1])) for each in (block.indices, block.values))
+    return replace(run, indices=indices, values=values)
 
 
 def _cells_in_a_slice(problem: Problem) -> float:
