@@ -10,11 +10,10 @@ from elastic_cp.cluster.processes import parent_process
 
 def main() -> None:
     # A wrong guess costs only time.
-    if fits := sys.argv[1:2] == ["fit"]:
+    if sys.argv[1:2] in (["fit"], ["dataset"]):
         gc.set_threshold(100_000)  # Imports make many objects, and no garbage.
-    needs_nodes = fits and not any(each.startswith("--cluster") for each in sys.argv)
-    if needs_nodes:
-        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Idle threads would spin while the nodes start.
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Idle threads would spin on the nodes' cores.
+    needs_nodes = sys.argv[1:2] == ["fit"] and not any(each.startswith("--cluster") for each in sys.argv)
     with parent_process.started_early() if needs_nodes else contextlib.nullcontext():
         from elastic_cp import cli
 

@@ -72,7 +72,6 @@ def test_the_last_refit_gives_the_score_of_its_own_rows_and_of_no_others(long_pa
     job = job_on(week(1), **settings).run(6)
     for index, replica in enumerate(job.replicas):
         factors, fresh = job.read(index), job._make_replica(index)
-        factors[0] = job.center[0][index]
         exact = fresh.score(factors).loss
         with monkeypatch.context() as patch:
             patch.delattr(Kernel, "log_likelihood")

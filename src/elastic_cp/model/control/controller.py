@@ -229,8 +229,7 @@ class Controller:
         return replace(plan, seconds=seconds) if math.isfinite(seconds) else plan
 
     def _adapt(self, tally: Tally, done: Plan) -> None:
-        memory, gauges = self._memory, self._gauges
-        passes = tally.typical.passes
+        memory, passes = self._memory, tally.typical.passes
         memory.passes += min(passes, 1)
         self._ungauged += passes
         memory.accelerated += 1

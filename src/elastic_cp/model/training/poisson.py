@@ -22,6 +22,7 @@ from elastic_cp.model.kernel import Inner, Term, column_sums, mixed
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.null_model import full_margins, full_total
 from elastic_cp.model.paged_kernel import kernel_for
+from elastic_cp.model.paging.paged import is_paged
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
 from elastic_cp.model.solvers import faint
@@ -112,7 +113,7 @@ class PoissonReplica:
 
     def score(self, factors: list[Array]) -> Score:
         scored, mode, likelihood = self._scored, self._block.slice_mode, None
-        if scored and scored[0][mode] is factors[mode]:
+        if scored and _are_one(scored[0][mode], factors[mode]):
             is_same = all(np.array_equal(scored[0][each], factors[each]) for each in self._shared_modes)
             likelihood = scored[1] if is_same else None
         return poisson_score(self._problem, self._block, factors, likelihood)
@@ -478,6 +479,13 @@ class PoissonReplica:
         smallest = proposals[min(self._shared_modes, key=self._block.sizes.__getitem__)]
         assert smallest is not None
         return proposals, self._sums(smallest.rows)
+
+
+def _are_one(rows: Array, other: Array) -> bool:
+    """Whether they are the same memory, which nobody writes once it has been handed over."""
+    if is_paged(rows) or is_paged(other):
+        return rows is other
+    return (rows.ctypes.data, rows.shape, rows.strides) == (other.ctypes.data, other.shape, other.strides)
 
 
 def _normalised(rows: Array) -> Array:
