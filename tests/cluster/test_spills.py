@@ -4,9 +4,13 @@ import os
 import threading
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
+import elastic_cp
 from elastic_cp import resources
+from elastic_cp.cluster import local
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.errors import InputError
 from elastic_cp.model.paging.paged import paged
@@ -44,3 +48,31 @@ def test_what_is_no_size_of_memory_is_refused(given):
 def test_little_memory_starts_fewer_nodes():
     assert resources.usual_nodes(600 * 10**6) == 1
     assert 4 * resources.node_bytes(4, 10**9) + resources.LAUNCHER_BYTES == 10**9
+
+
+def test_a_fit_whose_rows_do_not_fit_finds_the_patterns_and_a_smaller_memory_is_refused(tmp_path):
+    random, cards = np.random.default_rng(0), np.repeat(np.arange(1_500_000), 2)
+    kinds = {name: (cards % 16 * 4 + random.integers(0, 4, len(cards))) for name in ("stop", "line")}
+    pq.write_table(pa.table({"card": cards, **kinds}), data := tmp_path / "taps.parquet")
+    options = {"modes": ["card", "stop", "line"], "nodes": 2, "seed": 1}
+    result = elastic_cp.fit(data, 16, memory="650MB", **options)
+    assert result.converged and len(list((result.path / "factors/card").iterdir())) > 2
+    assert result.weights == pytest.approx([len(cards) / 16] * 16, rel=1e-3)
+    elastic_cp.verify(result, data)
+    with pytest.raises(InputError, match=r"it needs \d+ MB of memory on .*, which has 150 MB"):
+        elastic_cp.fit(data, 16, memory="300MB", **options)
+
+
+def test_a_local_cluster_keeps_its_memory_until_it_is_stopped(tmp_path):
+    def budgets():
+        return [node.memory_bytes for node in local.running(tmp_path)]
+
+    try:
+        local.up(tmp_path, 2, memory=950 * 10**6)
+        with pytest.raises(InputError, match="cluster down"):
+            local.up(tmp_path, memory=10**9)
+        local.down(tmp_path)
+        local.up(tmp_path)
+        assert budgets() == [400 * 10**6] * 2
+    finally:
+        local.down(tmp_path)
