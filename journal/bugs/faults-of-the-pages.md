@@ -11,6 +11,8 @@ Status: fixed.
 | An origin and a destination looked alike | Labels get their mode's name where two modes are drawn alike |
 | An index of over 1,000 stations did not print | It prints, and comes last. Two of 1,500 made a report of 29 pages. |
 | A closed station went unmentioned where stations were the longest mode | A public long mode of up to 100,000 labels keeps its earlier factor |
+| Over twelve windows a component became another pattern unremarked | Warm starts [hand on its first self](../after-the-fit.md#drift) |
+| The calendar's caveats came before the changes | They follow them. In the bike trips' half-years at rank 10, one component still cannot be told. |
 | The dashboard's queue, jobs and failures stopped in silence | Each says how many more there are |
 | A job lost its card as it ended | Cards went by the time of submission, and now go by that of the end |
 | Selected text was cleared every 2 s | One script, admitted by its hash, renews the page in place and waits while text is selected. The page says when it is stale. Without scripts it reloads as before. |

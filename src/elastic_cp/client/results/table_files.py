@@ -34,7 +34,8 @@ def write_table_file(out: str | os.PathLike[str], parts: Iterable[pa.Table], mar
     path = check_table_file(out, mark)
     is_csv = path.suffix == ".csv"
     first = next(tables := map(_for_spreadsheets, parts) if is_csv else iter(parts))
-    kind = pyarrow.csv.CSVWriter if is_csv else partial(pq.ParquetWriter, compression="zstd")
+    parquet = partial(pq.ParquetWriter, compression="zstd", use_dictionary=False)
+    kind = pyarrow.csv.CSVWriter if is_csv else parquet
     with replacing(path) as draft, written(draft) as file, kind(file, first.schema) as writer:
         for table in itertools.chain([first], tables):
             writer.write_table(table)
