@@ -1,5 +1,6 @@
 """Our decoder of Parquet pages gives what Arrow's does, for sound files and for damaged ones."""
 
+import gc
 import random
 
 import numpy as np
@@ -140,3 +141,15 @@ def test_a_page_whose_kind_is_damaged_loses_no_rows(tmp_path, by_arrow):
     path.write_bytes(damaged)
     with pytest.raises(InputError, match="damaged"):
         read(path, by_arrow=by_arrow)
+
+
+def test_batches_are_let_go_without_the_collector_of_cycles(tmp_path, monkeypatch):
+    path = write_random(tmp_path / "a.parquet", random.Random(0))
+    gc.collect()
+    gc.disable()
+    try:
+        before = pa.total_allocated_bytes()
+        read_without_arrow(path, monkeypatch)
+        assert pa.total_allocated_bytes() == before
+    finally:
+        gc.enable()

@@ -1,4 +1,4 @@
-"""Blocks are right with the loops for AVX-512 and without them, on both sides of each loop's limits."""
+"""Blocks are right with the loops for each width of vector, on both sides of each loop's limits."""
 
 import numpy as np
 import pyarrow as pa
@@ -13,20 +13,20 @@ from tests.tensor.samples import batch_of, schema_of
 from tests.tensor.test_blocks import check, random_case
 
 
-@pytest.fixture(params=[False, True], ids=["plain", "wide"])
-def either_loops(request):
+@pytest.fixture(params=[0, 256, 512])
+def any_width(request):
     call("wide_allow", request.param)
     yield
-    call("wide_allow", True)
+    call("wide_allow", 512)
 
 
 @pytest.mark.parametrize("seed", range(200, 215))
-def test_random_tensors_match_the_reference(either_loops, seed):
+def test_random_tensors_match_the_reference(any_width, seed):
     check(*random_case(seed))
 
 
 @pytest.mark.parametrize("sizes", [(3, 40), (2000, 2000, 9), (3000, 3000, 3000, 3000, 3000)])
-def test_single_events_are_counted_in_slices_of_any_length(either_loops, sizes):
+def test_single_events_are_counted_in_slices_of_any_length(any_width, sizes):
     """The last sizes leave a row's word only a few bits for its slice."""
     rng = np.random.default_rng(0)
     lengths = [*range(1, 35), 47, 48, 49, 100, 128, 129, 256, 257, 300, 513, 700, 1024, 1025]
@@ -38,7 +38,7 @@ def test_single_events_are_counted_in_slices_of_any_length(either_loops, sizes):
 
 
 @pytest.mark.parametrize("length", [7, 8, 9, 15, 16, 17, 32, 36, 40, 41, 64, 80, 81])
-def test_ids_of_one_length_meet_their_equals_among_those_of_many(either_loops, length):
+def test_ids_of_one_length_meet_their_equals_among_those_of_many(any_width, length):
     rng = np.random.default_rng(length)
     alphabets = ["0123456789ABCDEF"] * 300 + ["09", "0123456789abcdef", "0aA", "/:@G`g0", "0\0"] * 4
     ids = ["".join(rng.choice(np.array([*letters], object), length)) for letters in alphabets]

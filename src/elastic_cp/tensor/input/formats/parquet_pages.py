@@ -7,7 +7,7 @@ Arrow then reads those rows or names the damage.
 import ctypes
 import json
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -83,7 +83,11 @@ class ChunkReader:
         self._kind, self._width, self._keeps_codes = kind, _WIDTHS[column.physical_type], keeps_codes
         self._is_optional = bool(column.max_definition_level)
         self._codec = pa.Codec(name) if (name := _CODECS[chunk.compression]) else None
-        self._pages = self._read_pages(stream, chunk)
+        self._stream, self._unread_rows = stream, chunk.num_values
+        self._at = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)
+        self._end, self._size = self._at + chunk.total_compressed_size, chunk.total_uncompressed_size
+        _require(0 < self._at < self._end <= stream.size())
+        self._header, self._fields = stream.read_at(_LONGEST_HEADER_BYTES, self._at), (ctypes.c_int64 * 18)()
         self._last: list[_Page] = []
         self._ready: pa.Array = pa.nulls(0)
         """The end of the last page."""
@@ -98,39 +102,34 @@ class ChunkReader:
             taken = held - len(self._ready)
             try:
                 while held - taken < rows:
-                    pages.append(next(self._pages))
-                    held += pages[-1].rows
+                    if (page := self._next_page()).kind == _DICTIONARY:
+                        _require(self._words is None and not (pages or self._last))
+                        self._learn(page)
+                    else:
+                        pages.append(page)
+                        held, self._unread_rows = held + page.rows, self._unread_rows - page.rows
                 self._ready, self._last = (
                     self._typed(self._decoded(pages, self._keeps_codes))[taken:],
                     pages[-1:],
                 )
-            except (ValueError, OSError, StopIteration) as error:
+            except (ValueError, OSError) as error:
                 raise Declined from error
         some, self._ready = self._ready[:rows], self._ready[rows:]
         return some
 
-    def _read_pages(self, stream: pa.NativeFile, chunk: pq.ColumnChunkMetaData) -> Iterator[_Page]:
-        """Those with rows. Each is read together with the header of the next."""
-        at = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)
-        end, left, largest = at + chunk.total_compressed_size, chunk.num_values, chunk.total_uncompressed_size
-        _require(0 < at < end <= stream.size())
-        ahead, fields = stream.read_at(_LONGEST_HEADER_BYTES, at), (ctypes.c_int64 * 18)()
-        while left:
-            call("parquet_read_header", ahead, len(ahead), fields)
-            length, kind, size, stored_size, checksum = fields[:5]
-            _require(kind in _STRUCT_IDS and fields[_STRUCT_IDS[kind]] == _STRUCT and 0 <= size <= largest)
-            _require(0 <= stored_size <= end - at - length and 0 < fields[10] <= max(left, size))
-            stream.seek(at + length)
-            read, at = stream.read_buffer(stored_size + _LONGEST_HEADER_BYTES), at + length + stored_size
-            stored, ahead = read[:stored_size], read[stored_size:].to_pybytes()
-            _require(len(stored) == stored_size and (checksum == _ABSENT or checksum == zlib.crc32(stored)))
-            page = self._page(kind, fields[10:], stored, size)
-            if kind == _DICTIONARY:
-                _require(self._words is None and left == chunk.num_values)
-                self._learn(page)
-            else:
-                _require((left := left - page.rows) >= 0)
-                yield page
+    def _next_page(self) -> _Page:
+        """Each is read together with the header of the next."""
+        call("parquet_read_header", self._header, len(self._header), fields := self._fields)
+        length, kind, size, stored_size, checksum = fields[:5]
+        _require(kind in _STRUCT_IDS and fields[_STRUCT_IDS[kind]] == _STRUCT and 0 <= size <= self._size)
+        _require(0 <= stored_size <= self._end - self._at - length)
+        _require(0 < fields[10] <= (size if kind == _DICTIONARY else self._unread_rows))
+        self._stream.seek(self._at + length)
+        self._at += length + stored_size
+        read = self._stream.read_buffer(stored_size + _LONGEST_HEADER_BYTES)
+        stored, self._header = read[:stored_size], read[stored_size:].to_pybytes()
+        _require(len(stored) == stored_size and (checksum == _ABSENT or checksum == zlib.crc32(stored)))
+        return self._page(kind, fields[10:], stored, size)
 
     def _page(self, kind: int, own: Sequence[int], stored: pa.Buffer, size: int) -> _Page:
         """`own` has the fields of the header for that kind."""

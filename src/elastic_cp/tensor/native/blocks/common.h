@@ -13,12 +13,19 @@
 
 #define INLINE static inline __attribute__((always_inline))
 #define PRIVATE __attribute__((visibility("hidden")))
+#define UNROLLED _Pragma("GCC unroll 8")
+
+#ifndef MOST_VECTOR_BITS /* 256 times the code for AVX2 on a processor that has more. */
+#define MOST_VECTOR_BITS 512
+#endif
 
 /* Compiles a function once for each instruction set. The loader picks one. */
-#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
-#define VECTORISED __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
-#else
+#if !defined(__x86_64__) || !defined(__GLIBC__) || __GNUC__ < 12
 #define VECTORISED
+#elif MOST_VECTOR_BITS < 512
+#define VECTORISED __attribute__((target_clones("arch=x86-64-v3", "default")))
+#else
+#define VECTORISED __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
 #endif
 
 enum { MAX_MODES = 8, STRIP = 256 /* rows handled together, in the first-level cache */ };

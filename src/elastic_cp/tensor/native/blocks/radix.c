@@ -110,7 +110,7 @@ static uint64_t *sort_from(const KeyShape *shape, uint64_t *keys, uint64_t *spar
         return keys;
     }
 
-    bool is_networked = is_wide && count <= WIDE_SORTED, is_one_pass = is_networked || count <= RANKED_KEYS;
+    bool is_networked = vector_bits && count <= WIDE_SORTED, is_one_pass = is_networked || count <= RANKED_KEYS;
     int digit_bits = is_networked  ? 32 - bits_for(count - 1)
                      : is_one_pass ? RANKED_BITS
                                    : smaller(MAX_DIGIT_BITS, bits_for(count));

@@ -54,12 +54,12 @@ INLINE void store_record(const Packing *packing, Words words, int i, uint8_t *re
 /* Leaves what follows the records as it was. */
 INLINE void store_words(const Packing *packing, Words words, int count, uint8_t *restrict records) {
     int64_t stride = packing->stride;
-    if (is_wide && packing->words == 1 && stride != 4) return wide_store(words[0], stride, count, records);
+    if (vector_bits == 512 && packing->words == 1 && stride != 4) return wide_store(words[0], stride, count, records);
     uint64_t after = load(records + count * stride, 8);
     if (stride == 4)
         for (int i = 0; i < count; i++) ((Unaligned32 *)records)[i] = words[0][i];
     else if (packing->words == 1)
-        for (int i = 0; i < count; i++) memcpy(records + i * stride, &words[0][i], 8);
+        UNROLLED for (int i = 0; i < count; i++) memcpy(records + i * stride, &words[0][i], 8);
     else if (packing->words == 2)
         for (int64_t i = 0, offset = packing->offsets[1]; i < count; i++)
             memcpy(records + i * stride, &words[0][i], 8), memcpy(records + i * stride + offset, &words[1][i], 8);

@@ -3,24 +3,33 @@
 #ifdef HAS_WIDE_CODE
 #include <immintrin.h>
 
-#define WIDE __attribute__((target("avx512f,avx512bw,avx512vbmi,bmi2,popcnt")))
+#define AVX512 __attribute__((target("avx512f,avx512bw,avx512vbmi,bmi2,popcnt")))
+#define AVX2 __attribute__((target("avx2,popcnt")))
 
-bool is_wide;
+int vector_bits;
 
-/* Tests turn it off, to reach the plain loops. */
-Status wide_allow(int64_t is_allowed) {
-    __builtin_cpu_init();
-    is_wide = is_allowed && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vbmi");
+static const uint32_t LANE_NUMBERS[WIDE_LANES] = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+static uint8_t set_bits[256][8]; /* their places in each byte */
+
+/* Tests lower it, to reach the other loops. */
+Status wide_allow(int64_t most_bits) {
+    bool has_avx512 = __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vbmi");
+    vector_bits = smaller(most_bits, has_avx512 ? 512 : __builtin_cpu_supports("avx2") ? 256 : 0);
     return OK;
 }
 
-__attribute__((constructor)) static void allow_at_first(void) { wide_allow(true); }
+__attribute__((constructor)) static void prepare(void) {
+    __builtin_cpu_init();
+    wide_allow(MOST_VECTOR_BITS);
+    for (int byte = 0; byte < 256; byte++)
+        for (int left = byte, found = 0; left; left &= left - 1) set_bits[byte][found++] = __builtin_ctz(left);
+}
 
-WIDE INLINE uint64_t first_lanes(int64_t count) { return _bzhi_u64(UINT64_MAX, smaller(larger(count, 0), 64)); }
+AVX512 INLINE uint64_t first_lanes(int64_t count) { return _bzhi_u64(UINT64_MAX, smaller(larger(count, 0), 64)); }
 
-WIDE INLINE __m512i lane_numbers(void) { return _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15); }
+AVX512 INLINE __m512i lane_numbers(void) { return _mm512_loadu_si512(LANE_NUMBERS); }
 
-WIDE void wide_load(const uint8_t *records, int64_t stride, int count, uint64_t *words) {
+AVX512 void wide_load(const uint8_t *records, int64_t stride, int count, uint64_t *words) {
     __m512i starts = _mm512_mullo_epi32(_mm512_srli_epi32(lane_numbers(), 1), _mm512_set1_epi8(stride));
     __m512i order = _mm512_add_epi8(starts, _mm512_set1_epi64(0x0706050403020100));
     int64_t left = (count - 1) * stride + 8, i = 0;
@@ -34,7 +43,7 @@ WIDE void wide_load(const uint8_t *records, int64_t stride, int count, uint64_t 
     }
 }
 
-WIDE void wide_store(const uint64_t *words, int64_t stride, int count, uint8_t *records) {
+AVX512 void wide_store(const uint64_t *words, int64_t stride, int count, uint8_t *records) {
     if (!stride) return;
     uint8_t sources[64];
     uint16_t inverse = 1024 / (uint16_t)stride + 1;
@@ -45,7 +54,7 @@ WIDE void wide_store(const uint64_t *words, int64_t stride, int count, uint8_t *
                                 _mm512_permutexvar_epi8(order, _mm512_loadu_si512(words + i)));
 }
 
-WIDE int wide_positions(const uint32_t *flags, int count, uint32_t *positions) {
+AVX512 static int positions_by_16(const uint32_t *flags, int count, uint32_t *positions) {
     int found = 0;
     for (int i = 0; i < count; i += WIDE_LANES) {
         __m512i some = _mm512_maskz_loadu_epi32(first_lanes(count - i), flags + i);
@@ -57,8 +66,25 @@ WIDE int wide_positions(const uint32_t *flags, int count, uint32_t *positions) {
     return found;
 }
 
+AVX2 static int positions_by_8(const uint32_t *flags, int count, uint32_t *positions) {
+    int found = 0, i = 0;
+    for (; i + 8 <= count; i += 8) {
+        __m256i are_clear = _mm256_cmpeq_epi32(_mm256_loadu_si256((const void *)(flags + i)), _mm256_setzero_si256());
+        uint8_t are_set = ~_mm256_movemask_ps((__m256)are_clear);
+        __m256i places = _mm256_cvtepu8_epi32(_mm_loadl_epi64((const void *)set_bits[are_set]));
+        _mm256_storeu_si256((void *)(positions + found), _mm256_add_epi32(places, _mm256_set1_epi32(i)));
+        found += __builtin_popcount(are_set);
+    }
+    for (; i < count; found += flags[i++] != 0) positions[found] = i;
+    return found;
+}
+
+int wide_positions(const uint32_t *flags, int count, uint32_t *positions) {
+    return (vector_bits == 512 ? positions_by_16 : positions_by_8)(flags, count, positions);
+}
+
 /* The instruction takes signed places, so they are counted from the middle of all that 32 bits can reach. */
-WIDE void wide_look_up(const uint32_t *table, const uint32_t *codes, int count, uint32_t *found) {
+AVX512 void wide_look_up(const uint32_t *table, const uint32_t *codes, int count, uint32_t *found) {
     const void *middle = (const void *)((uintptr_t)table + (sizeof *table << 31));
     for (int i = 0; i < count; i += WIDE_LANES) {
         __mmask16 lanes = first_lanes(count - i);
@@ -67,44 +93,19 @@ WIDE void wide_look_up(const uint32_t *table, const uint32_t *codes, int count, 
     }
 }
 
-/* Each lane gets the number of the one whose place differs in `bits`. */
-WIDE INLINE __m512i partners(__m512i numbers, int bits) {
-    return _mm512_permutexvar_epi32(_mm512_xor_si512(lane_numbers(), _mm512_set1_epi32(bits)), numbers);
-}
+#define LANES 16
+#define TARGET AVX512
+#define NAMED(name) name##_by_16
+#define EACH(operation, a, b) (Numbers) _mm512_##operation##_epu32((__m512i)(a), (__m512i)(b))
+#include "network.h"
 
-WIDE INLINE __m512i in_order_with(__m512i numbers, int bits) {
-    __m512i others = partners(numbers, bits);
-    __mmask16 are_later = bits >= 8 ? 0xff00 : bits >= 4 ? 0xf0f0 : bits >= 2 ? 0xcccc : 0xaaaa;
-    enum { EXCLUSIVE_OR = 0x96 }; /* of both and the smaller, which gives the greater */
-    return _mm512_mask_ternarylogic_epi32(_mm512_min_epu32(numbers, others), are_later, numbers, others, EXCLUSIVE_OR);
-}
+#define LANES 8
+#define TARGET AVX2
+#define NAMED(name) name##_by_8
+#define EACH(operation, a, b) (Numbers) _mm256_##operation##_epu32((__m256i)(a), (__m256i)(b))
+#include "network.h"
 
-/* Batcher's bitonic sort, in the form in which every comparison puts the smaller first. So the vectors that are
- * lacking to a power of two can be left out. */
-WIDE void wide_sort(uint32_t *numbers, int count) {
-    __m512i_u *all = (__m512i_u *)numbers;
-    int vectors = (count + WIDE_LANES - 1) / WIDE_LANES;
-    for (int i = 0; i < vectors; i++) {
-        __m512i some = _mm512_mask_loadu_epi32(_mm512_set1_epi32(-1), first_lanes(count - i * WIDE_LANES), all + i);
-        some = in_order_with(in_order_with(in_order_with(some, 1), 3), 1);
-        some = in_order_with(in_order_with(in_order_with(some, 7), 2), 1);
-        all[i] = in_order_with(in_order_with(in_order_with(in_order_with(some, 15), 4), 2), 1);
-    }
-    for (int half = 1; half < vectors; half *= 2) {
-        for (int later = half; later < vectors; later = (later + 1) | half) {
-            __m512i one = all[later ^ (2 * half - 1)], other = partners(all[later], 15);
-            all[later ^ (2 * half - 1)] = _mm512_min_epu32(one, other);
-            all[later] = partners(_mm512_max_epu32(one, other), 15);
-        }
-        for (int gap = half / 2; gap; gap /= 2)
-            for (int later = gap; later < vectors; later = (later + 1) | gap) {
-                __m512i one = all[later ^ gap], other = all[later];
-                all[later ^ gap] = _mm512_min_epu32(one, other), all[later] = _mm512_max_epu32(one, other);
-            }
-        for (int i = 0; i < vectors; i++)
-            all[i] = in_order_with(in_order_with(in_order_with(in_order_with(all[i], 8), 4), 2), 1);
-    }
-}
+void wide_sort(uint32_t *numbers, int count) { (vector_bits == 512 ? sort_by_16 : sort_by_8)(numbers, count); }
 #else
-Status wide_allow(int64_t is_allowed) { return OK; }
+Status wide_allow(int64_t most_bits) { return OK; }
 #endif

@@ -1,5 +1,4 @@
-/* Loops that a compiler does not find, for processors with AVX-512's byte shuffles. Each caller has a plain
- * loop for other processors. */
+/* Loops for AVX2 and AVX-512 that a compiler does not find. Each has a plain one for other processors. */
 #pragma once
 
 #include "common.h"
@@ -8,9 +7,9 @@ enum { WIDE_STRIDE = 16, WIDE_SORTED = 1 << 10, WIDE_LANES = 16 };
 
 #if defined(__x86_64__) && __GNUC__ >= 12
 #define HAS_WIDE_CODE
-PRIVATE extern bool is_wide;
+PRIVATE extern int vector_bits; /* 512 with AVX-512 and its byte shuffles, 256 with AVX2, or else 0 */
 #else
-enum { is_wide = false };
+enum { vector_bits = 0 };
 #endif
 
 /* The word at the start of each record. Fills up to a multiple of 8. */
@@ -28,23 +27,27 @@ PRIVATE void wide_look_up(const uint32_t *table, const uint32_t *codes, int coun
 
 /* Finds the flags that are not 0, and returns their number. `positions` has room for WIDE_LANES more. */
 INLINE int positions_of(const uint32_t *flags, int count, uint32_t *restrict positions) {
-    if (is_wide) return wide_positions(flags, count, positions);
+    if (vector_bits) return wide_positions(flags, count, positions);
     int found = 0;
     for (int i = 0; i < count; found += flags[i++] != 0) positions[found] = i;
     return found;
 }
 
 INLINE void look_up(const uint32_t *table, const uint32_t *codes, int count, uint32_t *restrict found) {
-    if (is_wide) return wide_look_up(table, codes, count, found);
-    for (int i = 0; i < count; i++) found[i] = table[codes[i]];
+    if (vector_bits == 512) return wide_look_up(table, codes, count, found);
+    UNROLLED for (int i = 0; i < count; i++) found[i] = table[codes[i]];
 }
 
 /* The word at the start of each of up to STRIP records. */
 INLINE void load_strided(const uint8_t *from, int64_t stride, int count, uint64_t *restrict to) {
     if (stride == 4) /* the usual case, which as a constant is vectorised */
         for (int i = 0; i < count; i++) to[i] = ((const Unaligned32 *)from)[i];
-    else if (is_wide && stride <= WIDE_STRIDE)
+    else if (vector_bits == 512 && stride <= WIDE_STRIDE)
         wide_load(from, stride, count, to);
+    else if (stride == 8)
+        memcpy(to, from, 8 * count);
+    else if (stride == 16)
+        for (int64_t i = 0; i < count; i++) to[i] = load(from + 16 * i, 8);
     else
-        for (int i = 0; i < count; i++) to[i] = load(from + i * stride, 8);
+        UNROLLED for (int i = 0; i < count; i++) to[i] = load(from + i * stride, 8);
 }
