@@ -32,6 +32,7 @@ def assign(
     since: date | str | None = None,
     until: date | str | None = None,
     closed: Sequence[date | str] | None = None,
+    unknown: Any = None,
     multiline: bool = False,
     cluster: Cluster | Location | None = None,
     nodes: int | None = None,
@@ -56,9 +57,13 @@ def assign(
         raise InputError(
             f"{fixed.location} has the {loss.name} loss, whose components are not counts to assign"
         )
+    if fixed.summary.only_given:
+        raise InputError(f"{fixed.location} was fitted with --absent unknown, so it has no counts to assign")
     if data is None:
         if any(each is not None for each in (since, until, closed)):
             raise InputError("--since, --until and --closed are for an INPUT, and none is given")
+        if unknown is not None:
+            raise InputError("--unknown is for an INPUT, and none is given; a result knows its own list")
         require_counts(fixed, fixed.assigned)
     if isinstance(folder, Path) and folder.is_dir() and any(folder.iterdir()):
         raise InputError(f"{folder} is not empty; choose a new or empty folder")
@@ -86,6 +91,7 @@ def assign(
                 since=since,
                 until=until,
                 closed=closed,
+                unknown=unknown,
                 multiline=multiline or fixed.summary.reading().multiline,
                 upload=upload,
                 stall_timeout=stall_timeout,
