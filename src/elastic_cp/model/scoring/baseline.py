@@ -17,6 +17,7 @@ from elastic_cp.model.scoring.zeros import CHUNK, ZERO, AllCells, beyond_absent,
 
 ALWAYS_VISITED_ENTRIES = 10_000_000
 NEGLIGIBLE_AN_ENTRY = 1e-4
+_AT_ONCE = 1 << 21
 
 
 def null_needs_only_margins(loss: Loss, shape: Sequence[int], nnz: int) -> bool:
@@ -92,7 +93,10 @@ def saturated_loss(loss: Loss, block: Block) -> float:
 
 
 def _of_whole_cells(loss: Loss, values: Array) -> float:
-    return math.fsum(_of_piece(loss, piece) for piece in pieces_of(values))
+    parts = (
+        piece[at : at + _AT_ONCE] for piece in pieces_of(values) for at in range(0, len(piece), _AT_ONCE)
+    )
+    return math.fsum(_of_piece(loss, part) for part in parts)
 
 
 def _of_piece(loss: Loss, values: Array) -> float:
@@ -100,9 +104,10 @@ def _of_piece(loss: Loss, values: Array) -> float:
         return 0.0
     if values.dtype != np.uint8:
         return math.fsum(loss.saturated(x).sum() for x in in_float64(values, CHUNK))
+    if 4 * (ones := int(np.count_nonzero(values == 1))) > 3 * len(values):  # As among raw taps.
+        return ones * float(loss.saturated(np.ones(1))[0]) + _of_piece(loss, values.compress(values != 1))
     pairs = values[: len(values) // 2 * 2].view(np.uint16)  # Two at a time take half as long to count.
     counts = np.bincount(values[2 * len(pairs) :], minlength=256)
-    for start in range(0, len(pairs), 1 << 20):
-        both = np.bincount(pairs[start : start + (1 << 20)], minlength=1 << 16).reshape(256, 256)
-        counts += both.sum(axis=0) + both.sum(axis=1)
+    both = np.bincount(pairs, minlength=1 << 16).reshape(256, 256)
+    counts += both.sum(axis=0) + both.sum(axis=1)
     return float(counts[1:] @ loss.saturated(np.arange(1.0, 256.0)))
