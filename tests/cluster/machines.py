@@ -56,7 +56,7 @@ class Machine:
 
     def start(self, **environment):
         options = {"nodes": self.nodes, "machine": self.name, "address": self.address, "entry": self._entry}
-        arguments = [self._config.path, self.data_dir, json.dumps(options)]
+        arguments = [self._config.path, self.data_dir, json.dumps(options | {"grace_s": 0})]
         # The root is on the path so that an entry script can import from `tests`.
         python_path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
         self._spawn(["tests.cluster.machines", *arguments], environment | {"PYTHONPATH": python_path})

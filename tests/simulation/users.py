@@ -10,6 +10,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access import exporting
 from elastic_cp.protocol.access.summing import sum_on_nodes
 from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.nodes.messages import Leave
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputOptions
 from tests.simulation import counting, inputs
@@ -57,6 +58,12 @@ async def submit(
         )
     finally:
         world.submitting -= 1
+
+
+async def give_notice(world, machine, grace_s=25.0):
+    """As its command does on SIGTERM. Returns what was not handed over."""
+    own = tuple(place.member for place in world.on(machine))
+    return await world.control.network.call(own[0].address, Leave(own, grace_s))
 
 
 async def check_margin(world):

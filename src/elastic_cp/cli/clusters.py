@@ -13,7 +13,7 @@ import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import answer
 from elastic_cp.cluster import local
-from elastic_cp.cluster.config import DEFAULT_NODE_PORT, ClusterConfig
+from elastic_cp.cluster.config import DEFAULT_GRACE_S, DEFAULT_NODE_PORT, ClusterConfig
 from elastic_cp.errors import InputError
 from elastic_cp.resources import parse_memory
 
@@ -204,6 +204,10 @@ def node(
     listen: Annotated[str | None, Option(help="The address to listen on. Default: --address.")] = None,
     port: Annotated[int | None, Option(help="The first node's port. Default: the cluster file's.")] = None,
     etcd: Annotated[str | None, Option(help="The etcd program. Default: the one on PATH.")] = None,
+    grace: Annotated[
+        float,
+        Option(min=0, max=86_400, metavar="SECONDS", help="For handing over work and files after SIGTERM."),
+    ] = DEFAULT_GRACE_S,
 ) -> None:
     """Run this machine's nodes, and its ledger member if it has one, until stopped."""
     from elastic_cp.cluster.machine import MachineOptions, run_machine
@@ -218,6 +222,7 @@ def node(
         listen=listen,
         port=port,
         etcd=etcd,
+        grace_s=grace,
     )
     run_machine(ClusterConfig.load(cluster), data_dir, options)
 

@@ -11,7 +11,6 @@ import contextlib
 import itertools
 import logging
 import os
-import signal
 import socket
 from collections.abc import Coroutine, Sequence
 from dataclasses import dataclass
@@ -19,8 +18,8 @@ from pathlib import Path
 from typing import Any
 
 from elastic_cp import resources
-from elastic_cp.cluster import belonging
-from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster import belonging, stopping
+from elastic_cp.cluster.config import DEFAULT_GRACE_S, ClusterConfig
 from elastic_cp.cluster.data_disks import DataDisks
 from elastic_cp.cluster.ledger import prerequisites
 from elastic_cp.cluster.ledger.etcd_member import EtcdMember
@@ -58,6 +57,8 @@ class MachineOptions:
     """The first node's. Default: the cluster file's."""
     etcd: str | Path | None = None
     """Default: `etcd` on the PATH."""
+    grace_s: float = DEFAULT_GRACE_S
+    """How long it may go on after SIGTERM, to hand over its work and files."""
     entry: Sequence[str] = DEFAULT_ENTRY
 
     @property
@@ -75,13 +76,11 @@ def run_machine(config: ClusterConfig, data_dir: Path, options: MachineOptions |
 
 
 async def _until_stopped(config: ClusterConfig, data_dir: Path, options: MachineOptions) -> None:
-    stop = asyncio.Event()
-    for number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    is_first = True
-    while not stop.is_set():
-        await _until_one_ends(stop.wait(), _serve(config, data_dir, options, is_first=is_first))
-        is_first = False
+    async def keep_serving() -> None:
+        for start in itertools.count():
+            await _serve(config, data_dir, options, is_first=not start)
+
+    await _until_one_ends(stopping.until_stopped(config, data_dir, options.grace_s), keep_serving())
 
 
 async def _until_one_ends(*work: Coroutine[Any, Any, object]) -> None:

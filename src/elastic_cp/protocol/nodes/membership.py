@@ -315,7 +315,7 @@ class Membership:
 
     def settled(self) -> bool:
         """Whether every node of the roster has been heard from or given up."""
-        is_judged = all(twin.is_refused for twin in self.twins.values())
+        is_judged = all(twin.is_refused or twin.is_successor for twin in self.twins.values())
         return is_judged and all(presence.alive is not None for presence in self._watched.values())
 
     def refuses(self, member: Member) -> bool:
@@ -421,6 +421,9 @@ class Membership:
             return False
         twin = self.twins.setdefault(member, Twin(self.clock, self.clock))
         twin.heard_at = self.clock
+        twin.is_successor = any(each.member.incarnation in self.roster.leaving for each in rivals)
+        if twin.is_successor:
+            twin.since = self.clock
         if was_refused:
             twin.is_refused = True
         elif not twin.is_refused and any(

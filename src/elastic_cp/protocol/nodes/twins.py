@@ -23,6 +23,8 @@ class NameTaken(InputError):
 class Twin:
     since: float
     heard_at: float
+    is_successor: bool = False
+    """It waits for a machine of its name that is stopping."""
     is_refused: bool = False
 
 

@@ -1,0 +1,116 @@
+"""A machine that is told to stop hands over its work and its last copies."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core.placement import copysets
+from elastic_cp.protocol.core.records import Roster
+from elastic_cp.protocol.jobs.drains import Drains
+from elastic_cp.protocol.nodes.heartbeats import Line
+from elastic_cp.protocol.nodes.membership import LEFT_FOR_GOOD_S, Membership
+from tests.simulation import inputs, users
+from tests.simulation.checkers import rest
+from tests.simulation.checkers.records import kept_files
+from tests.simulation.scenarios import finished, followers, play, request, scenario, training
+from tests.simulation.world import World
+
+
+async def reclaim(world, machine):
+    in_the_way = await users.give_notice(world, machine)
+    for place in world.on(machine):
+        place.kill()
+        place.platter.become({})
+    return in_the_way
+
+
+async def reclaim_a_triple(world):
+    """Some files are on these three alone."""
+    triple = next(t for t in copysets(world.roster.members.values()) if world.leader.machine not in t)
+    assert await asyncio.gather(*(reclaim(world, machine) for machine in triple)) == [[]] * 3
+    assert not any(rest.lost(world, kept_files(record)) for record in world.records.values()), "files lost"
+
+
+@scenario(machines=6)
+async def test_three_machines_leave_a_training_job_without_a_stall(world):
+    job = await training(world, exchanges=60, grid=(6, 1, 1))
+    await reclaim_a_triple(world)
+    assert not [event for event in (await finished(world, job)).events if event.kind == "failure"]
+
+
+async def three_leave_a_result(world):
+    job = await users.submit(world, grid=(6, 1, 1))
+    await finished(world, job)
+    await reclaim_a_triple(world)
+    await users.export(world, job)
+
+
+def test_a_result_outlives_all_its_holders():
+    play(three_leave_a_result, World(0, 6))
+
+
+def test_leaving_before_the_copies_are_made_is_caught(plant):
+    plant(Drains, "_files_on")(lambda *_: None)
+    with pytest.raises(AssertionError, match="files lost"):
+        world = World(0, 6)
+        world.wires.delays.append(lambda flight: flight.kind == "Copy" and 1.0)
+        play(three_leave_a_result, world)
+
+
+@scenario(machines=5)
+async def test_a_load_that_has_only_begun_is_cut_anew_for_those_that_stay(world):
+    world.wires.delays.append(lambda flight: flight.kind == "Deliver" and 2.0)
+    job = await users.submit(world)
+    await world.when(request("Shuffle"))
+    assert await asyncio.gather(*(reclaim(world, each.machine) for each in followers(world)[:2])) == [[], []]
+    record = await finished(world, job)
+    assert record.layout.grid.blocks == 3 and not [each for each in record.events if each.kind == "failure"]
+
+
+@scenario()
+async def test_a_machine_that_starts_again_is_not_drained(world):
+    place = followers(world)[0]
+    assert await reclaim(world, place.machine) == []
+    place.start()
+    await asyncio.sleep(3)
+    assert place.id in (await finished(world, await users.submit(world))).workers
+    assert (world.roster.leaving, world.roster.left) == ((), ())
+
+
+@scenario()
+async def test_machines_that_all_stop_together_do_not_wait_for_each_other(world):
+    await finished(world, await users.submit(world))
+    began = world.now
+    await asyncio.gather(*(users.give_notice(world, place.machine) for place in world.places))
+    assert world.now - began < 2
+    for place in world.places:
+        place.kill()
+        place.start()
+
+
+def test_a_successor_of_the_same_name_waits_for_a_machine_that_is_stopping():
+    async def story(world):
+        old, members = replace(world.places[0].member, home="here"), Membership(0.0)
+        new = replace(old, incarnation="new", address="elsewhere:0", home="elsewhere")
+        members.adopt(Roster({old.id: old}, leaving=(old.incarnation,)))
+        for tick in range(200):
+            members.tick(tick / 4)
+            for member in (old, new)[tick >= 100 :]:
+                members.hear(Line(member), member.address)
+            assert members.settled()
+        assert members.known() == members.alive() == [new]
+
+    play(story, World(0))
+
+
+def test_a_machine_that_has_left_is_forgotten_unless_it_may_have_input():
+    async def story(world):
+        plain, with_input = (place.machine for place in followers(world)[:2])
+        world.input_holders = [[with_input]] * inputs.FILE_COUNT
+        assert [await reclaim(world, machine) for machine in (plain, with_input)] == [[], []]
+        await asyncio.sleep(LEFT_FOR_GOOD_S + 60)
+        machines = {member.machine for member in world.roster.members.values()}
+        assert with_input in machines and plain not in machines
+
+    play(story, World(0, 5))
