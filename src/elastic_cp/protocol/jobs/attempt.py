@@ -25,6 +25,7 @@ from elastic_cp.protocol.listing.readers import note_blind
 from elastic_cp.protocol.load import copies, loading
 from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train import predicting, ranks, restoring, resuming
+from elastic_cp.protocol.train.relabelling import make_lost_labels
 from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.steps import Steps
 from elastic_cp.protocol.train.versions import Versions
@@ -87,6 +88,8 @@ class Attempt:
                 return await self._changing.finish()
         if ranks.are_fitted(writer.record):
             return await ranks.conclude(writer)
+        if writer.record.layout:
+            await make_lost_labels(view, writer.record.layout)
         if writer.record.setbacks > ranks.MOST_SETBACKS + 1 and writer.record.latest:
             return await ranks.end_given_up(writer)
         if writer.record.setbacks > ranks.MOST_SETBACKS:

@@ -1,23 +1,33 @@
 """Begins an epoch: every block on a node, and every shard as of the latest saved version or a newer step."""
 
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import Layout
+from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.epochs.view import Stall, View, by_node, some
 from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train import messages as m
+from elastic_cp.protocol.train import ranks
 from elastic_cp.protocol.train.resuming import Start
 from elastic_cp.protocol.train.routes import Routes
 
 
 def require_files(view: View, layout: Layout) -> None:
-    """Stalls the job unless live nodes have all that the center is restored from."""
+    """Stalls the job unless live nodes have all that the center is restored from, or can make it."""
     record = view.writer.record
-    _require(view, layout.dictionaries, "the labels of shard")
+    if (loss := lost_labels(view, layout)) and not _can_relabel(record, layout):
+        raise Stall(loss)
     if record.latest:
         _require(view, record.latest.shards, f"version {record.latest.version} of shard")
     elif record.warm_start:
         _require(view, record.warm_start.rows, "the warm start's part")
+
+
+def lost_labels(view: View, layout: Layout) -> str | None:
+    return _loss(view, layout.dictionaries, "the labels of shard")
+
+
+def _can_relabel(record: JobRecord, layout: Layout) -> bool:
+    return layout.dataset is None and not ranks.are_fitted(record)
 
 
 async def serve(view: View, layout: Layout, start: Start) -> Start:
@@ -57,7 +67,13 @@ async def serve(view: View, layout: Layout, start: Start) -> Start:
 
 
 def _require(view: View, folder: Folder, what: str) -> None:
+    if loss := _loss(view, folder, what):
+        raise Stall(loss)
+
+
+def _loss(view: View, folder: Folder, what: str) -> str | None:
     if missing := view.inventory.missing(folder):
         holders = folder.files[missing[0]].holders
         more = f" (nor of {some(missing[1:])})" if len(missing) > 1 else ""
-        raise Stall(f"no live node has a copy of {what} {missing[0]}, last held by {some(holders)}{more}")
+        return f"no live node has a copy of {what} {missing[0]}, last held by {some(holders)}{more}"
+    return None
