@@ -177,6 +177,7 @@ def test_new_machines_take_their_share_and_each_holds_one_range_in_all_weeks(zon
             world.add_place(f"m{number}").start()
         await asyncio.sleep(10)
         assert (await state_of(world)).moving
+        assert max(len(held_by(place)) for place in world.places[4:]) <= 20
         await add(world)
         await asyncio.sleep(90)
         assert copies(world) == {3} and not (await state_of(world)).moving
@@ -207,20 +208,21 @@ def test_a_dataset_at_rest_is_neither_moved_nor_listed_nor_read(machines, nodes,
     play(story, declare(World(0, machines, nodes), zones))
 
 
-@pytest.mark.parametrize("is_busy", [False, True])
-def test_moves_leave_a_running_job_most_of_the_time(is_busy):
+@pytest.mark.parametrize("is_busy, machines", [(False, 4), (True, 4), (True, 9)])
+def test_moves_leave_a_running_job_most_of_the_time(is_busy, machines):
     async def story(world):
         await add(world, weeks=10)
         world.wires.delays.append(lambda flight: flight.kind == "Copy" and 0.1)
-        world.add_place("m3").start()
-        await asyncio.sleep(15)
-        job = is_busy and await users.submit(world, exchanges=1000, period_ms=1000)
-        await world.when(request("MarkSpares"))
-        copying = 0
+        for number in range(3, machines):
+            world.add_place(f"m{number}").start()
+        job = is_busy and await users.submit(world, exchanges=1000, period_ms=1000, grid=(3, 1, 1))
+        await world.when(request("Copy"))
+        copying = Counter()
         for _ in range(100):
             await asyncio.sleep(0.05)
-            copying += any(flight.kind == "Copy" for flight in world.wires.flights)
-        assert 0 < copying < 30 if is_busy else copying > 80
+            copying.update({flight.callee for flight in world.wires.flights if flight.kind == "Copy"})
+        busiest = copying.total() if machines == 4 else max(copying.values())  # One new machine is one lane.
+        assert 0 < busiest < 30 if is_busy else busiest > 80
         if job:
             await world.control.cancel(job)
 

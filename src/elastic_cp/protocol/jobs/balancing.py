@@ -6,13 +6,14 @@ keeps that safe beside another leader.
 
 import asyncio
 import contextlib
+import functools
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import homes, placement
+from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
@@ -23,16 +24,15 @@ from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs.messages import GetRoom
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.duties import Duties
+from elastic_cp.protocol.jobs.homing import homes_by_file
 from elastic_cp.protocol.jobs.purging import REMOVE_TIMEOUT_S
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, STOCK_TIMEOUT_S, Upkeep
 from elastic_cp.protocol.nodes.membership import Membership
-from elastic_cp.protocol.storage.inventory import Inventory, in_parts, is_whole, targets
+from elastic_cp.protocol.storage.inventory import Inventory, in_parts, is_whole
 from elastic_cp.protocol.storage.messages import Copy, DropSpares, Located, MarkSpares
 
 CALM_S = 20.0
 """Machines come in groups, and each one changes the homes."""
-RESTS_PER_COPY = 4
-"""While a job runs, a lane rests so many times as long as each copy took."""
 LANE_BYTES, BATCH_FILES = 4 << 30, 10_000
 """Each batch ends with a write of the whole record. Until then its files take room twice."""
 LONGEST_READ_S = 600.0
@@ -43,7 +43,7 @@ RESERVE_BYTES = 4 << 30
 class Move(NamedTuple):
     file: Named
     holders: list[Member]
-    homes: list[Member]
+    homes: tuple[Member, ...]
 
     def spares(self) -> list[Member]:
         return [node for node in self.holders if node not in self.homes]
@@ -56,40 +56,24 @@ async def plan(
     record: DatasetRecord, found: Inventory, usable: Sequence[Member], known: Sequence[Member]
 ) -> list[Move]:
     """A file stays as it is while one of its homes cannot be used."""
-    keepers, among_all, topology = placement.keepers(known), Topology(known), Topology(usable)
-    copies, can_be_used, by_range = placement.copy_count(known), set(usable), list[list[Member]]()
-    for worker in homes.in_order(known, known):
-        nodes: list[Member] = []
-        for node in targets(nodes, [worker, *keepers[worker.id]], copies, among_all):
-            nodes.append(node)
-        by_range.append(nodes if can_be_used.issuperset(nodes) and is_whole(nodes, copies, topology) else [])
-    files = {each.file.name: each for each in record.tile_files} if by_range else {}
-    moves = []
+    topology, copies, can_be_used = Topology(usable), placement.copy_count(known), set(usable)
+    homes, moves = await homes_by_file(record, known), []
 
-    def consider(file: Named, nodes: list[Member]) -> None:
-        if nodes and (holders := found.of(file.name)) and {*holders} != {*nodes}:
-            moves.append(Move(file, holders, nodes))
+    @functools.cache
+    def are_ready(nodes: tuple[Member, ...]) -> bool:
+        return can_be_used.issuperset(nodes) and is_whole(nodes, copies, topology)
 
-    if record.notes and by_range:
-        consider(record.notes, by_range[0])
-    for part in in_parts(files):
-        for name, tiles in part.items():
-            for file in tiles.named():
-                consider(file, by_range[homes.range_of(name, tiles.low, tiles.high, len(by_range))])
+    for part in in_parts({file.name: file for file in record.current_files()}):
+        for name, file in part.items():
+            nodes, holders = homes.get(name, ()), found.of(name)
+            if holders and {*holders} != {*nodes} and are_ready(nodes):
+                moves.append(Move(file, holders, nodes))
         await asyncio.sleep(0)
     return sorted(moves, key=lambda move: move.file.stored.checksum)  # Any order that spreads the load.
 
 
 class Balancing:
-    def __init__(
-        self,
-        members: Membership,
-        catalog: Catalog,
-        upkeep: Upkeep,
-        duties: Duties,
-        is_busy: Callable[[], bool],
-    ) -> None:
-        self._is_busy = is_busy
+    def __init__(self, members: Membership, catalog: Catalog, upkeep: Upkeep, duties: Duties) -> None:
         self._members, self._catalog, self._upkeep, self._duties = members, catalog, upkeep, duties
         self._plans: dict[str, tuple[tuple[int, int], list[Move]]] = {}
         """By dataset, with the version and the generation of the membership for which each was made."""
@@ -194,8 +178,7 @@ class Balancing:
                     for node in move.homes:
                         await down.call(node.address, Copy(file))
                     moved.append(move)
-                if self._is_busy():
-                    await asyncio.sleep(RESTS_PER_COPY * (now() - began))
+                await self._upkeep.rest_after(now() - began)
 
         await every(lane() for _ in range(lanes))
         return moved

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core.dataset_states import Copies
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.forwarding import Downward
-from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.stored import Stored
@@ -27,6 +27,7 @@ from elastic_cp.protocol.jobs import scrubbing
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.drains import Drains
 from elastic_cp.protocol.jobs.duties import Duties, Rota
+from elastic_cp.protocol.jobs.homing import homes_by_file
 from elastic_cp.protocol.nodes.root import Root
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.inventory import Inventory
@@ -42,6 +43,7 @@ STOCK_TIMEOUT_S = 30.0
 SCRUB_EVERY_S = 12 * 3600.0
 MEAN_SCRUB_BYTES_PER_S = 2e6
 """For each node. A dataset that would need more is scrubbed more rarely."""
+RESTS_PER_COPY = 4
 
 Kept: TypeAlias = JobRecord | DatasetRecord
 
@@ -140,6 +142,11 @@ class Upkeep:
         """Changes within an audit of any change to its files on a live node."""
         return self._stock[record.id], self._blind_audit
 
+    async def rest_after(self, copying_s: float) -> None:
+        """Keeps copies that can wait from holding up jobs."""
+        if not self._cluster.allocation.is_empty():
+            await asyncio.sleep(RESTS_PER_COPY * copying_s)
+
     def note_new(self, job: str, generation: int) -> None:
         self._whole_in.setdefault(job, generation)
 
@@ -220,10 +227,7 @@ class Upkeep:
                 jobs.discard(record.id)
             self._drains.note_copies(record.id, closed, set(), [])
             return 0.0 if is_running else math.inf
-        topology, copier = (
-            Topology(usable),
-            inventory.InTurn(down) if isinstance(record, DatasetRecord) else down,
-        )
+        topology = Topology(usable)
         sound = {copy for copy in self._sound.pop((record.id, generation), ()) if copy[0] in files}
 
         async def count() -> Inventory:
@@ -234,18 +238,10 @@ class Upkeep:
             return found
 
         async def mend() -> tuple[Inventory, bool]:
-            found, has_tried = await count(), False
-            for part in inventory.in_parts(files):
-                if any(map(found.of, inventory.wanting(part, found, usable, topology))):
-                    self.being_copied.add(record.id)
-                has_tried |= await inventory.replace_copies(
-                    copier, part, found, usable, members.known(), topology, sound
-                )
-                await asyncio.sleep(0)
-            for part in inventory.in_parts(files):
-                has_tried |= await inventory.prove(copier, part, found, usable, sound)
-                await asyncio.sleep(0)
-            return await count() if has_tried else found, has_tried
+            found = await count()
+            if await self._make_copies(record, files, found, usable, sound):
+                return await count(), True
+            return found, False
 
         def has_lost_one() -> bool:
             return not (all(map(members.is_alive, alive)) and set(usable) <= set(members.usable()))
@@ -254,7 +250,10 @@ class Upkeep:
             """A dataset's repair is long, and a machine that returns makes most of it needless."""
             return has_lost_one() or (isinstance(record, DatasetRecord) and members.generation != generation)
 
-        if (outcome := await first(mend(), members.changed.until(is_outdated))) is None:
+        ends = [members.changed.until(is_outdated)]
+        if isinstance(record, DatasetRecord):
+            ends.append(self._catalog.changed.until(lambda: self._latest(record).version != record.version))
+        if (outcome := await first(mend(), *ends)) is None:
             return 0.0
         found, has_tried = outcome
         tally = await inventory.Tally.of(files, found, usable, topology, sound)
@@ -282,6 +281,45 @@ class Upkeep:
             return REPAIR_AGAIN_S
         # If a new copy is lost again, the nodes' answers are the same as before it was made.
         return AUDIT_EVERY_S if has_tried else math.inf
+
+    async def _make_copies(
+        self,
+        record: Kept,
+        files: dict[str, Stored],
+        found: Inventory,
+        usable: list[Member],
+        sound: set[tuple[str, Member]],
+    ) -> bool:
+        """False if there was nothing to try.
+
+        After much growth all of a dataset's copies lie too close. That is mended last, and gently.
+        """
+        down, known, topology = self.down(), self._members.known(), Topology(usable)
+        wanting, has_tried = dict[str, Stored](), False
+        for part in inventory.in_parts(files):
+            wanting |= {
+                name: part[name]
+                for name in inventory.wanting(part, found, usable, topology)
+                if found.of(name)
+            }
+            await asyncio.sleep(0)
+        if wanting:
+            self.being_copied.add(record.id)
+        quick: Caller = inventory.InTurn(down) if isinstance(record, DatasetRecord) else down
+        stages, homes = [(quick, wanting)], {}
+        if wanting and isinstance(record, DatasetRecord):
+            urgent, homes = inventory.too_few(wanting, found, usable), await homes_by_file(record, known)
+            close = {name: file for name, file in wanting.items() if name not in urgent}
+            stages = [(quick, urgent), (inventory.InTurn(down, self.rest_after), close)]
+        for caller, own in stages:
+            for part in inventory.in_parts(own):
+                has_tried |= await inventory.replace_copies(
+                    caller, part, found, usable, known, topology, sound, homes
+                )
+        for part in inventory.in_parts(files):
+            has_tried |= await inventory.prove(quick, part, found, usable, sound)
+            await asyncio.sleep(0)
+        return has_tried
 
     async def _write_holders(self, record: Kept, mended: dict[str, Stored]) -> None:
         cluster, catalog = self._cluster, self._catalog

@@ -9,7 +9,7 @@ import dataclasses
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -19,7 +19,7 @@ from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.stored import Folder, Stored
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.tasks import every, now
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.storage.messages import Copy, ListFolders, Located
 
@@ -104,13 +104,18 @@ class Inventory:
 class InTurn:
     """A Caller with few calls under way to each node. A node goes on with any copy that it was asked for."""
 
-    def __init__(self, caller: Caller) -> None:
-        self._caller = caller
-        self._turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(ASKED_AT_ONCE))
+    def __init__(self, caller: Caller, rest_after: Callable[[float], Awaitable[None]] | None = None) -> None:
+        """With `rest_after`, which is given each call's seconds, there is only one."""
+        self._caller, self._rest_after = caller, rest_after
+        at_once = 1 if rest_after else ASKED_AT_ONCE
+        self._turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(at_once))
 
     async def call(self, address: str, request: Request[T]) -> T:
         async with self._turns[address]:
-            return await self._caller.call(address, request)
+            began, reply = now(), await self._caller.call(address, request)
+            if self._rest_after:
+                await self._rest_after(now() - began)
+            return reply
 
 
 async def repair(
@@ -138,11 +143,12 @@ async def replace_copies(
     known: Sequence[Member],
     topology: Topology,
     sound: set[tuple[str, Member]] | None = None,
+    homes: Mapping[str, Sequence[Member]] | None = None,
 ) -> bool:
     """Gives every file its copies, spread over usable machines. False if there was nothing to try.
 
     A copy may take any time, so the caller must stop this when a usable node is lost. The copies that it
-    writes or reads are added to `sound`.
+    writes or reads are added to `sound`. A file's `homes` are tried first.
     """
     sound = set() if sound is None else sound
     inventory = dataclasses.replace(inventory, is_usable=set(usable).__contains__)
@@ -155,7 +161,8 @@ async def replace_copies(
     async def mend(turn: int, name: str) -> None:
         kept = list(filter(inventory.is_usable, inventory.of(name)))
         start, source = turn % len(usable), inventory.source(name, files[name])
-        nearby = keepers[kept[0].id] if kept else []
+        nearby = [*filter(inventory.is_usable, (homes or {}).get(name, ()))]
+        nearby += keepers[kept[0].id] if kept else []
         nodes = targets(kept, [*nearby, *usable[start:], *usable[:start]], copies, topology)
         for target in itertools.islice(nodes, MOST_TARGETS):
             if await _copy(caller, target, source, sound):
@@ -277,6 +284,13 @@ def wanting(
     copies, counted = placement.copy_count(usable), set(usable)
     are_enough = functools.cache(lambda *holders: is_whole(counted.intersection(holders), copies, topology))
     return [name for name in names if not are_enough(*inventory.of(name))]
+
+
+def too_few(files: Mapping[str, T], inventory: Inventory, usable: Sequence[Member]) -> dict[str, T]:
+    """Those that lack a copy, and not merely a distance between theirs."""
+    copies, counted = placement.copy_count(usable), set(usable)
+    machines = functools.cache(lambda *holders: len({each.machine for each in counted.intersection(holders)}))
+    return {name: file for name, file in files.items() if machines(*inventory.of(name)) < copies}
 
 
 def in_parts(files: Mapping[str, T]) -> Iterator[dict[str, T]]:

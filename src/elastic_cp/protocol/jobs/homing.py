@@ -1,0 +1,29 @@
+"""The nodes on which each of a dataset's files belongs, by the rules of `core/homes.py`."""
+
+import asyncio
+from collections.abc import Sequence
+
+from elastic_cp.protocol.core import homes, placement
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.zones import Topology
+from elastic_cp.protocol.storage.inventory import FILES_AT_A_TIME, targets
+
+
+async def homes_by_file(record: DatasetRecord, known: Sequence[Member]) -> dict[str, tuple[Member, ...]]:
+    """For the files of the current version."""
+    keepers, topology, by_range = placement.keepers(known), Topology(known), []
+    for worker in homes.in_order(known, known):
+        nodes: list[Member] = []
+        for node in targets(nodes, [worker, *keepers[worker.id]], placement.copy_count(known), topology):
+            nodes.append(node)
+        by_range.append(tuple(nodes))
+    if not by_range:
+        return {}
+    found = {record.notes.name: by_range[0]} if record.notes else {}
+    for number, tiles in enumerate(record.tile_files):
+        own = by_range[homes.range_of(tiles.file.name, tiles.low, tiles.high, len(by_range))]
+        found |= {file.name: own for file in tiles.named()}
+        if number % FILES_AT_A_TIME == 0:
+            await asyncio.sleep(0)
+    return found
