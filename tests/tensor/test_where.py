@@ -92,6 +92,16 @@ def test_a_price_matches_as_a_number_and_as_text(tmp_path):
     assert inspect(tmp_path, where=f"a!=@{write(tmp_path / '.none', '')}", **options).rows == 4
 
 
+def test_a_column_that_hardly_repeats(tmp_path):
+    path = write(
+        tmp_path / "a.parquet", {"card": [f"{n % 4999:05}" for n in range(5000)], "row": range(5000)}
+    )
+    options = {"modes": ["row", "card"], "where": "card=0,4998"}
+    assert [row[0] for row in read(path, strip_zeros=True, **options).rows] == [0, 4998, 4999]
+    with pytest.raises(InputError, match="--strip-zeros joins them"):
+        read(path, **options)
+
+
 def test_the_value_is_not_respelled_by_being_filtered(tmp_path):
     path = write(tmp_path / "a.csv", "a;b;count\nx;y;1.000\nx;z;5\n")
     assert read(path, where="count!=5", thousands=".").rows == [("x", "y", 1000)]

@@ -13,7 +13,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_numpy, is_text, text_array
 from elastic_cp.tensor.float_ids import ROUNDED, SPOILT
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.spellings import as_read, without_comma_and_zeros, without_idle_zeros
+from elastic_cp.tensor.spellings import as_read, text_bytes, without_comma_and_zeros, without_idle_zeros
 
 _MOST_BYTES = 640_000
 """Of hashes, which are part of a job's record in the ledger. A label takes 8 to 32."""
@@ -69,7 +69,10 @@ def among(column: pa.Array, listed: str, *, but_for_zeros: bool = False) -> np.n
         return among(column.dictionary, listed, but_for_zeros=but_for_zeros).take(as_numpy(column.indices))
     if but_for_zeros and is_text(column.type):
         column = without_comma_and_zeros(column)
-        return _found(without_idle_zeros(column), listed, _UNPADDED)
+        found, padded = _found(column, listed, _UNPADDED), pc.starts_with(column, "0")
+        if padded.true_count:
+            found[as_numpy(padded)] = _found(without_idle_zeros(column.filter(padded)), listed, _UNPADDED)
+        return found
     return _found(column, listed, None)
 
 
@@ -92,9 +95,11 @@ def among_but_for_case(column: pa.Array, listed: str) -> np.ndarray:
         return among_but_for_case(column.dictionary, listed).take(as_numpy(column.indices))
     if not is_text(column.type):
         return np.zeros(len(column), np.bool_)
+    is_ascii = text_bytes(column).max(initial=0) < 128  # Its case changes ten times as fast.
+    lower, upper = (pc.ascii_lower, pc.ascii_upper) if is_ascii else (pc.utf8_lower, pc.utf8_upper)
     # The lists in earlier releases' results were not lowered.
-    either: np.ndarray = _found(pc.utf8_lower(column), listed, _LOWERED)
-    either |= _found(pc.utf8_upper(column), listed, None)
+    either: np.ndarray = _found(lower(column), listed, _LOWERED)
+    either |= _found(upper(column), listed, None)
     return either
 
 

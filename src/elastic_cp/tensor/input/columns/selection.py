@@ -18,6 +18,8 @@ from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, time_label
 from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.spellings import TWO_SPELLINGS, fractions_in
 
+_FIRST_ROWS = 4096
+
 
 class Selected(NamedTuple):
     is_kept: np.ndarray
@@ -73,18 +75,29 @@ def served_days(seconds: np.ndarray) -> frozenset[int]:
 
 
 def passing(number: int, mode: Mode, labels: pa.Array, options: InputOptions) -> Selected:
-    """Under the `--where` with that number. Each distinct label is looked up once."""
+    """Under the `--where` with that number."""
     own = options.where[number]
-    coded = labels if pa.types.is_dictionary(labels.type) else labels.dictionary_encode()
+    coded = _coded(labels)
     codes = as_numpy(coded.indices)
     try:
         is_listed = listed("--where", mode, own.listed or "", coded.dictionary, options)
     except cells.BadCell as bad:
         raise cells.BadCell(int((codes == bad.row).argmax()), str(bad)) from None
     found = coded.dictionary.filter(as_arrow(is_listed))
-    named = _named(own, mode, frozenset(found.to_pylist()), options) if own.due and own.labels else []
+    named = (
+        _named(own, mode, frozenset(found.unique().to_pylist()), options) if own.due and own.labels else []
+    )
     matched = frozenset((number, label) for label in ["", *named] if len(found))
     return Selected((is_listed == own.keeps).take(codes), Seen(matched=matched))
+
+
+def _coded(labels: pa.Array) -> pa.Array:
+    """So that a label is looked up once. Where they hardly repeat, finding the repeats would cost more."""
+    if pa.types.is_dictionary(labels.type):
+        return labels
+    if 2 * len(labels[:_FIRST_ROWS].unique()) > _FIRST_ROWS:
+        return pa.DictionaryArray.from_arrays(as_arrow(np.arange(len(labels))), labels, safe=False)
+    return labels.dictionary_encode()
 
 
 @lru_cache(maxsize=256)
