@@ -1,5 +1,7 @@
 """Blocks are right with the loops for each width of vector, on both sides of each loop's limits."""
 
+import random
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -51,3 +53,24 @@ def test_ids_of_one_length_meet_their_equals_among_those_of_many(any_width, leng
 def test_times_are_split_into_quarters_however_far_apart(reach):
     seconds = np.random.default_rng(0).integers(-reach, reach, 5000)
     assert np.array_equal(in_quarters(seconds), np.divmod(seconds, 900))
+
+
+@pytest.mark.parametrize("largest", [1, 3, 200, 60_000])
+def test_counts_are_summed_across_strips_as_they_outgrow_a_byte(any_width, largest):
+    rng = np.random.default_rng(largest)
+    riders, hours = (rng.zipf(1.7, 5000) % size for size in (300, 168))
+    batch = batch_of(riders, hours, riders % 3, values=rng.integers(1, largest + 1, 5000))
+    check([[batch]], schema_of(*["integer"] * 3), Grid((2, 1, 1), 0))
+
+
+@pytest.mark.parametrize("distinct", [3, 2000, 90_000])
+def test_texts_that_differ_in_one_byte_or_in_length_get_their_own_codes(distinct):
+    rng = random.Random(distinct)
+    words = [
+        rng.choice("a\0") * rng.randrange(34) + rng.choice(["", "\0", str(n), str(n)])
+        for n in range(2 * distinct)
+    ]
+    texts = words + rng.choices(words, k=20_000)
+    labels, codes = Labels.from_strings(texts).encode()
+    assert labels.to_list() == list(dict.fromkeys(texts))
+    assert labels.take(codes).to_list() == texts

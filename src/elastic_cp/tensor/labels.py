@@ -10,8 +10,10 @@ import pyarrow as pa
 
 from elastic_cp.libraries import plain
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.bindings import call, native_array
+
+TRIAL_LABELS = 1 << 15
 
 
 class NativeLabels(ctypes.Structure):
@@ -185,6 +187,15 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         distinct = np.zeros(1, np.int64)
         call("labels_encode", self.pointer(), codes, firsts, distinct)
         return codes, firsts[: distinct[0]]
+
+
+def coded_if_repeated(texts: pa.Array) -> pa.Array:
+    """Strings without nulls as a dictionary, unless few of the first repeat, as among cards."""
+    trial = Labels.from_arrow(texts[:TRIAL_LABELS])
+    if len(trial._number()[1]) >= 0.75 * len(trial):
+        return texts
+    words, codes = Labels.from_arrow(texts).encode()
+    return pa.DictionaryArray.from_arrays(as_arrow(codes.view(np.int32)), words.to_arrow(), safe=False)
 
 
 def ranges_of(hashes: Array, count: int) -> Array:

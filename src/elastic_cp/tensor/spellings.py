@@ -41,9 +41,8 @@ def length_range(texts: pa.Array) -> tuple[int, int]:
 def trimmed(texts: pa.Array) -> pa.Array:
     if text_bytes(texts).min(initial=127) > ord(" "):
         return texts
-    firsts, lasts = _ends(texts)
-    plain = min(firsts.min(initial=127), lasts.min(initial=127)) > ord(" ")
-    return texts if plain else pc.utf8_trim_whitespace(texts)
+    may_be_padded = any(((each <= ord(" ")) & (each != 0)).any() for each in _ends(texts))
+    return pc.utf8_trim_whitespace(texts) if may_be_padded else texts
 
 
 def tidied(column: pa.Array, *, padded: bool = True) -> pa.Array:
@@ -168,12 +167,7 @@ def holds_byte(texts: pa.Array, byte: bytes) -> bool:
 
 def first_bytes(texts: pa.Array) -> np.ndarray:
     """Each cell's first byte, or 0 for an empty one."""
-    if not len(text := text_bytes(texts).view(np.uint8)):
-        return np.zeros(len(texts), np.uint8)
-    offsets = _offsets(texts)
-    firsts: np.ndarray = text.take(np.subtract(offsets[:-1], offsets[0], dtype=np.intp), mode="clip")
-    firsts *= offsets[1:] > offsets[:-1]
-    return firsts
+    return _ends(texts)[0].view(np.uint8)
 
 
 def numeral_lengths(texts: pa.Array) -> tuple[int, int]:
@@ -229,9 +223,8 @@ def text_bytes(texts: pa.Array) -> np.ndarray:
 
 
 def _ends(texts: pa.Array) -> tuple[np.ndarray, np.ndarray]:
-    """Each cell's first and last byte. An empty cell gets those of its neighbours."""
-    if not len(text := text_bytes(texts)):
-        return text, text
-    offsets = _offsets(texts)
-    offsets = np.subtract(offsets, offsets[0], dtype=np.intp)
-    return text.take(offsets[:-1], mode="clip"), text.take(offsets[1:] - 1, mode="clip")
+    """Each cell's first and last byte, or 0 for an empty one."""
+    firsts, lasts = np.zeros((2, len(texts)), np.int8)
+    if len(text_bytes(texts)):
+        call("columns_find_ends", _offsets(texts), texts.buffers()[2].address, len(texts), firsts, lasts)
+    return firsts, lasts

@@ -14,7 +14,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, plain_text, text_array
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.hours import in_quarters
-from elastic_cp.tensor.labels import Labels, ranges_of, row_hashes
+from elastic_cp.tensor.labels import Labels, coded_if_repeated, ranges_of, row_hashes
 from elastic_cp.tensor.scatter.ids import integer_ids, text_ids
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.scatter.row_format import Field, RowFormat, Settling
@@ -25,7 +25,6 @@ from elastic_cp.tensor.values import VALUE_TYPES, value_bytes
 Chunk: TypeAlias = np.ndarray
 """uint8: segments, one after another."""
 
-_TRIAL_LABELS = 1 << 15
 _TRIAL_NEIGHBOURS, _SINGLE_SHARE = 1 << 11, 0.9
 """If so many of a batch's first ids differ from their neighbour, groups are not worth looking for."""
 
@@ -172,14 +171,10 @@ def _numbered(column: pa.Array) -> tuple[Array, Labels | None]:
         return plain(
             as_numpy(column) if column.type == pa.int32() else Labels.from_arrow(column).values
         ), None
+    column = coded_if_repeated(column) if is_text(column.type) else column
     if pa.types.is_dictionary(column.type):
         return as_numpy(column.indices).astype(np.int32, copy=False), Labels.from_arrow(column.dictionary)
-    labels = Labels.from_arrow(column)
-    trial = labels.slice(0, min(len(labels), _TRIAL_LABELS))
-    # Finding repeats makes chunks of stations smaller. Among millions of labels it only costs time.
-    if len(trial.encode()[0]) < 0.75 * len(trial):
-        return labels.encode()[::-1]
-    return np.arange(len(labels), dtype=np.uint32), labels
+    return np.arange(len(column), dtype=np.uint32), Labels.from_arrow(column)
 
 
 def _body(rows: _Rows, form: RowFormat) -> Iterator[Column]:

@@ -25,6 +25,7 @@ from elastic_cp.tensor.input.columns.timestamps import (
 )
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
+from elastic_cp.tensor.labels import TRIAL_LABELS, coded_if_repeated
 from elastic_cp.tensor.numerals import signs_in
 from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.spellings import is_bare, tidied, without_idle_zeros, words_of
@@ -149,8 +150,10 @@ class _Rows:
                 continue
             if is_bare(column):
                 self._bare.add(name)
-            else:
-                self._columns[name] = tidied(column, padded=name not in self._table.stored.untyped)
+                continue
+            if len(column) > TRIAL_LABELS and is_text(column.type) and not column.null_count:
+                column = coded_if_repeated(column)  # So each check looks at a station once.
+            self._columns[name] = tidied(column, padded=name not in self._table.stored.untyped)
 
     def _filter(self, schema: Schema) -> Seen:
         """Every `--where` sees the same rows, so that one cannot hide another's labels."""

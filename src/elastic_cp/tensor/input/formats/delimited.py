@@ -16,7 +16,7 @@ import pyarrow.csv as arrow_csv
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
-from elastic_cp.tensor.input.formats import quotes
+from elastic_cp.tensor.input.formats import quotes, unquoted
 from elastic_cp.tensor.input.formats.headers import HeaderFinder
 from elastic_cp.tensor.input.formats.lines import BOM, LONGEST_RECORD_BYTES, TextFile, parse_block
 from elastic_cp.tensor.input.formats.table import Chunk, Table
@@ -159,6 +159,11 @@ class DelimitedTable(Table):
 
     def _parse(self, offset: int, block: bytes, names: Sequence[str]) -> dict[str, pa.Array]:
         quoted = b'"' in block
+        if not block.isascii():
+            self._text.decode(block, offset)
+        places = list(map(self._names.index, names))
+        if not quoted and (cut := unquoted.columns_of(block, self._delimiter, len(self._names), places)):
+            return dict(zip(names, map(trimmed, cut), strict=True))
         text = self._usual_quotes(offset, block) if quoted and not self._plain_quotes else block
         syntax = arrow_csv.ParseOptions(
             delimiter=self._delimiter,
@@ -170,8 +175,6 @@ class DelimitedTable(Table):
         extra = "\n" + self._delimiter.join("x" * len(self._names)) + "\n"
         types = dict.fromkeys([*names, self._names[-1]] if quoted else names, pa.string())
         try:
-            if not block.isascii():
-                self._text.decode(block, offset)
             columns = parse_block(text + extra.encode() if quoted else text, self._names, types, syntax)
         except pa.ArrowInvalid as error:
             self._refuse_swallowed_rows(offset, block)

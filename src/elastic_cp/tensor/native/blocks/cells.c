@@ -3,7 +3,7 @@
 
 #include "open.h"
 
-enum { LANES = 8 };
+enum { LANES = 8, HALF = LANES / 2 /* what a vector of AVX2 holds */ };
 
 INLINE void store_values(uint8_t *to, const double *values, int count, int type) {
     for (int i = 0; i < count; i++) {
@@ -20,20 +20,22 @@ INLINE void store_values(uint8_t *to, const double *values, int count, int type)
 
 /* `values` is filled up with zeros to a whole number of LANES. */
 INLINE void write_values(Opening *opening, const double *values, int count, bool are_counts) {
-    typedef double __attribute__((vector_size(8 * LANES), aligned(8), may_alias)) Doubles;
-    typedef int64_t __attribute__((vector_size(8 * LANES))) Bits;
+    typedef double __attribute__((vector_size(8 * HALF), aligned(8), may_alias)) Doubles;
+    typedef int64_t __attribute__((vector_size(8 * HALF))) Bits;
     int old_type = opening->value_type, type = old_type;
-    Doubles total = {0}, absolute = {0}, squares = {0};
-    for (int i = 0; i < count; i += LANES) {
-        Doubles some = *(const Doubles *)(values + i);
-        total += some;
-        absolute += (Doubles)((Bits)some & INT64_MAX);
-        squares += some * some;
-    }
-    for (int lane = 0; lane < LANES; lane++) {
-        opening->total += total[lane];
-        opening->absolute += absolute[lane];
-        opening->squares += squares[lane];
+    for (int first = 0; first < LANES; first += HALF) {
+        Doubles total = {0}, absolute = {0}, squares = {0};
+        for (int i = 0; i < count; i += LANES) {
+            Doubles some = *(const Doubles *)(values + first + i);
+            total += some;
+            absolute += (Doubles)((Bits)some & INT64_MAX);
+            squares += some * some;
+        }
+        for (int lane = 0; lane < HALF; lane++) {
+            opening->total += total[lane];
+            opening->absolute += absolute[lane];
+            opening->squares += squares[lane];
+        }
     }
     uint64_t most = bits_of(opening->largest, FLOAT64); /* Magnitudes are in the order of their bits. */
     for (int i = 0; i < count; i++) {
@@ -143,52 +145,115 @@ INLINE void sum_repeats(Opening *opening, const Layout *layout, const uint64_t *
     opening->repeats += repeats;
 }
 
-/* The same for counts above 0, without a branch for each row. */
-INLINE void sum_counts(Opening *opening, const Layout *layout, const uint64_t *keys, int64_t rows, int words) {
-    Place place = layout->fields[VALUE];
-    uint64_t cell = layout->cell_masks[0], strip[STRIP];
-    int64_t sum = 0, count = 0, before = opening->count;
-    double values[STRIP];
-    for (int64_t i = 0; i < rows; i++, keys += words) {
-        int64_t is_last = i + 1 == rows || (keys[0] ^ keys[words]) & cell;
-        strip[count] = keys[0];
-        values[count] = sum += field_in(keys, place);
-        sum &= is_last - 1;
-        if ((count += is_last) < STRIP) continue;
-        write_strip(opening, layout, strip, values, count, 1);
-        count = 0;
-    }
-    write_strip(opening, layout, strip, values, count, 1);
-    opening->repeats += rows - (opening->count - before);
+/* Whether the rows are counts above 0, and a cell's other indices have 16 bits each, and 32 together. */
+INLINE bool are_narrow_counts(const Opening *opening, const Layout *layout) {
+    int bits = layout->shape.sorted_bits[0] - bits_for(layout->modes[opening->slice_mode].mask);
+    bool is_narrow = opening->index_bytes == 2 && opening->modes <= 5 && bits <= 32 && !layout->cell_masks[1];
+    return is_narrow && layout->fields[VALUE].base && !opening->entries;
 }
 
-/* The same where all rows have one count, as single events do. */
-INLINE void count_rows(Opening *opening, const Layout *layout, const uint64_t *keys, int64_t rows, int words) {
-    int64_t before = opening->count;
-    for (int64_t start = 0, counted = 0; start < rows; start += STRIP, keys += STRIP * words) {
-        uint32_t is_last[STRIP], lasts[1 + STRIP + WIDE_LANES];
-        uint64_t strip[STRIP];
-        double values[STRIP], each = layout->fields[VALUE].base;
-        mark_cell_ends(layout, keys, rows - start, words, is_last);
-        int count = positions_of(is_last, smaller(STRIP, rows - start), lasts + 1);
-        lasts[0] = counted - start - 1;
-        for (int i = 0; i < count; i++) values[i] = each * (int32_t)(lasts[i + 1] - lasts[i]);
-        for (int i = 0; i < count; i++) strip[i] = keys[(int64_t)lasts[i + 1] * words];
-        counted = start + (int32_t)lasts[count] + 1;
-        write_strip(opening, layout, strip, values, count, 1);
+INLINE void write_narrow_indices(Opening *opening, uint32_t (*rows)[STRIP], double *const *margins,
+                                 const uint32_t *counts, int others, int count) {
+    uint16_t narrow[MAX_MODES][STRIP], *restrict indices = (uint16_t *)opening->indices + opening->count * others;
+    double magnitudes[STRIP];
+    for (int column = 0; column < others; column++)
+        for (int i = 0; i < STRIP; i++) narrow[column][i] = rows[column][i];
+    for (int64_t i = 0; i < count; i++)
+        for (int column = 0; column < others; column++) indices[i * others + column] = narrow[column][i];
+    for (int i = 0; i < STRIP; i++) magnitudes[i] = (int32_t)counts[i];
+    for (int first = 0; first < STRIP / 8; first++) /* in strides, as in `write_rows` */
+        UNROLLED for (int i = 0; i < STRIP; i += STRIP / 8)
+            for (int column = 0; column < others; column++) margins[column][rows[column][first + i]] += magnitudes[first + i];
+}
+
+/* As `write_strip`, in 32 bits, where the counts fit in a byte. Both lists are filled up to a STRIP with zeros. */
+VECTORISED __attribute__((noinline)) static void write_counts(Opening *opening, const Layout *layout,
+                                                              const uint64_t *keys, const uint32_t *counts, int count) {
+    uint32_t total = 0, squares = 0, largest = 0, cells[STRIP], slices[STRIP + 1], rows[MAX_MODES][STRIP];
+    for (int i = 0; i < STRIP; i++) {
+        total += counts[i], squares += counts[i] * counts[i];
+        largest = counts[i] > largest ? counts[i] : largest;
     }
-    opening->repeats += rows - (opening->count - before);
+    if (largest > UINT8_MAX || opening->value_type > UINT16) {
+        double values[STRIP];
+        for (int i = 0; i < count; i++) values[i] = counts[i];
+        return write_strip(opening, layout, keys, values, count, 1);
+    }
+    opening->total += total, opening->absolute += total, opening->squares += squares;
+    opening->largest = fmax(opening->largest, largest);
+    uint8_t *restrict values = opening->values + opening->count * opening->value_type;
+    if (opening->value_type == UINT8)
+        for (int i = 0; i < count; i++) values[i] = counts[i];
+    else
+        for (int i = 0; i < count; i++) ((uint16_t *)values)[i] = counts[i];
+
+    Place slice = layout->modes[opening->slice_mode];
+    int lowest = (64 - layout->shape.sorted_bits[0]) % 64, others = 0;
+    double *margins[MAX_MODES];
+    for (int i = 0; i < STRIP; i++) cells[i] = keys[i] >> lowest, slices[i] = keys[i] >> slice.shift & slice.mask;
+    for (int mode = 0; mode < opening->modes; mode++) {
+        if (mode == opening->slice_mode) continue;
+        uint32_t mask = layout->modes[mode].mask, shift = mask ? layout->modes[mode].shift - lowest : 0;
+        for (int i = 0; i < STRIP; i++) rows[others][i] = cells[i] >> shift & mask;
+        margins[others++] = opening->margins[mode];
+    }
+    switch (others) { /* constants let the compiler vectorise */
+        case 2: write_narrow_indices(opening, rows, margins, counts, 2, count); break;
+        case 3: write_narrow_indices(opening, rows, margins, counts, 3, count); break;
+        case 4: write_narrow_indices(opening, rows, margins, counts, 4, count); break;
+        default: write_narrow_indices(opening, rows, margins, counts, 1, count);
+    }
+    uint32_t is_last[STRIP], lasts[STRIP + WIDE_LANES];
+    slices[STRIP] = slices[count] = UINT32_MAX;
+    for (int i = 0; i < STRIP; i++) is_last[i] = slices[i] ^ slices[i + 1];
+    for (int found = positions_of(is_last, count, lasts), at = 0, start = 0; at < found; start = lasts[at++] + 1) {
+        uint32_t sum = 0, end = lasts[at] + 1;
+        for (int64_t i = start; i < end; i++) sum += counts[i];
+        opening->margins[opening->slice_mode][slice.base + slices[start]] += sum;
+        opening->slice_ends[slice.base + slices[start]] = opening->count + end;
+    }
+    opening->count += count;
+}
+
+/* As `sum_repeats` for narrow counts whose sum has 32 bits, without a branch for each row. */
+INLINE void sum_counts(Opening *opening, const Layout *layout, const uint64_t *keys, int64_t rows, int words) {
+    Place place = layout->fields[VALUE];
+    int64_t before = opening->count;
+    for (uint32_t unwritten = 0; rows > 0; rows -= STRIP, keys += STRIP * words) {
+        uint32_t is_last[STRIP], lasts[STRIP + WIDE_LANES], counts[STRIP], sums[1 + STRIP], sum = unwritten;
+        uint64_t strip[STRIP];
+        mark_cell_ends(layout, keys, rows, words, is_last);
+        int given = smaller(STRIP, rows), count = positions_of(is_last, given, lasts);
+        opening->repeats += given;
+        sums[0] = 0;
+        if (count == given && !unwritten) {
+            for (int64_t i = 0; i < count; i++) strip[i] = keys[i * words], counts[i] = field_in(keys + i * words, place);
+        } else {
+            if (place.mask) {
+                for (int64_t i = 0; i < given; i++) counts[i] = sum += field_in(keys + i * words, place);
+                look_up(counts, lasts, count, sums + 1);
+            } else { /* All rows have one count, as single events do. */
+                for (int i = 0; i < count; i++) sums[i + 1] = unwritten + (lasts[i] + 1) * (uint32_t)place.base;
+                sum += given * place.base;
+            }
+            for (int i = 0; i < count; i++) counts[i] = sums[i + 1] - sums[i];
+            UNROLLED for (int i = 0; i < count; i++) strip[i] = keys[(int64_t)lasts[i] * words];
+            unwritten = sum - sums[count];
+        }
+        for (int i = count; i < STRIP; i++) strip[i] = counts[i] = 0;
+        if (count) write_counts(opening, layout, strip, counts, count);
+    }
+    opening->repeats -= opening->count - before;
 }
 
 INLINE void write_cells_of(Opening *opening, const Layout *layout, const uint64_t *keys, int64_t rows, int words) {
     Place place = layout->fields[VALUE];
+    if (are_narrow_counts(opening, layout) && rows * (place.base + place.mask) <= UINT32_MAX)
+        return sum_counts(opening, layout, keys, rows, words);
     int type = layout->value_type;
     uint64_t needs_sums = 0, magnitude = low_bits(8 * type - (type >= FLOAT32)), cell = layout->cell_masks[0];
     for (int64_t i = 1; i < rows; i++) needs_sums |= !((keys[i * words] ^ keys[(i - 1) * words]) & cell);
     for (int64_t i = 0; !place.base && i < rows; i++) needs_sums |= !(field_in(keys + i * words, place) & magnitude);
-    if (needs_sums && place.base && !opening->entries && !layout->cell_masks[1])
-        return place.mask ? sum_counts(opening, layout, keys, rows, words)
-                          : count_rows(opening, layout, keys, rows, words);
     if (needs_sums || opening->entries) return sum_repeats(opening, layout, keys, rows, words);
     for (int64_t start = 0; start < rows; start += STRIP, keys += STRIP * words) {
         int count = smaller(STRIP, rows - start);

@@ -95,3 +95,13 @@ Status columns_find_numerals(const int32_t *offsets, const uint8_t *text, int64_
     lengths[1] = padded == 1 ? 0 : padded;
     return OK;
 }
+
+/* Gives each text's first and last byte, or 0 for an empty one. */
+Status columns_find_ends(const int32_t *offsets, const uint8_t *text, int64_t count, uint8_t *restrict firsts,
+                         uint8_t *restrict lasts) {
+    for (int64_t i = 0; i < count; i++) {
+        bool is_empty = offsets[i] == offsets[i + 1];
+        firsts[i] = is_empty ? 0 : text[offsets[i]], lasts[i] = is_empty ? 0 : text[offsets[i + 1] - 1];
+    }
+    return OK;
+}

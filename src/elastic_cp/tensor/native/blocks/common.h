@@ -91,6 +91,16 @@ INLINE bool same_text(Text a, Text b) {
     return !differs;
 }
 
+enum { COPIED_BYTES = 32 };
+
+/* A short text is copied with what follows it, up to COPIED_BYTES, which takes no branch on its length. */
+INLINE void copy_text(uint8_t *to, const uint8_t *from, size_t length) {
+    if (length <= COPIED_BYTES)
+        memcpy(to, from, COPIED_BYTES);
+    else
+        memcpy(to, from, length);
+}
+
 #define LENGTH_FACTOR 0xd6e8feb86659fd93
 
 INLINE uint64_t hash_text(Text text) {

@@ -27,18 +27,52 @@ Status labels_take(const Labels *labels, const int64_t *chosen, int64_t count, c
     return OK;
 }
 
-static Status encode(Table *table, const Labels *labels, uint32_t *codes, int64_t *firsts) {
+/* A short text that was met lately, filled up with zeros. Finding it takes no branch on its length. */
+typedef struct {
+    uint64_t words[4]; /* The last ends in a byte of the length plus one, and two of the code. */
+} Recent;
+
+enum { RECENT_BYTES = 29, RECENT_CODES = 1 << 16, MOST_RECENT_BITS = 14 };
+
+static Status add_texts(Table *table, Recent *recent, int bits, const Labels *labels, int64_t start, int count,
+                        uint32_t *restrict codes) {
+    static const uint8_t edge[2 * sizeof(Recent)] = {[0 ... sizeof(Recent) - 1] = 255};
+    Text texts[STRIP];
+    Recent keys[STRIP], *places[STRIP];
+    uint64_t hashes[STRIP];
+    uint32_t rows[STRIP], found[STRIP], missed = 0;
+    int64_t last_start = table->count + count <= RECENT_CODES ? labels->values[labels->count] - (int64_t)sizeof(Recent) : -1;
+    for (int i = 0; i < count; i++) {
+        Text text = text_at(labels, start + i);
+        Recent *place = NULL;
+        if (text.length <= RECENT_BYTES && labels->values[start + i] <= last_start) {
+            uint64_t words[4];
+            for (int w = 0; w < 4; w++)
+                words[w] = load(text.bytes + 8 * w, 8) & load(edge + sizeof(Recent) - text.length + 8 * w, 8);
+            words[3] |= (text.length + 1) << 40;
+            place = &recent[(fold(words[0] + 3 * words[2]) + words[1] + 5 * words[3]) * LENGTH_FACTOR >> (64 - bits)];
+            uint64_t differs = (words[3] ^ place->words[3]) << 16;
+            for (int w = 0; w < 3; w++) differs |= words[w] ^ place->words[w];
+            codes[i] = place->words[3] >> 48;
+            if (!differs) continue;
+            keys[missed] = (Recent){{words[0], words[1], words[2], words[3]}};
+        }
+        texts[missed] = text, places[missed] = place, rows[missed++] = i;
+    }
+    if (missed) TRY(table_add_texts(table, texts, missed, hashes, found));
+    for (uint32_t i = 0; i < missed; i++) {
+        codes[rows[i]] = found[i];
+        if (places[i]) *places[i] = keys[i], places[i]->words[3] |= (uint64_t)found[i] << 48;
+    }
+    return OK;
+}
+
+static Status encode(Table *table, Recent *recent, int bits, const Labels *labels, uint32_t *codes, int64_t *firsts) {
     for (int64_t start = 0; start < labels->count; start += STRIP) {
         int count = smaller(STRIP, labels->count - start);
         int64_t next_code = table->count;
-        if (labels->text) {
-            Text texts[STRIP];
-            uint64_t hashes[STRIP];
-            for (int i = 0; i < count; i++) texts[i] = text_at(labels, start + i);
-            TRY(table_add_texts(table, texts, count, hashes, codes + start));
-        } else {
-            TRY(table_add_integers(table, labels->values + start, count, codes + start));
-        }
+        TRY(labels->text ? add_texts(table, recent, bits, labels, start, count, codes + start)
+                         : table_add_integers(table, labels->values + start, count, codes + start));
         for (int64_t i = start; next_code < table->count; i++)
             if (codes[i] == next_code) firsts[next_code++] = i;
     }
@@ -49,7 +83,10 @@ static Status encode(Table *table, const Labels *labels, uint32_t *codes, int64_
 Status labels_encode(const Labels *labels, uint32_t *codes, int64_t *firsts, int64_t *distinct) {
     Table table;
     Status status = table_open(&table, labels->text != NULL);
-    if (status == OK) status = encode(&table, labels, codes, firsts);
+    int bits = labels->text ? smaller(1 + bits_for(labels->count / 8), MOST_RECENT_BITS) : 0;
+    Recent *recent = calloc((size_t)1 << bits, sizeof *recent);
+    if (status == OK) status = recent ? encode(&table, recent, bits, labels, codes, firsts) : NO_MEMORY;
+    free(recent);
     *distinct = table.count;
     table_close(&table);
     return status;
@@ -65,7 +102,7 @@ VECTORISED Status labels_ranges_of(const uint64_t *hashes, int64_t count, int64_
 VECTORISED Status labels_parts_by_hash(const uint64_t *hashes, int64_t count, int64_t mode, int64_t part_count,
                                        uint32_t *restrict parts) {
     uint64_t salt = hash_integer(mode);
-    for (int64_t i = 0; i < count; i++) parts[i] = (hash_integer(hashes[i] ^ salt) >> 32) * part_count >> 32;
+    for (int64_t i = 0; i < count; i++) parts[i] = hash_range(hash_integer(hashes[i] ^ salt), part_count);
     return OK;
 }
 

@@ -158,12 +158,14 @@ INLINE Status recode(Lanes *lanes, const Segment *segment, int field, uint64_t *
         TRY(table_add_integers(&lanes->coders[field].table, (const int64_t *)numbers, count, codes));
         for (int i = 0; i < count; i++) numbers[i] = codes[i];
     } else if (lanes->coders[field].coding == TEXTS) {
-        uint64_t known = segment->texts[field].list.known, greatest = 0;
+        uint64_t known = segment->texts[field].list.known, signs = 0;
         const uint32_t *codes = (uint32_t *)lanes->buffers[CODES].data + segment->texts[field].first;
-        for (int i = 0; i < count; i++) greatest = numbers[i] > greatest ? numbers[i] : greatest;
-        if (greatest >= known + segment->texts[field].list.listed) return MALFORMED;
-        for (int i = 0; greatest >= known && i < count; i++)
-            if (numbers[i] >= known) numbers[i] = codes[numbers[i] - known];
+        for (int i = 0; i < count; i++) signs |= numbers[i] | (known - 1 - numbers[i]);
+        for (int i = 0; signs >> 63 && i < count; i++) { /* Some label is not in the vocabulary. */
+            if (numbers[i] < known) continue;
+            if (numbers[i] - known >= segment->texts[field].list.listed) return MALFORMED;
+            numbers[i] = codes[numbers[i] - known];
+        }
     }
     return OK;
 }

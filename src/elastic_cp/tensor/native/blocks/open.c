@@ -72,9 +72,17 @@ INLINE void gather(const Opening *opening, const Layout *layout, const Tile *til
         for (int mode = 0; mode < opening->modes; mode++) {
             if (mode == opening->slice_mode) continue;
             Place code = from.places[opening->mode_fields[mode]], row = layout->modes[mode];
+            const uint32_t *by_code = opening->rows_by_code[mode];
+            if (vector_bits < 512) { /* Without fast gathers, one plain loop beats three. */
+                const uint64_t *in = read[code.word];
+                uint64_t *restrict out = written[row.word];
+                UNROLLED for (int i = 0; i < count; i++)
+                    out[i] |= (uint64_t)(by_code + code.base)[in[i] >> code.shift & code.mask] << row.shift;
+                continue;
+            }
             uint32_t codes[STRIP], rows[STRIP];
             for (int i = 0; i < count; i++) codes[i] = get_field(code, read, i);
-            look_up(opening->rows_by_code[mode], codes, count, rows);
+            look_up(by_code, codes, count, rows);
             for (int i = 0; i < count; i++) put_field(row, written, i, rows[i]);
         }
         for (int f = 0; f < from.fields; f++) {

@@ -1,12 +1,13 @@
 /* Decodes the simple kinds of Parquet pages: flat columns without nulls, whose values are plain, codes of a
  * dictionary, or packed differences. All else is MALFORMED, whether it is damaged or not, and is left to Arrow.
  * Nothing is read beyond a page's end. */
-#include "records.h"
+#include "bits.h"
 #include "unread.h"
+#include "wide.h"
 
 enum { PLAIN_VALUES = 0, OLD_CODES = 2, DIFFERENCES = 5, CODES = 8 };
 enum { TRUE_FIELD = 1, FALSE_FIELD, I32_FIELD = 5, I64_FIELD, BYTES_FIELD = 8, STRUCT_FIELD = 12 };
-enum { HEADER_FIELDS = 9, DEEPEST_STRUCT = 2, UNPACKED = 512, COPIED_BYTES = 32 };
+enum { HEADER_FIELDS = 9, DEEPEST_STRUCT = 2, UNPACKED = 512 };
 
 /* Mirrored in input/formats/parquet_pages.py. Each text has COPIED_BYTES to spare. */
 typedef struct {
@@ -69,22 +70,13 @@ Status parquet_read_header(const uint8_t *bytes, int64_t count, int64_t (*fields
 
 /* Up to UNPACKED numbers of up to 32 bits. Fills up to a multiple of 8. */
 INLINE Status unpack(Unread *unread, int64_t count, int64_t bits, uint32_t *restrict numbers) {
-    typedef uint64_t __attribute__((vector_size(32))) Wide;
-    typedef uint32_t __attribute__((vector_size(16), aligned(4), may_alias)) Narrow;
     const uint8_t *at = unread->at;
     uint8_t last[4 * UNPACKED + 64];
     uint64_t bytes = (count * bits + 7) / 8, mask = low_bits(bits);
     TRY(read_bytes(unread, NULL, bytes));
     if (unread->end - unread->at < 64) memset(last + bytes, 0, 64), at = memcpy(last, at, bytes);
-    Wide shifts = (Wide){0, 1, 2, 3} * (uint64_t)bits;
-    if (bits <= 16) /* A word has four of them. */
-        for (int64_t i = 0; i < count; i += 8, at += bits) {
-            uint64_t low = load(at, 8), high = load(at + bits / 2, 8) >> bits % 2 * 4;
-            *(Narrow *)(numbers + i) = __builtin_convertvector(low >> shifts & mask, Narrow);
-            *(Narrow *)(numbers + i + 4) = __builtin_convertvector(high >> shifts & mask, Narrow);
-        }
-    else
-        for (uint64_t i = 0; i < (uint64_t)count; i++) numbers[i] = load(at + i * bits / 8, 8) >> i * bits % 8 & mask;
+    for (uint64_t i = unpack_by_eights(at, bytes + 64, 0, bits, count, numbers); i < (uint64_t)count; i++)
+        numbers[i] = load(at + i * bits / 8, 8) >> i * bits % 8 & mask;
     return OK;
 }
 
@@ -126,16 +118,6 @@ Status parquet_require_no_nulls(const uint8_t *levels, int64_t bytes, int64_t ro
         if (!runs.is_packed) count = smaller(rows, count + runs.left), runs.left = 0;
     }
     return OK;
-}
-
-/* Short texts are copied with what follows them, which takes no branch on their length. */
-INLINE void copy_text(uint8_t *to, const uint8_t *from, uint32_t length) {
-    if (length <= COPIED_BYTES / 2)
-        memcpy(to, from, COPIED_BYTES / 2);
-    else if (length <= COPIED_BYTES)
-        memcpy(to, from, COPIED_BYTES);
-    else
-        memcpy(to, from, length);
 }
 
 INLINE void append_coded(Column *column, const uint32_t *restrict codes, int64_t count) {
@@ -186,7 +168,10 @@ INLINE Status read_texts(Column *column, Unread unread, int64_t rows) {
         for (int64_t step = 4 + (int64_t)length;
              i < rows && unread.end - unread.at >= step + COPIED_BYTES && load(unread.at, 4) == length;
              unread.at += step) {
-            copy_text(text + used, unread.at + 4, length);
+            if (length <= COPIED_BYTES / 2)
+                memcpy(text + used, unread.at + 4, COPIED_BYTES / 2);
+            else
+                copy_text(text + used, unread.at + 4, length);
             offsets[++i] = used += length;
         }
     }

@@ -7,11 +7,10 @@
  *   a bit     for each, set if it has more; and then bits - low more for each of those. Not if low = bits.
  * The lowest bit comes first, and each part is filled up to a byte. Numbers wider than WIDEST take 64 bits.
  * A field of no bits has no column. PADDING bytes follow the last column. */
+#include "bits.h"
 #include "records.h"
 
-enum { DIFFERENCES = 128, STRIPS_A_CHOICE = 32, WIDEST = 56, LANES = 8 };
-
-typedef uint64_t __attribute__((vector_size(8 * LANES), aligned(8), may_alias)) Lanes;
+enum { DIFFERENCES = 128, STRIPS_A_CHOICE = 32, WIDEST = 56 };
 
 /* Neighbours are first joined by vector instructions, as far as they fit in a word beside 7 more bits. */
 INLINE uint8_t *put_bits(uint8_t *out, const uint64_t *numbers, int64_t count, int bits) {
@@ -36,17 +35,19 @@ INLINE uint8_t *put_bits(uint8_t *out, const uint64_t *numbers, int64_t count, i
     return end;
 }
 
-/* Returns NULL if they pass `end`. Fills up to a whole number of LANES. */
+/* Returns NULL if they pass `end`. */
 INLINE const uint8_t *get_bits(const uint8_t *at, const uint8_t *end, uint64_t *restrict numbers, int64_t count,
                                int bits) {
     uint64_t mask = low_bits(bits), step = bits > WIDEST ? 64 : bits;
     int64_t bytes = (count * step + 7) / 8;
     if (bytes > end - at) return NULL;
-    if (bits <= 8) /* A word has LANES of them. */
-        for (int64_t i = 0; i < count; i += LANES)
-            *(Lanes *)(numbers + i) = load(at + i / 8 * bits, 8) >> (Lanes){0, 1, 2, 3, 4, 5, 6, 7} * step & mask;
+    uint32_t narrow[STRIP];
+    int64_t done = unpack_by_eights(at, end - at, 0, bits, count, narrow);
+    for (int64_t i = 0; i < done; i++) numbers[i] = narrow[i];
+    if (step == 64)
+        for (int64_t i = 0; i < count; i++) numbers[i] = load(at + 8 * i, 8) & mask;
     else
-        for (uint64_t bit = 0; bit < count * step; bit += step) *numbers++ = load(at + bit / 8, 8) >> bit % 8 & mask;
+        for (int64_t i = done; i < count; i++) numbers[i] = load(at + i * step / 8, 8) >> i * step % 8 & mask;
     return at + bytes;
 }
 
@@ -110,7 +111,7 @@ INLINE const uint8_t *get_column(const uint8_t *at, const uint8_t *end, uint64_t
                 numbers[first + __builtin_ctzll(left)] |= *high++ << low;
     }
     uint64_t sum = 0, mask = low_bits(bits);
-    for (int i = 0; are_differences && i < count; i++) numbers[i] = (sum += numbers[i]) & mask;
+    if (are_differences) UNROLLED for (int i = 0; i < count; i++) numbers[i] = (sum += numbers[i]) & mask;
     return at;
 }
 

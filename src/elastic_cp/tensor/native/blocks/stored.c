@@ -1,5 +1,6 @@
 /* The loops behind tensor/stored/. A packed column holds each number less the least, in as few bits as the greatest
  * needs, the first in the lowest bits. That is at most 56, or else 64. PADDING bytes follow it. */
+#include "bits.h"
 #include "rows.h"
 #include "wide.h"
 
@@ -17,21 +18,11 @@ INLINE uint64_t number_at(Packed column, int64_t row) {
     return (load(column.data + bit / 8, 8) >> bit % 8 & low_bits(column.bits)) + column.least;
 }
 
-enum { LANES = 16, NARROW_BITS = 30 };
-
-/* A strip of a narrow column of `rows`, without its least. Sixteen numbers take a whole number of bytes. */
+/* A strip of a narrow column of `rows`, without its least. */
 INLINE void unpack_strip(Packed column, int64_t start, int64_t rows, uint32_t *restrict numbers) {
-    int count = smaller(STRIP, rows - start), i = 0;
-#ifndef __clang__
-    typedef uint32_t __attribute__((vector_size(4 * LANES), aligned(1), may_alias)) Lanes;
     uint64_t bit = (column.first + start) * column.bits;
-    Lanes at = (Lanes){0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15} * (uint32_t)column.bits + (uint32_t)(bit % 8);
-    for (; i < count && (rows - start - i) * column.bits >= 32 * LANES; i += LANES) {
-        Lanes words = *(const Lanes *)(column.data + bit / 8 + i / 8 * column.bits);
-        Lanes low = __builtin_shuffle(words, at / 32), high = __builtin_shuffle(words, at / 32 + 1);
-        *(Lanes *)(numbers + i) = (low >> at % 32 | high << 1 << (31 - at % 32)) & (uint32_t)low_bits(column.bits);
-    }
-#endif
+    int64_t count = smaller(STRIP, rows - start), bytes = (rows - start) * column.bits / 8;
+    int64_t i = unpack_by_eights(column.data + bit / 8, bytes, bit % 8, column.bits, count, numbers);
     for (; i < count; i++) numbers[i] = column.bits ? number_at(column, start + i) - column.least : 0;
 }
 
