@@ -11,6 +11,8 @@ from elastic_cp.model.solvers.cells import MOST_RANK, Cells
 
 LEAST_SHARE = np.float32(1e-4)
 """A share is 1 less a float32 sum, which resolves little less."""
+LEAST_PACE = 0.75
+"""Of a row's level in a step of EM. Several modes move at once, so with more they could overshoot."""
 
 
 def observed_shares(mask: Mask, factors: Sequence[Array], modes: Sequence[int]) -> list[Array]:
@@ -38,6 +40,20 @@ def shares_of_columns(mask: Mask, columns: Sequence[Array], modes: Sequence[int]
     overall = column_sums(columns[0] * by_row[0])[None].astype(np.float32)
     losses = (by_row[mask.modes.index(mode)] if mode in mask.modes else overall for mode in modes)
     return [np.maximum(1 - each, LEAST_SHARE) for each in losses]
+
+
+def hasten_levels(counts: Array, rows: Array, seen: Array, model: Array, observed: Array) -> None:
+    """Corrects some mostly dark `rows` of a mode's counts, which are those `seen` and the model's filling.
+
+    With those, EM moves a row's level only by the share that was observed. So the filling is made to follow
+    what was seen of the row. Each column keeps its sum.
+    """
+    sums, expected = column_sums(counts), (model * observed).sum(axis=1) + 1e-300
+    shares = expected / (model.sum(axis=1) + 1e-300)
+    parts = (LEAST_PACE - shares).clip(0) / (1 - shares.clip(max=LEAST_PACE))
+    added = (parts * (seen.sum(axis=1) / expected - 1))[:, None] * model * (1 - observed)
+    counts[rows] = (counts[rows] + added).clip(0)
+    counts *= (sums / (column_sums(counts) + 1e-300)).astype(np.float32)
 
 
 def lost_mass(mask: Mask, factors: Sequence[Array]) -> float:

@@ -22,6 +22,8 @@ class GivenCellSteps(NewtonSteps):
 
     momentum = 0.8
     damping = 1e-3
+    _usual = 0.0
+    """A slice's total curvature. The owners need weights of about 1."""
 
     def __init__(
         self,
@@ -55,12 +57,14 @@ class GivenCellSteps(NewtonSteps):
         if self._loss.log_link:
             change = cells.per_slice(np.abs(cells.predict(move, self.others)), np.maximum)
             excess = np.maximum(excess, change / LARGEST_LOG_STEP)
-        self.slice_weights = (curvatures * excess)[:, None]
+        self._usual = self._usual or float(curvatures.mean()) + 1e-6
+        self.slice_weights = np.maximum(curvatures * excess / self._usual, 1e-3)[:, None]
+        excess = self.slice_weights[:, 0] * self._usual / curvatures if self._replicated else excess
         return np.asarray(rows - move / excess[:, None])
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
-        own = self._slice_hessian.times(np.eye(rows.shape[1]), np.ones(1))
-        return [own - np.diag(self._slice_hessian.penalty), *super().curvatures(rows, others)[1:]]
+        own = self._slice_hessian.times(np.eye(rows.shape[1]), np.array([self._usual]))
+        return [own, *super().curvatures(rows, others)[1:]]
 
     def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
         loss, m = self._loss, chunk.nonzeros.predict(rows, self.others)
