@@ -50,9 +50,10 @@ class Inventory:
         timeout_s: float,
         *,
         readable_only: bool = False,
+        starts: tuple[str, ...] = ("",),
     ) -> "Inventory":
         """Nodes that do not answer in time count as holding nothing."""
-        request = ListFolders(tuple(paths), readable_only)
+        request = ListFolders(tuple(paths), readable_only, starts)
         if not request.paths:
             return cls({})
         replies = await every(ask(caller, member.address, request, timeout_s) for member in members)
@@ -71,10 +72,17 @@ class Inventory:
 
     @classmethod
     async def for_files(
-        cls, caller: Caller, members: Sequence[Member], names: Collection[str], timeout_s: float
+        cls,
+        caller: Caller,
+        members: Sequence[Member],
+        names: Collection[str],
+        timeout_s: float,
+        starts: tuple[str, ...] = ("",),
     ) -> "Inventory":
         """A copy whose last reading failed counts only where there is no other."""
-        readable = await cls.take(caller, members, folders_of(names), timeout_s, readable_only=True)
+        readable = await cls.take(
+            caller, members, folders_of(names), timeout_s, readable_only=True, starts=starts
+        )
         wanting = folders_of(name for name in names if not readable.of(name))
         others = await cls.take(caller, members, wanting, timeout_s)
         unreadable = frozenset(others.holders.keys() - readable.holders.keys())

@@ -101,6 +101,8 @@ class ListFolders(Request[dict[str, list[str]]], frozen=True):
     paths: tuple[str, ...]
     readable_only: bool = False
     """Leaves out the files whose last reading failed."""
+    starts: tuple[str, ...] = ("",)
+    """And those whose names begin in another way."""
 
 
 class TakeStock(Request[dict[str, int]], frozen=True):
