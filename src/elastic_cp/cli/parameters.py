@@ -11,7 +11,8 @@ from typing import Annotated, Any, Literal
 
 from typer import Argument, Option
 
-from elastic_cp.client.options import CLUSTER_VARIABLE, Options
+from elastic_cp.client.input_names import CLUSTER_VARIABLE
+from elastic_cp.client.options import Options
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Method
 

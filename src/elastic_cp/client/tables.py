@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import ArrayLike
 
-from elastic_cp.client.options import paths_in
+from elastic_cp.client.input_names import paths_in
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.snapshots import is_a, snapshot_of
 from elastic_cp.errors import InputError

@@ -14,7 +14,8 @@ from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
 from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.margins import later_reading, margin_of, sum_here
-from elastic_cp.client.options import DATASET, Location, Options, cluster_of_dataset, dataset_in, several
+from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
+from elastic_cp.client.options import Location, Options, several
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.tables import as_paths

@@ -15,7 +15,8 @@ from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.fitting import fit
 from elastic_cp.client.api.fixed_result import FixedResult
 from elastic_cp.client.api.result import Result
-from elastic_cp.client.options import Location, cluster_of_dataset
+from elastic_cp.client.input_names import cluster_of_dataset
+from elastic_cp.client.options import Location
 from elastic_cp.client.results.assignment import require_counts, write_assignment
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.status import OnStatus

@@ -21,7 +21,8 @@ from elastic_cp.client.api.job import Job, look_at_unended, status_of
 from elastic_cp.client.api.machines import Machine, machines
 from elastic_cp.client.api.own_files import Comparison
 from elastic_cp.client.api.result import Result
-from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, paths_in
+from elastic_cp.client.input_names import paths_in
+from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells

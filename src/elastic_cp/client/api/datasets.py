@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.erasing import labels_to_erase
 from elastic_cp.client.api.job import Job
-from elastic_cp.client.options import Location, Options, checked, checked_date, paths_in
+from elastic_cp.client.input_names import paths_in
+from elastic_cp.client.options import Location, Options, checked, checked_date
 from elastic_cp.client.status import OnStatus
 from elastic_cp.client.tables import as_paths
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError

@@ -9,15 +9,8 @@ from typing import TYPE_CHECKING, Any, Unpack
 
 from elastic_cp import objects
 from elastic_cp.client.api import sizing
-from elastic_cp.client.options import (
-    Location,
-    Options,
-    Ranks,
-    checked_ranks,
-    cluster_of_dataset,
-    paths_in,
-    settled,
-)
+from elastic_cp.client.input_names import cluster_of_dataset, paths_in
+from elastic_cp.client.options import Location, Options, Ranks, checked_ranks, settled
 from elastic_cp.client.results.held import HeldFolder
 from elastic_cp.client.results.staging import check_destination, nearest_folder
 from elastic_cp.client.scratch import working_folder

@@ -7,7 +7,8 @@ from typing import TYPE_CHECKING, Any, Unpack
 from msgspec.structs import replace
 
 from elastic_cp.client.api.sizing import nodes_for
-from elastic_cp.client.options import Location, Options, checked, cluster_of_dataset, dataset_in
+from elastic_cp.client.input_names import cluster_of_dataset, dataset_in
+from elastic_cp.client.options import Location, Options, checked
 from elastic_cp.client.results import privacy
 from elastic_cp.client.results.names import ModeNames
 from elastic_cp.client.tables import as_paths

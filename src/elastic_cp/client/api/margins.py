@@ -8,7 +8,8 @@ from elastic_cp import resources
 from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.warm_start import require_lists
-from elastic_cp.client.options import Location, Options, checked, cluster_of_dataset
+from elastic_cp.client.input_names import cluster_of_dataset
+from elastic_cp.client.options import Location, Options, checked
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.closed_dates import require_dates

@@ -9,7 +9,8 @@ from elastic_cp.client.api import passing
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.fitting import fit
 from elastic_cp.client.api.result import Result
-from elastic_cp.client.options import Location, Options, cluster_of_dataset
+from elastic_cp.client.input_names import cluster_of_dataset
+from elastic_cp.client.options import Location, Options
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.people import mode_to_assign
 from elastic_cp.client.status import OnStatus

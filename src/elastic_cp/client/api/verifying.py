@@ -8,7 +8,8 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp import resources
-from elastic_cp.client.options import Location, cluster_of_dataset, dataset_in
+from elastic_cp.client.input_names import cluster_of_dataset, dataset_in
+from elastic_cp.client.options import Location
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
