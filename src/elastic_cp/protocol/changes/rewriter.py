@@ -1,5 +1,6 @@
 """A node's part in a change: writing the new files of its ranges."""
 
+import asyncio
 import itertools
 from collections import defaultdict
 from functools import partial
@@ -10,7 +11,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.stored import Named, Stored
-from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.core.tasks import abandon, both, every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
@@ -20,7 +21,7 @@ from elastic_cp.tensor.scatter.receipts import Receipts
 from elastic_cp.tensor.stored.columns import columns_of
 from elastic_cp.tensor.stored.erasures import Erased
 from elastic_cp.tensor.stored.reading import Portion, steps
-from elastic_cp.tensor.stored.rewriting import Ended, NewRows, Rewriter
+from elastic_cp.tensor.stored.rewriting import Ended, NewRows, Rewriter, week_of
 from elastic_cp.tensor.stored.rows import bounds
 
 NEW_ROW_WEIGHT = 16
@@ -78,20 +79,29 @@ class Rewriting:
             )
 
         async def save(own: Ended) -> TileFile:
-            name, written = f"{request.folder}/{request.block}-{next(numbers)}", own.written
+            name, written = (
+                f"{request.folder}/{week_of(own.first_day)}-{request.block}-{next(numbers)}",
+                own.written,
+            )
             with span("save tiles", bytes=len(written.data)):
                 file = Named(name, await self._save(name, written.data))
             return TileFile(file, written.index_bytes, written.index_checksum, *own[1:], written.rows)
 
         rows = rows_between((own.tiles for own in located), *ends)
         saved: list[TileFile] = []
-        ended: list[Ended] = []
-        for step in steps(
-            *ends, rows + NEW_ROW_WEIGHT * plan.form.rows / plan.form.grid.blocks, PORTION_ROWS
-        ):
-            ended, more = await both(advance(*step), every(map(save, ended)))
-            saved += more
-        saved += await every(map(save, [*ended, *await compute(partial(rewriter.finish, ends[1]))]))
+        saving = asyncio.create_task(every(map(save, ())))
+        try:
+            for step in steps(
+                *ends, rows + NEW_ROW_WEIGHT * plan.form.rows / plan.form.grid.blocks, PORTION_ROWS
+            ):
+                if ended := await advance(*step):
+                    saved += await saving
+                    saving = asyncio.create_task(every(map(save, ended)))
+            saved += itertools.chain(
+                *await both(saving, every(map(save, await compute(partial(rewriter.finish, ends[1])))))
+            )
+        finally:
+            abandon(saving)
         cancelled = {located[at].file.name: rows for at, rows in rewriter.cancelled().items()}
         for name, own in cancelled.items():
             self._cancelled[name].append(own)

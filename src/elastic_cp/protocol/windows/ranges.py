@@ -19,7 +19,8 @@ async def find(view: View, files: Iterable[Named]) -> None:
     """Enters their live holders in the view's inventory."""
     members = view.cluster.members
     if names := [each.name for each in files if each.name not in view.inventory.holders]:
-        found = await Inventory.for_files(view.down, members.alive(), names, 2 * members.patience_s)
+        weeks = tuple(sorted({name.rpartition("/")[2].partition("-")[0] for name in names}))
+        found = await Inventory.for_files(view.down, members.alive(), names, 2 * members.patience_s, weeks)
         holders = view.inventory.holders | {name: found.of(name) for name in names}
         view.inventory = dataclasses.replace(view.inventory, holders=holders)
 

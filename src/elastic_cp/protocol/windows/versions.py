@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.datasets import PREFIX, DatasetRecord, Pin, TileFile, VersionRead, named_by
 from elastic_cp.protocol.core.records import Inputs, Source, Upload
+from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.epochs.view import Superseded, View
 from elastic_cp.protocol.listing.inputs import fix, fixed_inputs
 from elastic_cp.protocol.storage.inventory import Inventory
@@ -78,15 +79,20 @@ async def job_inputs(view: View) -> Inputs:
         return await fixed_inputs(view)
     writer, registry = view.writer, view.cluster.registry
     if (inputs := await registry.inputs(writer.record)) is None:
-        pin = Pin(name, existing(name, await registry.dataset(name))[0].version)
+        pin = Pin(name, existing(name, await current(registry, name))[0].version)
         await writer.write(lambda record: replace(record, pin=pin))
-        found, options = window_of(name, await registry.dataset(name), view.spec.options)
+        found, options = window_of(name, await current(registry, name), view.spec.options)
         await complete_options(view, options)
         inputs = await fix(view, found.sources, found.schema, found.dataset)
     if not inputs.sources:  # The job has been deleted.
         raise Superseded
     await ranges.find(view, (file for own in tile_files(inputs.sources) for file in own.named()))
     return readable(inputs, view.inventory)
+
+
+async def current(registry: Registry, name: str) -> DatasetRecord | None:
+    """For the leader, which has decoded every record that has not changed since."""
+    return (await registry.readable_datasets())[0].get(name) or await registry.dataset(name)
 
 
 async def complete_options(view: View, options: InputOptions) -> None:

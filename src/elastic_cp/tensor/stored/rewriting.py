@@ -135,6 +135,8 @@ class Rewriter:
         self._days = (
             self._lists[self._dated].values // QUARTERS_A_DAY if self._dated else np.zeros(1, np.int64)
         )
+        self._weeks, by_code = np.unique(week_of(self._days), return_inverse=True)
+        self._week_by_code = by_code.astype(np.min_scalar_type(len(self._weeks)))
         self._gains = np.zeros(len(self._days), np.int64)
         erased = {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
         self._erased_ids = erased.get(plan.long_column.name)
@@ -277,12 +279,17 @@ class Rewriter:
         return counted.size
 
     def _write(self, rows: Rows) -> None:
-        weeks, by_code = np.unique(week_of(self._days), return_inverse=True)
-        own = looked_up(by_code, rows.columns[self._dated]) if self._dated and len(weeks) > 1 else 0
-        for index in np.flatnonzero(np.bincount(each(own, min(1, rows.size)))).tolist():
-            if (week := int(weeks[index])) not in self._writers:
+        if not rows.size:
+            return
+        own = (
+            looked_up(self._week_by_code, rows.columns[self._dated])
+            if self._dated and len(self._weeks) > 1
+            else 0
+        )
+        for index, part in [(own, rows)] if isinstance(own, int) else rows.split(own):
+            if (week := int(self._weeks[index])) not in self._writers:
                 self._writers[week] = FileWriter(self._plan.long_column, self._columns, self._lists)
-            self._writers[week].add(rows.only(own == index))
+            self._writers[week].add(part)
 
 
 def _bare(rows: Rows, wanted: Sequence[int]) -> Rows:

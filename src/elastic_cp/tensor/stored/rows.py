@@ -1,6 +1,7 @@
 """The rows of a range of hashes while they are changed: unpacked, with those of each label together."""
 
-from collections.abc import Sequence
+import itertools
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -57,24 +58,18 @@ class Rows(NamedTuple):
         if len(parts := [part for part in parts if part.size] or parts[:1]) == 1:
             return parts[0]
         labels, lengths, places = _merged([(part.labels, part.lengths, part.size) for part in parts])
-        size, value_type = sum(part.size for part in parts), max(part.value_type for part in parts)
+        return _placed(parts, labels, lengths, [own.astype(np.intp) for own in places])
 
-        def column(index: int) -> Numbers:
-            given = [
-                widened(part.columns[index], part.value_type, value_type)
-                if index == VALUE
-                else part.columns[index]
-                for part in parts
-            ]
-            if all(isinstance(own, int) for own in given) and len(set(given)) == 1:
-                return given[0]
-            numbers = np.empty(size, np.int64)
-            for own, where in zip(given, wide, strict=True):
-                numbers[where] = own
-            return numbers
-
-        wide = [own.astype(np.intp) for own in places]
-        return Rows(labels, lengths, size, list(map(column, range(len(parts[0].columns)))), value_type)
+    @staticmethod
+    def concatenate(parts: Sequence["Rows"]) -> "Rows":
+        """Of one or more whose ranges follow each other."""
+        if len(parts) == 1:
+            return parts[0]
+        places = itertools.starmap(
+            slice, itertools.pairwise(itertools.accumulate((own.size for own in parts), initial=0))
+        )
+        labels = Labels.concatenate([part.labels for part in parts])
+        return _placed(parts, labels, np.concatenate([part.lengths for part in parts]), list(places))
 
     @property
     def end(self) -> int:
@@ -95,6 +90,28 @@ class Rows(NamedTuple):
         labels, lengths = holding(self.labels, self.lengths, rows)
         return Rows(labels, lengths, len(rows), [at(own, rows) for own in self.columns], self.value_type)
 
+    def split(self, kinds: Array) -> Iterator[tuple[int, "Rows"]]:
+        """By a number for each row. NumPy sorts those of up to 16 bits in linear time."""
+        order = np.argsort(kinds, kind="stable")
+        kinds, slices = (
+            kinds[order],
+            np.repeat(np.arange(len(self.lengths), dtype=np.uint32), self.lengths)[order],
+        )
+        starts = np.flatnonzero(
+            np.concatenate([[True], (kinds[1:] != kinds[:-1]) | (slices[1:] != slices[:-1]), [True]])
+        )
+        labels, lengths = self.labels.take(slices[starts[:-1]]), np.diff(starts).astype(np.uint32)
+        found, firsts = np.unique(kinds[starts[:-1]], return_index=True)
+        for kind, (first, end) in zip(
+            found.tolist(), itertools.pairwise([*firsts.tolist(), len(lengths)]), strict=True
+        ):
+            rows = order[starts[first] : starts[end]]
+            columns = [at(own, rows) for own in self.columns]
+            yield (
+                kind,
+                Rows(labels.slice(first, end), lengths[first:end], len(rows), columns, self.value_type),
+            )
+
     def equals(self, compared: Sequence[int]) -> tuple[Array, Array]:
         """The rows that equal an earlier row of their label in these columns, and for each the first such."""
         varying = [own for index in compared if not isinstance(own := self.columns[index], int)]
@@ -109,6 +126,26 @@ def holding(labels: Labels, lengths: Array, rows: Array) -> tuple[Labels, Array]
     """The labels that have some of these rising rows, and how many each has."""
     own = np.diff(np.searchsorted(rows, offsets_of(lengths))).astype(np.uint32)
     return (labels, own) if own.all() else (labels.take(np.flatnonzero(own)), own[own > 0])
+
+
+def _placed(parts: Sequence[Rows], labels: Labels, lengths: Array, places: Sequence[Array | slice]) -> Rows:
+    size, value_type = sum(part.size for part in parts), max(part.value_type for part in parts)
+
+    def column(index: int) -> Numbers:
+        given = [
+            widened(part.columns[index], part.value_type, value_type)
+            if index == VALUE
+            else part.columns[index]
+            for part in parts
+        ]
+        if all(isinstance(own, int) for own in given) and len(set(given)) == 1:
+            return given[0]
+        numbers = np.empty(size, np.int64)
+        for own, where in zip(given, places, strict=True):
+            numbers[where] = own
+        return numbers
+
+    return Rows(labels, lengths, size, list(map(column, range(len(parts[0].columns)))), value_type)
 
 
 def _merged(parts: Sequence[tuple[Labels, Array, int]]) -> tuple[Labels, Array, list[Array]]:

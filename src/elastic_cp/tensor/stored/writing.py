@@ -66,7 +66,7 @@ class FileWriter:
         return Written(data, len(end), checksum(end), int(tiles["rows"].sum()), lists)
 
     def _make_tile(self) -> None:
-        rows, self._waiting = Rows.union(self._waiting), []
+        rows, self._waiting = Rows.concatenate(self._waiting), []
         hashes = prefixes(rows.labels.take(np.array([0, len(rows.labels) - 1])))
         self._tiles.append((int(hashes[0]), int(hashes[1]), rows.size, rows.value_type))
         parts = [_Part.of(Heads(rows.labels, rows.lengths).pack())]
