@@ -189,6 +189,20 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         return codes, firsts[: distinct[0]]
 
 
+class TextIndex:
+    """For looking up many lists in one list of texts, from any thread."""
+
+    def __init__(self, texts: Labels) -> None:
+        self._texts, self._slots = texts, np.zeros(4 << len(texts).bit_length(), np.uint32)
+        call("labels_index", texts.pointer(), self._slots, len(self._slots))
+
+    def positions_of(self, texts: Labels) -> Array:
+        """Where each first is (int32), or -1."""
+        found = np.empty(len(texts), np.int32)
+        call("labels_find", self._texts.pointer(), self._slots, len(self._slots), texts.pointer(), found)
+        return found
+
+
 def coded_if_repeated(texts: pa.Array) -> pa.Array:
     """Strings without nulls as a dictionary, unless few of the first repeat, as among cards."""
     trial = Labels.from_arrow(texts[:TRIAL_LABELS])

@@ -22,6 +22,8 @@ from elastic_cp.tensor.scatter.receipts import Owed, Receipts, owed
 from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
 
 BUNDLE_ROWS = 4_000_000
+FEWEST_PARCEL_ROWS = 20_000
+"""The last bundles shrink, so that all nodes end together, but only to so many rows for each block."""
 BUNDLES_IN_FLIGHT = 2
 """A node reads one bundle while it sends another."""
 ROWS_FOR_A_CONNECTION = 2000
@@ -129,7 +131,7 @@ async def _complete(
     )
 
     sizes = [source.file.rows / source.file.pieces for source, _ in pieces]
-    total_rows = max(1.0, sum(sizes[each.piece] for each in work))
+    unordered = total_rows = max(1.0, sum(sizes[each.piece] for each in work))
     bundle_rows = min(BUNDLE_ROWS, total_rows / max(1, len(queues_of) * BUNDLES_IN_FLIGHT))
     bundles, read, under_way = itertools.count(), 0, UnderWay(view)
     room = {
@@ -137,7 +139,10 @@ async def _complete(
     }
 
     def next_request(queue: deque[Owed]) -> m.Shuffle:
-        taken = _take(queue, sizes, bundle_rows)
+        nonlocal unordered
+        even_share = max(unordered / (len(queues_of) * BUNDLES_IN_FLIGHT), FEWEST_PARCEL_ROWS * len(placed))
+        taken = _take(queue, sizes, min(bundle_rows, even_share))
+        unordered -= sum(sizes[each.piece] for each in taken)
         orders = tuple(m.ReadOrder(*pieces[each.piece], each.piece, each.start) for each in taken)
         wanting = taken[0].blocks if len(taken[0].blocks) < len(placed) else None
         return m.Shuffle(view.epoch, next(bundles), orders, wanting, form.is_of_keys)

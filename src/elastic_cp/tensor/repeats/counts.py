@@ -89,8 +89,8 @@ def sampled(hashes: Array, share: float) -> Array:
 def is_crowded(hashes: Array, at: Array, share: float) -> bool:
     """`at` is the sample. If that has cells enough, the batch's own need no counting."""
     fewest = len(hashes) / ROWS_IN_A_CROWD
-    is_thin = count_distinct(hashes[at]) < max(fewest * share, ROWS_IN_A_CROWD)
-    return share < 1 and is_thin and count_distinct(hashes) < fewest
+    is_thin = share < 1 and count_distinct(hashes[at]) < max(fewest * share, ROWS_IN_A_CROWD)
+    return is_thin and count_distinct(hashes) < fewest
 
 
 def count_distinct(hashes: Array) -> int:

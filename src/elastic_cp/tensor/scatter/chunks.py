@@ -14,8 +14,8 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, plain_text, text_array
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.hours import in_quarters
-from elastic_cp.tensor.labels import Labels, coded_if_repeated, ranges_of, row_hashes
-from elastic_cp.tensor.scatter.ids import integer_ids, text_ids
+from elastic_cp.tensor.labels import Labels, ranges_of, row_hashes
+from elastic_cp.tensor.scatter.ids import integer_ids, listed, text_ids
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.scatter.row_format import Field, RowFormat, Settling
 from elastic_cp.tensor.scatter.segments import Column, Groups, segments
@@ -171,10 +171,7 @@ def _numbered(column: pa.Array) -> tuple[Array, Labels | None]:
         return plain(
             as_numpy(column) if column.type == pa.int32() else Labels.from_arrow(column).values
         ), None
-    column = coded_if_repeated(column) if is_text(column.type) else column
-    if pa.types.is_dictionary(column.type):
-        return as_numpy(column.indices).astype(np.int32, copy=False), Labels.from_arrow(column.dictionary)
-    return np.arange(len(column), dtype=np.uint32), Labels.from_arrow(column)
+    return listed(column)
 
 
 def _body(rows: _Rows, form: RowFormat) -> Iterator[Column]:
@@ -198,9 +195,9 @@ def _body(rows: _Rows, form: RowFormat) -> Iterator[Column]:
 
 def _label_column(column: pa.Array, field: Field, form: RowFormat) -> Column:
     numbers, texts = _numbered(column)
-    if texts is None or not (known := len(vocabulary := form.vocabulary(field))):
+    if texts is None or not (known := len(form.vocabulary(field))):
         return Column(numbers, texts)
-    places = texts.positions_in(vocabulary).astype(np.int32)
+    places = form.vocabulary_indices[field.mode].positions_of(texts)
     unknown = np.flatnonzero(places < 0)
     places[unknown] = known + np.arange(len(unknown))
     return Column(numbers, texts.take(unknown), known, places)

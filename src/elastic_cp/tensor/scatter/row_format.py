@@ -13,7 +13,7 @@ import msgspec
 import xxhash
 
 from elastic_cp.tensor.grid import Grid
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labels import Labels, TextIndex
 from elastic_cp.tensor.source import Mode, Schema
 
 ID_WORDS = 5
@@ -135,6 +135,10 @@ class RowFormat(msgspec.Struct, frozen=True, eq=False, dict=True):
 
     def vocabulary(self, field: Field) -> Labels:
         return _NO_LONG_TEXT if field.mode is None else self.vocabularies.get(field.mode, NO_TEXTS)
+
+    @functools.cached_property
+    def vocabulary_indices(self) -> dict[int | None, TextIndex]:
+        return {mode: TextIndex(labels) for mode, labels in self.vocabularies.items()}
 
     @functools.cached_property
     def vocabulary_hash(self) -> int:

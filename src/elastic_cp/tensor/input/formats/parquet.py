@@ -107,7 +107,8 @@ class ParquetTable(Table):
         has_text = any(is_text(self.types[name]) for name in names)
         size = _SMALL_BATCH_ROWS if small else BATCH_ROWS if has_text else _CACHED_BATCH_ROWS
         coded = [name for name in names if self._is_coded_text(groups.start, name)]
-        read = self._by_arrow if small or objects.is_url(self.path) else self._by_pages
+        are_short = len(groups) > 1 and self._rows_in(groups.start) < FEWEST_ROWS_BY_PAGES
+        read = self._by_arrow if small or are_short or objects.is_url(self.path) else self._by_pages
         with (
             damage.reported(self.path, lambda: f"damaged at or after row {start + 1:,}"),
             open_stored(self.path) as stream,
@@ -140,7 +141,7 @@ class ParquetTable(Table):
     def _chunk_reader(
         self, stream: pa.NativeFile, group: int, name: str, *, keeps_codes: bool
     ) -> ChunkReader:
-        if self._rows_in(group) < FEWEST_ROWS_BY_PAGES or self._stored_names[name] in self._meanings:
+        if self._stored_names[name] in self._meanings:
             raise Declined
         if (at := self._leaves.get(self._stored_names[name])) is None:
             raise Declined

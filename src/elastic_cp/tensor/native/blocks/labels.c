@@ -92,6 +92,26 @@ Status labels_encode(const Labels *labels, uint32_t *codes, int64_t *firsts, int
     return status;
 }
 
+/* The slot of an index of `known` that has the text's position plus one, or else an empty one. */
+INLINE uint64_t slot_for(Text text, const Labels *known, const uint32_t *slots, uint64_t mask) {
+    uint64_t at = hash_text(text) & mask;
+    while (slots[at] && !same_text(text, text_at(known, slots[at] - 1))) at = (at + 1) & mask;
+    return at;
+}
+
+/* The slots are zeroed, a power of two, and more than the texts. */
+Status labels_index(const Labels *known, uint32_t *slots, int64_t slot_count) {
+    for (int64_t i = known->count; i > 0; i--) slots[slot_for(text_at(known, i - 1), known, slots, slot_count - 1)] = i;
+    return OK;
+}
+
+Status labels_find(const Labels *known, const uint32_t *slots, int64_t slot_count, const Labels *sought,
+                   int32_t *positions) {
+    for (int64_t i = 0; i < sought->count; i++)
+        positions[i] = slots[slot_for(text_at(sought, i), known, slots, slot_count - 1)] - 1;
+    return OK;
+}
+
 VECTORISED Status labels_ranges_of(const uint64_t *hashes, int64_t count, int64_t range_count,
                                    uint32_t *restrict ranges) {
     for (int64_t i = 0; i < count; i++) ranges[i] = hash_range(hashes[i], range_count);
