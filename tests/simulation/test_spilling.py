@@ -5,6 +5,8 @@ import gc
 
 import pytest
 
+from elastic_cp.protocol.load import room
+from elastic_cp.tensor.needs import Memory
 from tests.simulation import seeds, users
 from tests.simulation.scenarios import finished, followers, play, request, stalled, training
 from tests.simulation.spills import spilling
@@ -60,3 +62,23 @@ def test_a_job_waits_for_a_disk_that_takes_no_spills_and_says_so(moment, flaw):
         assert (await finished(world, job, within_s=120)).state == "converged"
 
     play(story, spilling(World(2)))
+
+
+@pytest.mark.parametrize(("disk_bytes", "state"), [(10**12, "failed"), (10**14, "stalled")])
+def test_a_job_whose_spills_have_no_room_says_so_before_it_reads(monkeypatch, disk_bytes, state):
+    """Each node has a terabyte of memory, and another free on its disk."""
+    huge = Memory(0, 10**13, 0, 0, 0, tiles_mb=10**7)
+    monkeypatch.setattr(room.needs, "block_memory", lambda *_: huge)
+
+    async def story(world):
+        world.watchers.append(lambda seen: request("Shuffle")(seen) and world.complain("rows were read"))
+        job = await users.submit(world)
+        await users.until(world, lambda: world.records[job].state == state)
+        assert "beside 1000.0 GB of memory it needs at least 3000.0 GB of disk" in world.records[job].reason
+        if state == "stalled":
+            await world.control.cancel(job)
+        await world.control.delete(job)
+
+    for place in (world := World(0)).places:
+        place.disk_bytes = disk_bytes
+    play(story, world)
