@@ -71,20 +71,7 @@ Wrong guesses:
 | Open | 40 | 25 |
 | Sockets and pages | 40 | 15 |
 
-## What stored tiles and bounded memory still need
-
-None of this is built. The first column is the seam that exists.
-
-| Seam | Today | Needed |
-|---|---|---|
-| `Tile` | Plain arrays in memory. Short labels are codes of the block's `Lanes`. | A file of many tiles, with an index, a checksum each, and its own lists of labels. `open_bucket` then takes `rows_by_code` for each tile, not for the block. |
-| `BlockBuilder._tiles` | A list for each bucket, let go as the block grows | Spilling is writing a round of tiles to such a file. Codes never change, so they can be read back as they are. |
-| `Grid.parts_by_hash` | A block is a range of a second hash, and a bucket a range of the first within it | For a dataset a block must be a range of buckets of the first hash, or every tile would be cut for one number of nodes. Stored jobs keep today's rule. |
-| `rows_by_code` | Code to row | A value for "left out", which gives windows and filters |
-| `keep_last` | Orders rows by piece and row | A stored tile is settled, so it needs only the number of its add. A `Range` of the key in each tile would let an add pass over most old tiles. |
-| `needs.block_memory` | Not refitted. It gives 3.8 GB for a measured 3.1 on the raw input above, and 2.1 for 1.9 on the tidy one. | It knows nothing of lanes or keys, and is saved by its generous figure for reading. |
-
-At 17 taps a card a week, a tile for each day would spend over 3 bytes a row on its dictionary, by calculation. So a stored tile should span a week.
+[Stored tiles](stored-tiles.md) build on this.
 
 ## Checked from outside
 
