@@ -140,10 +140,19 @@ async def _are_folders_in_order(view: View) -> bool:
 
 
 async def _find(view: View, request: m.ListInputs) -> Found:
-    memory = await recall(view)
-    answers = await _ask_each_machine(view, request, memory)
-    machines = {presence.member.machine for presence in view.cluster.members.nodes.values()}
-    return await memory.conclude(view.cluster.registry, request.patterns, answers, machines)
+    """A slow machine is not asked if the listing would be whole with that machine down."""
+    memory, members = await recall(view), view.cluster.members
+
+    async def find_on(asked: list[Member]) -> Found:
+        answers = await _ask_each_machine(view, asked, request, memory)
+        machines = {presence.member.machine for presence in members.nodes.values()}
+        return await memory.conclude(view.cluster.registry, request.patterns, answers, machines)
+
+    if (quick := [node for node in _listers(view) if not members.is_slow(node)]) != _listers(view):
+        found = await find_on(quick)
+        if not (found.is_open or found.unmatched or found.verdict.refusals or found.verdict.troubles):
+            return found
+    return await find_on(_listers(view))
 
 
 def _listers(view: View) -> list[Member]:
@@ -151,7 +160,9 @@ def _listers(view: View) -> list[Member]:
     return [max(nodes, key=lambda node: node.id in view.by_id) for nodes in machines]
 
 
-async def _ask_each_machine(view: View, request: m.ListInputs, memory: Memory) -> dict[str, m.Listing]:
+async def _ask_each_machine(
+    view: View, asked: list[Member], request: m.ListInputs, memory: Memory
+) -> dict[str, m.Listing]:
     async def listing(node: Member) -> m.Listing | None:
         own = memory.briefed(request, node.machine)
         if node.id not in view.by_id:
@@ -165,7 +176,6 @@ async def _ask_each_machine(view: View, request: m.ListInputs, memory: Memory) -
                 raise
             return m.Listing(trouble=m.Trouble(str(refusal)))
 
-    asked = _listers(view)
     # No machine has objects of its own, and each listing costs requests.
     if all(map(objects.is_url, request.patterns)):
         asked = sorted(asked, key=lambda node: node.id not in view.by_id)[:2]
