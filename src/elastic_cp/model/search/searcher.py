@@ -41,9 +41,10 @@ def make_searcher(problem: Problem, training: Sample, validation: Sample, margin
         return _Declining(problem.settings.rank, [np.full((len(each), 1), 1 / len(each)) for each in margins])
     if not validation.block.mask:
         return _for_loss(problem, training, validation, margins)
-    before, after = masked_samples.lifts(problem, validation.block)
+    way = masked_samples.way_for(problem, validation.block, margins)
+    before, after = masked_samples.lifts(way, validation.block)
     training, validation = (
-        replace(each, block=masked_samples.as_searched(problem, each.block, margins))
+        replace(each, block=masked_samples.as_searched(way, each.block, margins))
         for each in (training, validation)
     )
     searcher = _for_loss(problem, training, validation, list(map(np.multiply, margins, before)))

@@ -27,7 +27,7 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
 from elastic_cp.model.solvers import faint
 from elastic_cp.model.solvers.drowning import floor_lift, hubs_hide_patterns, is_drowned
-from elastic_cp.model.solvers.exposure import observed_shares
+from elastic_cp.model.solvers.exposure import LEAST_PACE, hasten_levels, observed_shares
 from elastic_cp.model.solvers.steps import lists_its_cells
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.budget import Budget, has_long_passes
@@ -130,6 +130,8 @@ class PoissonReplica:
             batches = 1  # Such a block has few nonzeros a row, and no other blocks to save exchanges with.
         if self._problem.fixed:
             batches = 1  # The kernel moves every shared mode between mini-batches.
+        if self._block.mask and mode in self._block.mask.modes:
+            batches = 1  # A few slices' counts have those slices' gaps, and the replica would learn them.
         budget = Budget(self._settings, plan, entries, math.ceil(entries / batches), stopped)
         center, self._tolerance = self._start(factors), plan.tolerance
         # Private rows are refitted in place, and those that a period does not reach stay as they were.
@@ -235,10 +237,19 @@ class PoissonReplica:
             mass, observed = self._sums(own), self._observed(start, own, self._shared_modes)
         else:  # The same, but right for a share of the slices too.
             mass = scale * self._sums(min(counts, key=len)) / of_slices[0]
-        return [
+        full = [
             self._mixed((seen, scale), (rows * (1 - shares), mass / (sums + 1e-30)))
             for seen, rows, shares, sums in zip(counts, start.shared, observed, start.sums, strict=True)
         ]
+        # That is free of bias only where all blocks lack the same cells, and the fit keeps the margins.
+        if self._private and not (self._ridge or self._block.slice_mode in mask.modes):
+            for n, lifts in zip(map(self._shared_modes.index, mask.modes), mask.lifts, strict=True):
+                if len(dark := np.flatnonzero(mask.observed < LEAST_PACE * lifts)):
+                    model = start.shared[n][dark] * (mass / (start.sums[n] + 1e-30))
+                    hasten_levels(
+                        full[n], dark, counts[n][dark] * np.float64(scale), model, observed[n][dark]
+                    )
+        return full
 
     def _load_slices(self, start: Start, own: Array | None, inner: Inner) -> None:
         """Gives the kernel the slices' rows to start from. It writes each slice's counts to `own`."""
