@@ -48,7 +48,7 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
         return kind(loss, *common, replicated=not private, thinning=thinning(problem))
     assert isinstance(loss, FreeLoss)
     if block.only_given:
-        return GivenCellSteps(loss, *common, replicated=not private)
+        return GivenCellSteps(loss, problem, block, random)
     if loss.quadratic:
         if settings.batch or settings.period or settings.method == "tied" or problem.blocks == 1:
             squares = (MaskedGaussianSteps if block.mask else GaussianSteps)(loss, *common)

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.arithmetic import all_but_each, row_chances, row_dots
 from elastic_cp.model.solvers.steps import LISTED_CELLS_PER_ENTRY
@@ -36,6 +37,8 @@ class Prior:
         count = min(totals.absolute / totals.nnz, MOST_EVENTS * max(least_value, 1.0))
         if math.prod(shape) <= LISTED_CELLS_PER_ENTRY * totals.nnz:
             count = min(count, 1.0)  # A sparse tensor's nonzero is about one event, whatever its unit.
+        if loss_of(problem).binary:
+            count = 1.0  # Given zeros are entries too, and would lower the mean.
         parameters = min(settings.rank * sum(shape), math.prod(shape)) / shape[problem.slice_mode]
         part = math.prod(float(margin.sum()) / totals.absolute for margin in margins)
         self.weight = 0.0 if settings.ridge else COUNTS_PER_PARAMETER * parameters * part
