@@ -74,6 +74,17 @@ def test_what_was_earned_on_a_free_link_is_not_spent_on_a_full_one_later():
     run(story)
 
 
+def test_a_queue_that_another_program_keeps_does_not_starve_a_process():
+    class Queued(Flow):
+        def backlog(self):
+            return super().backlog()._replace(round_trip_s=0.0)
+
+    async def story():
+        assert await Queued(Link(125e6, round_trip_s=0.2)).send(Budget(), 4 * 10**6) < 8
+
+    run(story)
+
+
 def test_a_pause_costs_a_long_free_link_no_round_trips():
     async def story():
         shared, flow = Budget(), Flow(Link(1e9, round_trip_s=0.08))

@@ -43,6 +43,7 @@ class Connection(asyncio.Protocol):
         """Only if the peer is on another machine."""
         self._packet_bytes = self._written_bytes = self._acknowledged_bytes = 0
         self._deferred = b""
+        self._machine = ""
         self._wants_padding = False
         self._proving_from: int | None = None
         """Where a write begins whose arrival will show that the path carries large packets."""
@@ -90,7 +91,7 @@ class Connection(asyncio.Protocol):
         """A last packet by itself does not count, since its acknowledgement may be delayed."""
         state = self._state()
         left_bytes = state.unacknowledged_bytes if state.unacknowledged_bytes > state.packet_bytes else 0
-        return Backlog(left_bytes, state.least_round_trip_s, state.is_unread)
+        return Backlog(left_bytes, state.least_round_trip_s, state.is_unread, self._machine)
 
     def pad(self) -> None:
         """Tries the path with a full packet, now or after the handshake, unless one is on its way."""
@@ -127,7 +128,8 @@ class Connection(asyncio.Protocol):
             self._stream.abort()
             return
         budget, self._slices = _shared.setdefault(asyncio.get_running_loop(), (Budget(), Slices()))
-        if self._tls is not None and self._host("sockname") != self._host("peername"):
+        self._machine = self._host("peername")
+        if self._tls is not None and self._host("sockname") != self._machine:
             self._budget = budget
         self._handshake = Handshake(self._key, self._channel(transport), is_caller=self._is_caller)
         self._deadline = asyncio.get_running_loop().call_later(

@@ -72,7 +72,6 @@ class _Caller(Connection):
         self._is_watched = tls is None  # Loopback loses nothing.
         self._replying = 0
         self._is_ordinary = self._is_padded = False
-        self._machine = ""
         self._proving_bytes = self._stuck_bytes = 0
         """The size of the write that is to prove the path, and of the packet that waits for a proof."""
         self._standstill = Standstill(now())
@@ -80,7 +79,6 @@ class _Caller(Connection):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._callers.add(self)
         super().connection_made(transport)
-        self._machine = self._host("peername")
         self._watch()  # A certificate takes a large packet too.
 
     def on_close(self, reason: BaseException) -> None:

@@ -23,6 +23,8 @@ LEAST_BYTES = 16 << 10
 LEAST_FRAME_BYTES = 16 << 10
 QUEUE_S = 0.05
 """More than the 40 ms by which Linux may delay an acknowledgement, or that would pass for a full link."""
+MOST_STANDING_S = 0.25
+"""Of a queue that other programs keep, so much counts as the path's own delay."""
 MOST_GROWTH = 3.0
 FRAMES = 8
 """That the budget is cut into."""
@@ -52,6 +54,8 @@ class Backlog(NamedTuple):
     """With empty queues."""
     is_unread: bool = False
     """The receiver has no room, so the bytes are not on the link."""
+    machine: str = ""
+    """The receiver's."""
 
 
 class Flow(Protocol):
@@ -93,15 +97,21 @@ class Budget:
         self._accounts: dict[Flow, _Account] = defaultdict(_Account)
         self._waiters: list[_Waiter] = []
         self._overtaken = 0
+        self._quickest_s: dict[str, float] = {}
+        """By machine, the least that a frame has taken since the last pause."""
         self._counted_at = self._spent_at = 0.0
 
     def frame_bytes(self) -> int:
-        return max(LEAST_FRAME_BYTES, int(self._earned_bytes / FRAMES))
+        is_forgotten = now() - self._spent_at > FORGOTTEN_AFTER_S
+        return max(
+            LEAST_FRAME_BYTES, int((self._kept_bytes if is_forgotten else self._earned_bytes) / FRAMES)
+        )
 
     async def spend(self, flow: Flow, size: int, *, prompt: bool) -> None:
         """Returns when so many bytes may be written, which must be done at once. Safe to cancel."""
         if (time := now()) - self._spent_at > FORGOTTEN_AFTER_S:
             self._count()
+            self._quickest_s.clear()
             self._earned_bytes = min(self._earned_bytes, self._kept_bytes)
         if not (is_admitted := self._admits(flow)) and not self._waiters:
             self._count()
@@ -153,10 +163,11 @@ class Budget:
         began = time = now()
         total_bytes = self._used_bytes = 0
         for flow, account in list(self._accounts.items()):
-            left_bytes, round_trip_s, is_unread = flow.backlog()
+            left_bytes, round_trip_s, is_unread, machine = flow.backlog()
             for written_at, size in account.take_arrived(left_bytes):
+                standing_s = self._standing_s(machine, self._counted_at - written_at)
                 # It may have arrived just after the last count. A busy process must not blame its link.
-                self._earn(size, self._counted_at - written_at, QUEUE_S + 2 * round_trip_s)
+                self._earn(size, self._counted_at - written_at, QUEUE_S + max(2 * round_trip_s, standing_s))
                 if round_trip_s > FAR_S:
                     self._kept_bytes = self._earned_bytes
                 began, total_bytes = min(began, written_at), total_bytes + size
@@ -169,6 +180,11 @@ class Budget:
         if not self._waiters:
             proven_bytes = total_bytes * _scale(time - began, QUEUE_S)
             self._earned_bytes = max(self._earned_bytes, proven_bytes)
+
+    def _standing_s(self, machine: str, took_s: float) -> float:
+        """A queue that even the quickest frame met is other programs', so giving way cannot shorten it."""
+        quickest_s = self._quickest_s[machine] = min(self._quickest_s.get(machine, MOST_STANDING_S), took_s)
+        return quickest_s if quickest_s > QUEUE_S else 0.0
 
     def _earn(self, size: int, took_s: float, allowed_s: float) -> None:
         """Once a whole budget has arrived, it has been scaled to take the allowed time."""
