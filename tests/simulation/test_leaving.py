@@ -89,6 +89,15 @@ async def test_machines_that_all_stop_together_do_not_wait_for_each_other(world)
         place.start()
 
 
+def test_machines_that_have_left_do_not_put_the_leader_in_a_minority():
+    async def story(world):
+        await asyncio.gather(*(reclaim(world, place.machine) for place in followers(world)[:4]))
+        await asyncio.sleep(10)
+        assert world.leader.node._election.leader.root.defends_lease()
+
+    play(story, World(0, 7))
+
+
 def test_a_successor_of_the_same_name_waits_for_a_machine_that_is_stopping():
     async def story(world):
         old, members = replace(world.places[0].member, home="here"), Membership(0.0)

@@ -83,6 +83,8 @@ class Claim:
     sources: Sequence[Source] = ()
     wants_all: bool = False
     """The job has stalled on a share."""
+    reads_on_slow: bool = False
+    """It may have input that only slow machines can describe."""
     refuges: list[Member] = field(default_factory=list)
     share: Share | None = None
     waits: bool = False
@@ -205,9 +207,10 @@ class Allocation:
         return slow if len(set(others)) >= 2 and len(others) > pace * len(workers) else set()
 
     def everyone(self, claim: Claim) -> Share:
-        """All usable nodes, for a job that has no share yet."""
+        """For a job that has no share yet."""
         usable, passed_over = self._members.usable(), self.passed_over(claim.record.id)
-        return Share(usable, [node for node in usable if node.works and node not in passed_over], usable)
+        quick = Share.of_all([node for node in usable if node not in passed_over])
+        return Share(usable, quick.workers, usable) if claim.reads_on_slow else quick
 
     def take(self, claim: Claim) -> Share | None:
         """The nodes for the job's next epoch, unless it must wait. It keeps those that it had."""

@@ -10,7 +10,7 @@ from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Source
-from elastic_cp.protocol.core.tasks import every, first
+from elastic_cp.protocol.core.tasks import every, first, now
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.nodes import speeds
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
@@ -35,10 +35,12 @@ async def keep_measuring(view: View) -> None:
     gap_s = max(ASK_EVERY_S, ASK_EVERY_S_A_NODE * len(view.members))
     while True:
         await asyncio.sleep(gap_s)
-        members.speeds.note(await _speeds(view.down, view.members, 0.0, 2 * gap_s), members.clock)
-        machines = sorted({node.machine for node in members.usable()})
-        doubted = (m for m in machines if m in members.slow or members.speeds.lags(m, members.clock))
-        due = [machine for machine in doubted if members.speeds.begin_trial(machine, members.clock)]
+        found, late = await _speeds(view.down, view.members, 0.0, gap_s)
+        members.speeds.note(found, members.clock)
+        doubted = {node.machine for node in members.usable() if lags(view, node)}
+        if len(late) == 1:  # It may be too slow to answer in time. If several are, the cause is the load.
+            doubted |= late
+        due = [machine for machine in sorted(doubted) if members.speeds.begin_trial(machine, members.clock)]
         try:
             if due:
                 await _try(view, due)
@@ -55,7 +57,7 @@ async def _try(view: View, machines: list[str]) -> None:
     others = [nodes for nodes in groups if nodes[0].machine not in (*machines, *members.slow)]
     compared = others[:: math.ceil(len(others) / COMPARED_MACHINES) or 1]
     nodes = [node for own in groups for node in own if own in compared or node.machine in machines]
-    found = await _speeds(view.cluster.peers, nodes, TRIAL_S, members.patience_s)
+    found, _ = await _speeds(view.cluster.peers, nodes, TRIAL_S, members.patience_s)
     usual = {node: found.pop(node) for node in list(found) if node.machine not in machines}
     if len({node.machine for node in usual}) >= speeds.LEAST_MACHINES - 1:
         members.set_slow(speeds.judged(members.slow, speeds.shares(found, usual)))
@@ -63,10 +65,18 @@ async def _try(view: View, machines: list[str]) -> None:
 
 async def _speeds(
     caller: Caller, nodes: Sequence[Member], trial_s: float, timeout_s: float
-) -> dict[Member, float]:
-    request = GetSpeed(trial_s)
-    found = await every(ask(caller, node.address, request, timeout_s) for node in nodes)
-    return {node: speed for node, speed in zip(nodes, found, strict=True) if speed is not None}
+) -> tuple[dict[Member, float], set[str]]:
+    """With the machines that did not answer in time."""
+    request, due_at, late = GetSpeed(trial_s), now() + timeout_s, set[str]()
+
+    async def speed_of(node: Member) -> float | None:
+        speed = await ask(caller, node.address, request, timeout_s + TICK_S / 10)
+        if now() >= due_at:
+            late.add(node.machine)
+        return speed
+
+    found = zip(nodes, await every(map(speed_of, nodes)), strict=True)
+    return {node: speed for node, speed in found if speed is not None}, late
 
 
 def lags(view: View, node: Member) -> bool:

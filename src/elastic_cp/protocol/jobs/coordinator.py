@@ -65,6 +65,7 @@ class Coordinator:
         self._cluster = cluster
         uploads = [Source(upload.file, upload=upload) for upload in record.uploads]
         self._claim = Claim(record, uploads, waits=record.epoch > 0)
+        self._claim.reads_on_slow = any(folder.on for folder in cluster.host.declared.folders)
         self._writer = JobWriter(cluster, self._claim)
         self._newest = record
         self._learned = Signal()
@@ -305,6 +306,9 @@ class Coordinator:
         """Lets other jobs have the cluster until it is worth trying again. Returns the reason."""
         assert self._attempt is not None
         view, self._attempt = self._attempt.view, None
+        if self._cluster.members.slow and not self._claim.reads_on_slow:
+            self._claim.reads_on_slow = True
+            return None
         if view.workers != Share.of_all(view.usable).workers:  # Other nodes may have what it lacks.
             self._claim.wants_all = True
             return None

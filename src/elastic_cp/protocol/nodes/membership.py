@@ -143,7 +143,7 @@ class Membership:
             self.slow = roster.slow
         has_other_drains = (before.drained, before.leaving) != (roster.drained, roster.leaving)
         self.drain_serial += has_other_drains
-        if has_other_drains or before.members.keys() != roster.members.keys():
+        if has_other_drains or (before.members.keys(), before.left) != (roster.members.keys(), roster.left):
             self._change()
         for presence in self.nodes.values():
             if before.is_drained(presence.member) and not roster.is_drained(presence.member):
@@ -327,7 +327,8 @@ class Membership:
     def hears_most(self) -> bool:
         """Hearing one machine is never enough: nodes that are cut off may not have joined the roster."""
         heard = [presence.member.machine for presence in self.nodes.values() if presence.alive]
-        return not self.settled() or (2 * len(heard) >= len(self.nodes) and len(set(heard)) > 1)
+        expected = len(self.nodes) - len(self.roster.left)
+        return not self.settled() or (2 * len(heard) >= expected and len(set(heard)) > 1)
 
     def is_alive(self, member: Member) -> bool:
         presence = self.nodes.get(member.id)
