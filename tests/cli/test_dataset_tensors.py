@@ -77,11 +77,13 @@ def test_no_stored_file_spells_out_an_erased_rider(cluster, tmp_path):
     assert ids[0] in notes()
     assert dataset.erase({"card": ids[:1]}).erased == 1
     assert ids[0] not in notes()
+    assert dataset.add(save(tmp_path / "b.parquet", {"card": ids, "station": ["T"] * 20})).erased == 1
+    assert ids[0] not in notes()
 
 
 def test_a_later_column_of_counts_is_not_passed_over(cluster, tmp_path):
-    dataset, rows = cluster.dataset("uncounted"), {"card": ["a", "b"], "station": ["S", "T"]}
+    dataset, rows = cluster.dataset("uncounted"), {"card": ["a", "b"], "time": ["2025-03-10 08:00"] * 2}
     dataset.add(save(tmp_path / "a.parquet", rows), modes=list(rows))
-    dataset.erase({"card": ["a"]})
+    dataset.drop("2025-03-11")
     with pytest.raises(InputError, match=r"has no values.*b\.parquet has the column 'count'"):
         dataset.add(save(tmp_path / "b.parquet", rows | {"count": [7, 9]}))

@@ -51,7 +51,7 @@ class HeldDataset:
 
     def __init__(self, **options):
         self.files, self.added, self.erased, self.first_day = {}, [], {}, None
-        options = schemas.options_of_add("taps", InputOptions.for_new_job(options), None)
+        options = schemas.options_of_add("taps", InputOptions.for_new_job(options), InputOptions(), None)
         self.record = DatasetRecord(name="taps", id="dataset-0", options=options)
         threads = SimpleNamespace(compute=_at_once, quick=_at_once)
         self.host = SimpleNamespace(me=ME, disk=self, threads=threads)
@@ -68,7 +68,7 @@ class HeldDataset:
         )
         with thread_pool(1) as pool:
             schema = reading.read_schemas(files, options, pool)
-        schema = schemas.for_adding(schema, self.record.schema) if self.record.exists else schema
+        schema = schemas.for_adding(schema, self.record.schema, 0) if self.record.exists else schema
         pieces = [(at, piece) for at, file in enumerate(files) for piece in range(file.pieces)]
         form = stored_form(schema, 0, count, len(pieces), sum(file.rows for file in files))
         builders = [BlockBuilder(form, block) for block in range(count)]

@@ -133,7 +133,8 @@ class Dataset:
         return self._run(dataset_record(self._control, self.name))
 
     def _spec(self, change: Change, options: InputOptions) -> Spec:
-        return Spec(inputs=(), options=options, settings=Settings(rank=1), change=change)
+        settings = Settings(rank=1, loss="gaussian")  # It allows any value. Each fit checks for its own loss.
+        return Spec(inputs=(), options=options, settings=settings, change=change)
 
     def _change(self, change: Change, stall_timeout: float, on_status: OnStatus | None) -> Changed:
         job = self._submit(self._spec(change, InputOptions.for_new_job({})), False, stall_timeout)

@@ -55,6 +55,7 @@ async def fixed_files(view: View, dataset: DatasetRecord, notes: Notes) -> tuple
         raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
     if read and not any(own.modes for _, own in found):
         return None, notes
+    schemas.refuse_dates_among_times(found, dataset.schema)
     schema = merge_schemas([*notes.described, *found], view.spec.options)
     schema = replace(schema, is_one_table=all(own.is_one_table for _, own in found))
     if read and (schema.value or "").lower() != (read.schema.value or "").lower():
@@ -62,9 +63,11 @@ async def fixed_files(view: View, dataset: DatasetRecord, notes: Notes) -> tuple
         theirs = f"the column {schema.value!r}" if schema.value else "no such column"
         raise InputError(f"dataset {dataset.name} has {has}, but {found[0][0].path} has {theirs}")
     notes = replace(notes, described=(*notes.described, *(own for own in found if own[1].modes))[-1:])
-    return await listing.fix(
-        view, new, schemas.for_adding(schema, read.schema) if read else schema, read
-    ), notes
+    if read:
+        schema = schemas.for_adding(schema, read.schema, read.long_mode)
+    else:
+        schemas.refuse_unused_format(schema, view.spec.options)
+    return await listing.fix(view, new, schema, read), notes
 
 
 async def place(view: View, dataset: DatasetRecord, inputs: Inputs) -> tuple[Grid, dict[int, Labels]]:

@@ -24,7 +24,7 @@ from elastic_cp.protocol.windows.versions import complete_options, existing
 from elastic_cp.tensor.calendar import day_of
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.repeats.counts import Equals
-from elastic_cp.tensor.source import Schema, Seen
+from elastic_cp.tensor.source import Numerals, Schema, Seen
 from elastic_cp.tensor.stored import erasures, schemas
 from elastic_cp.tensor.stored.columns import stored_form
 from elastic_cp.tensor.stored.rewriting import Plan
@@ -76,8 +76,8 @@ class Changing:
                 raise InputError(f"dataset {dataset.name} has no column of dates, so it has no days to drop")
             self._notes = _with_erasures(notes, dataset, columns, change)
             return
-        stored = dataset.options if dataset.exists else None
-        await complete_options(view, schemas.options_of_add(dataset.name, view.spec.options, stored))
+        options = schemas.options_of_add(dataset.name, view.spec.options, dataset.options, dataset.schema)
+        await complete_options(view, options)
         self.inputs, self._notes = await adding.fixed_files(view, dataset, notes)
 
     def _options_differ(self) -> bool:
@@ -113,7 +113,10 @@ class Changing:
         matches = bool(
             inputs and (columns.key or (columns.dated_mode and not view.spec.options.allow_overlap))
         )
-        notes = replace(notes, added=(*notes.added, *added))
+        described = tuple(
+            (file, erasures.forgotten(own, notes.erased, plan.salt)) for file, own in notes.described
+        )
+        notes = replace(notes, added=(*notes.added, *added), described=described)
         (files, replies), saved_notes = await both(
             writing.write(view, dataset, plan, erases=bool(self._change.erases), matches=matches),
             notes_of.save(view, notes, dataset.claim_folder),
@@ -131,7 +134,9 @@ class Changing:
             options=schemas.options_to_keep(view.spec.options, columns)
             if view.spec.inputs
             else dataset.options,
-            seen=dataset.seen | Seen(numerals=unsent.seen.numerals),
+            seen=dataset.seen
+            | Seen(numerals=unsent.seen.numerals)
+            | _former_integers(dataset.schema, columns),
             tile_files=tuple(files),
             notes=saved_notes,
             salt=plan.salt,
@@ -192,7 +197,13 @@ def _with_erasures(notes: Notes, dataset: DatasetRecord, columns: Schema, change
             )
         erased[column.name] = erasures.joined(erased.get(column.name, b""), listed)
     is_emptied = change.before and max(dataset.rows_by_day, default=0) < day_of(change.before)
-    return replace(notes, erased=erased, described=() if change.erases or is_emptied else notes.described)
+    return replace(notes, erased=erased, described=() if is_emptied else notes.described)
+
+
+def _former_integers(earlier: Schema | None, columns: Schema) -> Seen:
+    """Readers report nothing of integers, which may have one digit."""
+    pairs = zip((earlier or columns).modes, columns.modes, strict=True)
+    return Seen(numerals=frozenset(Numerals(new.name, 1) for old, new in pairs if old.kind != new.kind))
 
 
 def _with_clocks(columns: Schema, earlier: Schema | None, replies: Sequence[m.Rewritten]) -> Schema:

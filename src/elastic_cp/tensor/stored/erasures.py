@@ -6,14 +6,15 @@ A digest is a sieve, which spares nearly all labels the rest, and BLAKE2b of the
 import hashlib
 import re
 import uuid
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.source import InputOptions, Mode, Schema
 from elastic_cp.tensor.spellings import as_read, without_comma_and_zeros, without_idle_zeros
 
 SALT_BYTES = 16
@@ -61,6 +62,36 @@ class Erased:
             found[passed] = [own in self._hashes for own in _hashes(labels.take(passed), self._salt)]
         return np.asarray(found)
 
+    def has(self, label: str) -> bool:
+        """As text or as an integer."""
+        return _hash(label, self._salt) in self._hashes
+
+
+def forgotten(described: Schema, erased: Mapping[str, bytes], salt: bytes) -> Schema:
+    """What a file said, without the erased among the labels that it gave as evidence."""
+    by_column = {name.lower(): Erased(listed, salt) for name, listed in erased.items()}
+
+    def cleared(mode: Mode) -> Mode:
+        if not (own := mode.evidence) or not (gone := by_column.get(mode.source.lower())):
+            return mode
+
+        def others(labels: Sequence[str]) -> tuple[str, ...]:
+            return tuple(label for label in labels if not gone.has(label))
+
+        spelled = others([label for _, label in own.meanings])
+        own = replace(
+            own,
+            digits=own.digits
+            and replace(own.digits, padded=others(own.digits.padded), plain=others(own.digits.plain)),
+            fractions=others(own.fractions),
+            meanings=tuple(pair for pair in own.meanings if pair[1] in spelled),
+            unrepeated=None,
+        )
+        return replace(mode, evidence=own)
+
+    parts = {part: tuple(map(cleared, getattr(described, part))) for part in ("modes", "key", "filters")}
+    return replace(described, **parts)
+
 
 def _sieves(labels: Labels, salt: bytes) -> Array:
     salted = labels.hashes() ^ np.uint64(int.from_bytes(salt[:8]))
@@ -68,4 +99,8 @@ def _sieves(labels: Labels, salt: bytes) -> Array:
 
 
 def _hashes(labels: Labels, salt: bytes) -> list[bytes]:
-    return [hashlib.blake2b(str(own).encode(), digest_size=16, key=salt).digest() for own in labels.to_list()]
+    return [_hash(str(own), salt) for own in labels.to_list()]
+
+
+def _hash(label: str, salt: bytes) -> bytes:
+    return hashlib.blake2b(label.encode(), digest_size=16, key=salt).digest()

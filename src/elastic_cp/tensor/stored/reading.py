@@ -90,7 +90,11 @@ def unpacked_heads(part: Array, column: Column) -> Heads:
 
 
 def common_codes(lists: Sequence[Labels]) -> tuple[Labels, list[Array]]:
-    """The labels of one or more lists, and for each list the codes of its own among them (uint32)."""
+    """The labels of one or more lists, and for each list the codes of its own among them (uint32).
+
+    If the first has text, the others' integers are from before their column had any, and become text.
+    """
+    lists = lists if lists[0].text is None else [own.as_text() for own in lists]
     labels, codes = Labels.concatenate(lists).encode()
     return labels, np.split(codes, np.cumsum([len(own) for own in lists[:-1]], dtype=np.int64))
 

@@ -9,15 +9,17 @@ from msgspec.structs import asdict, replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, text_array
 from elastic_cp.tensor.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS
-from elastic_cp.tensor.input.columns.agreement import merge_schemas
+from elastic_cp.tensor.input.columns.agreement import Found, merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.formats.table import Chunk, Table
 from elastic_cp.tensor.input.unknown.declared import joined
 from elastic_cp.tensor.input.unknown.matching import matched
-from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import INSTANT, InputFile, InputOptions, Mode, Schema
 
 _OF_ONE_ADD = ("allow_overlap", "multiline", "trust_quotes", "drop_incomplete", "reader_edition")
 """They only let through what would be refused, so any add may begin to give them."""
+_SAID_WHEN_NEEDED = ("date_order", "time_format", "missing", "thousands")
+"""They tell how files are written, and hold from the first add that gives them."""
 _OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "key", "first_index")
 """They decided what the stored rows are."""
 _OF_THE_FILES = ("date_order", "time_format", "missing", "thousands", "columns", *_OF_ONE_ADD)
@@ -26,16 +28,53 @@ _GATHERED = ("closed", "unknown")
 _SOME_TIME_S = 1_700_000_001
 
 
-def options_of_add(name: str, given: InputOptions, stored: InputOptions | None) -> InputOptions:
+def options_of_add(
+    name: str, given: InputOptions, stored: InputOptions, columns: Schema | None
+) -> InputOptions:
+    """`columns` are None for the first add."""
     if given.since or given.until:
         raise InputError("an add takes all the rows of its files; --since and --until are for the fit")
     given = replace(given, modes=given.modes and tuple(_by_column(given.modes).values()), keeps_times=True)
-    if stored is None:
+    if columns is None:
         return replace(given, unknown=joined(None, given.unknown, ()))
     if given.modes and _by_column(given.modes).keys() == _by_column(stored.modes or ()).keys():
         given = replace(given, modes=stored.modes)
-    _refuse_differences(name, given, stored, set(given.__struct_fields__) - {*_OF_ONE_ADD, *_GATHERED})
+    if given.key and _by_column(given.key).keys() == _by_column(stored.key or ()).keys():
+        given = replace(given, key=stored.key)
+    sayable = {*_SAID_WHEN_NEEDED}
+    if all(column.time_part != INSTANT for column in columns.key):  # A zone would move those.
+        sayable.add("timezone")
+    free = {*_OF_ONE_ADD, *_GATHERED, *(sayable - _stated(stored).keys())}
+    in_effect = replace(stored, value=columns.value, count_rows=columns.value is None)
+    _refuse_differences(name, given, in_effect, set(given.__struct_fields__) - free)
     return _completed(given, stored)
+
+
+def refuse_dates_among_times(found: Found, columns: Schema | None) -> None:
+    """They would be stored as midnights, and a fit by hours could not tell."""
+    described = [columns] if columns else [schema for _, schema in found]
+    timed = {
+        own.source.lower()
+        for schema in described
+        for own in schema.modes
+        if own.time_part and not own.whole_days
+    }
+    for file, schema in found:
+        for mode in (own for own in schema.modes if own.whole_days and own.source.lower() in timed):
+            raise InputError(
+                f"{file.path}: column {mode.source!r} has only dates, and other files have times in it; "
+                f"write every cell with a time, or begin a dataset with {mode.source}:date in --modes, "
+                "in which a date counts as its midnight"
+            )
+
+
+def refuse_unused_format(found: Schema, options: InputOptions) -> None:
+    """Of a first add. Numbers do not show that they are times, and labels could not become times later."""
+    if options.time_format and not any(mode.time_part for mode in (*found.modes, *found.key, *found.filters)):
+        raise InputError(
+            f"--time-format {options.time_format}: say which column has the times, as COLUMN:hour-of-week "
+            "or COLUMN:date in --modes. The dataset keeps the whole of each time"
+        )
 
 
 def options_of_job(name: str, given: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
@@ -71,25 +110,45 @@ def adds_facts(options: InputOptions, stored: InputOptions) -> bool:
     return any(getattr(options, field) != getattr(stored, field) for field in _GATHERED)
 
 
-def for_adding(found: Schema, columns: Schema) -> Schema:
-    """How to read new files, so that their labels are of the kinds that are stored."""
+def for_adding(found: Schema, columns: Schema, long_mode: int) -> Schema:
+    """How to read new files, so that their labels can be held against the stored ones.
 
-    def read_as(stored: Mode, own: Mode) -> Mode:
+    A short column of integers may become one of text. The long column and the key cannot, since their
+    hashes have placed the stored rows.
+    """
+
+    def read_as(stored: Mode, own: Mode, is_short: bool = False) -> Mode:
         if bool(own.time_part) != bool(stored.time_part):
             return replace(stored, whole_days=False)
         if own.time_part:
             days = stored.has_service_days
             own = replace(own, date_order=own.date_order or stored.date_order, has_service_days=days)
-        elif (own.kind, own.as_hex) != (stored.kind, stored.as_hex) or stored.label_type == "string":
-            own = replace(own, kind=stored.kind, as_hex=stored.as_hex, label_type=stored.label_type)
-        elif own.label_type != stored.label_type and own.kind == "integer":
-            own = replace(own, label_type="int64")
+        else:
+            own = _beside_stored_labels(own, stored, is_short)
         apart = own.keeps_zeros_apart or stored.keeps_zeros_apart
         return replace(own, column=stored.source, undated=stored.undated, keeps_zeros_apart=apart)
 
     by_source = {mode.source.lower(): mode for mode in found.modes}
-    modes = tuple(read_as(stored, by_source[stored.source.lower()]) for stored in columns.modes)
+    modes = tuple(
+        read_as(stored, by_source[stored.source.lower()], at != long_mode)
+        for at, stored in enumerate(columns.modes)
+    )
     return replace(found, modes=modes, key=tuple(map(read_as, columns.key, found.key)), value=columns.value)
+
+
+def _beside_stored_labels(own: Mode, stored: Mode, is_short: bool) -> Mode:
+    """With a type that holds the labels of both."""
+    if own.as_hex > stored.as_hex or own.label_type == "bool" != stored.label_type:
+        raise InputError(
+            f"the new files have {'bytes' if own.as_hex else 'booleans'} in column {stored.source!r}, and "
+            "the dataset has not; write that column as in its first files, or begin a new dataset"
+        )
+    is_fixed = not is_short or stored.declared or stored.label_type == "bool"
+    kind = stored.kind if is_fixed or own.kind == "integer" else "text"
+    types = {stored.label_type, own.label_type}
+    wider = "int64" if kind == "integer" else "string" if "string" in types else "auto"
+    label_type = stored.label_type if len(types) == 1 or "bool" in types else wider
+    return replace(own, name=stored.name, kind=kind, as_hex=stored.as_hex, label_type=label_type)
 
 
 def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
@@ -106,11 +165,9 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
 
     def of_the_dataset(mode: Mode) -> Mode:
         stored = columns.mode_called(mode.source)
-        if stored is None or bool(stored.time_part) != bool(mode.time_part):
-            have = ",".join(map(_usual_mode, columns.modes))
-            raise InputError(
-                f"{sample.path}: {mode.source!r} cannot be read so; its modes are like --modes {have}"
-            )
+        if stored is None or _reading(stored) != _reading(mode):
+            have, asked = ",".join(map(_usual_mode, columns.modes)), "+".join(mode.sources)
+            raise InputError(f"{sample.path}: {asked!r} cannot be read so; its modes are like --modes {have}")
         if stored.whole_days and mode.time_part in CLOCK_PARTS:
             raise InputError(f"{sample.path}: column {stored.source!r} has only dates, and no times of day")
         if stored.undated and mode.time_part not in PARTS_OF_A_DAY:
@@ -143,6 +200,11 @@ class _Sample(Table):
 
     def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:
         yield Chunk({name: self._cells[name] for name in names}, lambda _: "its columns")
+
+
+def _reading(mode: Mode) -> tuple[bool, str]:
+    """A clock may move a row to another date, so dates are not read with it and without it."""
+    return bool(mode.time_part), (mode.clock_column or "").lower()
 
 
 def _usual_mode(column: Mode) -> str:

@@ -22,6 +22,7 @@ from elastic_cp.tensor.spellings import (
     may_hold_floats,
     same_number,
     with_whole_numbers,
+    without_idle_zeros,
     words_of,
 )
 
@@ -123,6 +124,19 @@ def integer_labels(column: pa.Array) -> pa.Array:
         rounded = np.abs(numbers) > _LARGEST_EXACT[column.type]
         refuse(column, rounded, "may have been rounded; store the labels as integers or text")
     return _cast(column, pa.int64(), complaint)
+
+
+def stored_integers(texts: pa.Array, options: InputOptions) -> pa.Array:
+    """Text of a column that a dataset keeps as integers. As text, `007` and `7` would be two labels."""
+    texts = decoded(texts if options.labels_as_written else one_spelling(texts, wary=True))
+    texts = without_idle_zeros(texts) if options.strip_zeros else texts
+    complaint = (
+        "is not a plain integer, as all labels of this column must be in the dataset; "
+        "write it so, or begin a new dataset with these files among its first"
+    )
+    integers = _cast(texts, pa.int64(), complaint)
+    refuse(texts, as_numpy(pc.not_equal(integers.cast(texts.type), texts)), complaint)
+    return integers
 
 
 def truths(column: pa.Array) -> pa.Array:

@@ -17,6 +17,7 @@ from elastic_cp.tensor.input.columns.cells import unusable
 from elastic_cp.tensor.input.columns.meanings import meanings_of
 from elastic_cp.tensor.input.columns.timestamps import (
     check_time_options,
+    fits_format,
     has_clock,
     has_times_of_day,
     holds_dates,
@@ -165,8 +166,11 @@ def _mode(
     seems_dates = is_untyped and not evidence.has_clock and holds_dates(cells)
     if whole_days := seems_dates or (part is None and pa.types.is_date(cells.type)):
         part = "date"
-    if options.keeps_times and (evidence.has_clock or holds_timestamps(cells)):
-        part, whole_days = "date", False
+    if options.keeps_times:
+        if asked.part in CLOCK_PARTS and not lacks_dates(cells, options):
+            part = "hour-of-week"  # It demands both a date and a time of every cell.
+        elif evidence.has_clock or holds_timestamps(cells) or fits_format(cells, options):
+            part, whole_days = "date", False
     if part is None:
         mode = _label_mode(table, name, own, table.ranges().get(own), cells, options)
     else:

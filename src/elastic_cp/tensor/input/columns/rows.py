@@ -292,6 +292,9 @@ class _Rows:
             is_bounded = mode.declared is not None or first_index is not None
             if mode.kind == "integer" and column.type == pa.int32() and not is_bounded:
                 return column  # Widening it would cost a tenth of the loading.
+            is_stored = mode.kind == "integer" and self._options.keeps_times and not is_bounded
+            if is_stored and is_text(words_of(column).type):
+                return cells.stored_integers(column, self._options)
             if mode.kind == "integer" or first_index is not None:
                 column = cells.integer_labels(column)
             if mode.declared is not None:

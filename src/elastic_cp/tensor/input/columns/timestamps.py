@@ -159,6 +159,14 @@ def holds_timestamps(column: pa.Array) -> bool:
     return bool(cells and cells[0]["hour"]) and is_day(cells[0]["day"])
 
 
+def fits_format(cells: pa.Array, options: InputOptions) -> bool:
+    """Whether the first cell has a date in `--time-format`. Digits alone could be an id."""
+    if options.time_format in (None, *spellings.NUMBER_FORMATS) or not len(cells):
+        return False
+    spelling = spellings.spelling_of(options.time_format, wary=True)
+    return bool(spelling.day_groups) and _matches(cells, spelling.pattern) and not _matches(cells, "^[0-9]+$")
+
+
 def holds_dates(texts: pa.Array) -> bool:
     """Whether the first cells are all dates. Without a full year or a month's name they could be codes."""
     cells = set(filter(None, texts[:100].to_pylist()))

@@ -1,0 +1,119 @@
+"""Later files of a dataset are often written otherwise than its first."""
+
+from datetime import UTC, datetime
+
+import pyarrow as pa
+import pytest
+
+from elastic_cp import InputError, fit, verify
+from tests.tensor.reading_support import save
+
+CARDS = list(range(100, 112))
+TIMES = [f"2025-03-14 08:{minute}:07" for minute in range(10, 22)]
+TAPS = {"card": CARDS, "station": [1, 2, 3] * 4, "time": TIMES}
+
+
+@pytest.fixture
+def dataset(cluster, tmp_path):
+    return cluster.dataset(tmp_path.name)
+
+
+@pytest.fixture
+def add(dataset, tmp_path):
+    def add(name, columns=(), **options):
+        save(tmp_path / name, TAPS | dict(columns))
+        return dataset.add(tmp_path, **{"modes": list(TAPS)} | options)
+
+    return add
+
+
+def on(day):
+    return {"time": [time.replace("-14", f"-{day}") for time in TIMES]}
+
+
+def test_numbered_stations_are_joined_by_one_with_a_name(add, dataset, cluster, tmp_path):
+    add("a.parquet", on(27))
+    add("b.parquet")
+    add("c.csv", on(15) | {"station": ["1", "2", "2B"] * 4})
+    add("d.parquet", on(20))
+    for modes in (["card", "station"], ["station", "time:date"]):
+        result = fit(dataset, 1, cluster=cluster, modes=modes, where="station!=1")
+        assert sorted(result.labels("station").to_pylist()) == ["2", "2B", "3"]
+        assert verify(result, tmp_path).agrees
+    assert dataset.erase({"station": [2]}).erased == 16
+
+
+@pytest.mark.parametrize("card", ["0100", "X100"])
+def test_a_card_in_text_is_not_taken_for_a_stored_integer(add, card):
+    add("a.parquet", exact_labels=True)
+    with pytest.raises(InputError, match=f"line 2, column 'card': '{card}' is not a plain integer"):
+        add("b.csv", on(15) | {"card": [card, *CARDS[1:]]})
+    assert add("b.csv", on(15)).rows == 24
+
+
+def test_integers_in_text_may_outgrow_the_stored_type(add, dataset, cluster):
+    add("a.parquet", {"card": pa.array(CARDS, pa.int16())})
+    add("b.csv", on(15) | {"card": [2**40, "101.0", *CARDS[2:]]})
+    assert sorted(fit(dataset, 1, cluster=cluster).labels("card").to_pylist()) == [*CARDS, 2**40]
+
+
+def test_booleans_are_not_stored_beside_their_text(add):
+    add("a.csv", {"station": [True, False] * 6})
+    with pytest.raises(InputError, match="booleans in column 'station'"):
+        add("b.parquet", on(15) | {"station": [True, False] * 6})
+
+
+def test_a_new_spelling_is_noticed_after_an_erasure(add, dataset):
+    cards = [f"abcdef0123456{card}" for card in CARDS]
+    add("a.csv", {"card": cards})
+    dataset.erase({"card": cards[:1]})
+    with pytest.raises(InputError, match="may be the same ids"):
+        add("b.csv", on(15) | {"card": [card.upper() for card in cards]})
+
+
+@pytest.mark.parametrize("time", ["time", "time:hour"])
+@pytest.mark.parametrize("is_first", [True, False])
+def test_dates_are_not_stored_as_midnights_among_times(add, tmp_path, time, is_first):
+    modes = ["card", "station", time]
+    save(tmp_path / "a.csv", TAPS) if is_first else add("a.csv", modes=modes)
+    with pytest.raises(InputError, match=r"b\.csv.*(has only dates|is not a date and time)"):
+        add("b.csv", {"time": ["2025-03-15"] * 12}, modes=modes)
+
+
+def test_a_column_in_the_time_format_is_kept_as_times(add, dataset):
+    with pytest.raises(InputError, match="say which column has the times"):
+        add("a.csv", {"time": [1_741_939_807] * 12}, time_format="unix", timezone="UTC")
+    add("a.csv", {"time": ["14MAR2025:08:10:07"] * 12}, time_format="%d%b%Y:%H:%M:%S")
+    assert dataset.show().rows_by_day == {"2025-03-14": 12}
+
+
+@pytest.mark.parametrize(("stored", "asked"), [("time,clock", "time+clock"), ("time+clock", "time")])
+def test_dates_are_read_only_with_the_clock_that_they_were_added_with(add, dataset, cluster, stored, asked):
+    add("a.csv", {"time": ["2025-03-14"] * 12, "clock": ["25:10"] * 12}, modes=["card", *stored.split(",")])
+    with pytest.raises(InputError, match="cannot be read so"):
+        fit(dataset, 1, cluster=cluster, modes=["card", f"{asked}:date"])
+
+
+@pytest.mark.parametrize(
+    ("columns", "option", "said"),
+    [
+        ({"time": ["04/03/2025 08:10:07"] * 12}, "date_order", "dmy"),
+        ({"time": [datetime(2025, 3, 4, 8, tzinfo=UTC)] * 12}, "timezone", "Europe/Paris"),
+        ({"time": ["04MAR2025:08:10"] * 12}, "time_format", "%d%b%Y:%H:%M"),
+        (on("04") | {"station": ["None"] * 12}, "missing", [""]),
+        (on("04") | {"n_taps": [1, 2] * 6}, "count_rows", True),
+    ],
+)
+def test_a_later_add_takes_the_option_that_it_asks_for(add, dataset, columns, option, said):
+    add("a.csv")
+    with pytest.raises(InputError, match=f"--{option.replace('_', '-')}"):
+        add("b.csv", columns)
+    add("b.csv", columns, **{option: said})
+    assert dataset.show().rows_by_day == {"2025-03-04": 12, "2025-03-14": 12}
+
+
+def test_negative_values_are_stored_for_the_losses_that_allow_them(add, dataset, cluster):
+    add("a.csv", {"amount": [-1.5, 4] * 6}, value="amount")
+    assert fit(dataset, 1, cluster=cluster, loss="gaussian").summary.total == 15
+    with pytest.raises(InputError, match="negative"):
+        fit(dataset, 1, cluster=cluster)
