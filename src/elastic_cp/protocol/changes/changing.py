@@ -20,7 +20,7 @@ from elastic_cp.protocol.listing.readers import check_readers
 from elastic_cp.protocol.load import gridding, judging, shuffling
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.windows import ranges
-from elastic_cp.protocol.windows.versions import complete_options, existing
+from elastic_cp.protocol.windows.versions import complete_options, current, existing
 from elastic_cp.tensor.calendar import day_of
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.repeats.counts import Equals
@@ -36,7 +36,7 @@ SPARE_COPIES_S = 10.0
 class Changing:
     def __init__(self, view: View, change: Change, dataset: DatasetRecord) -> None:
         self._view, self._change, self._dataset = view, change, dataset
-        self._notes = Notes()
+        self._notes = self._stored_notes = Notes()
         self.stored_rows = dataset.rows
         self.inputs: Inputs | None = None
         """The new files, if there are any."""
@@ -46,7 +46,7 @@ class Changing:
         if await claims.change_ahead(view.cluster.registry, view.writer.record):
             raise Recover
         if not view.spec.inputs:
-            existing(change.dataset, await view.cluster.registry.dataset(change.dataset))
+            existing(change.dataset, await current(view.cluster.registry, change.dataset))
         changing = cls(view, change, dataset := await claims.claim(view, change.dataset))
         if not claims.committed(dataset, view.epoch.job):
             await changing._look()
@@ -69,7 +69,7 @@ class Changing:
 
     async def _look(self) -> None:
         view, dataset, change = self._view, self._dataset, self._change
-        notes = await notes_of.load(view, dataset)
+        notes = self._stored_notes = await notes_of.load(view, dataset)
         if not view.spec.inputs:
             columns = existing(dataset.name, dataset)[1].schema
             if change.before and not columns.dated_mode:
@@ -119,7 +119,7 @@ class Changing:
         notes = replace(notes, added=(*notes.added, *added), described=described)
         (files, replies), saved_notes = await both(
             writing.write(view, dataset, plan, erases=bool(self._change.erases), matches=matches),
-            notes_of.save(view, notes, dataset.claim_folder),
+            notes_of.save(view, dataset, notes, is_new=notes != self._stored_notes),
         )
         counts, unsent = [reply.counts for reply in replies], replies[0].unsent
         if inputs:
