@@ -59,6 +59,7 @@ from elastic_cp.protocol.train.rank_scores import ScoreFolds, score_folds
 from elastic_cp.protocol.train.serving import Serving
 from elastic_cp.protocol.train.worker import Working
 from elastic_cp.protocol.windows.parts import GetParts, Parts
+from elastic_cp.protocol.windows.progress import GetShareDone, share_done
 
 T = TypeVar("T")
 Handler: TypeAlias = Callable[[Any], Coroutine[Any, Any, Any]]
@@ -107,6 +108,7 @@ class Roles:
             load.FindRewritten: lambda _: notes.find_rewritten(reader, drafts.notes, drafts.of_keys.notes),
             load.Offers: labeller.take_offers,
             load.GetDictionaries: labeller.get_dictionaries,
+            GetShareDone: functools.partial(share_done, session),
             changes.GetCancelled: rewriting.get_cancelled,
         }
         # The most frequent, which end with the epoch by themselves and so need no task of its scope.

@@ -15,6 +15,7 @@ from elastic_cp.protocol.core.tasks import abandon, both, every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.windows import progress
 from elastic_cp.protocol.windows.parts import PORTION_ROWS, Cancelled, LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.scatter.receipts import Receipts
@@ -94,6 +95,7 @@ class Rewriting:
             for step in steps(
                 *ends, rows + NEW_ROW_WEIGHT * plan.form.rows / plan.form.grid.blocks, PORTION_ROWS
             ):
+                progress.note_step(self._session, ends, step)
                 if ended := await advance(*step):
                     saved += await saving
                     saving = asyncio.create_task(every(map(save, ended)))

@@ -11,7 +11,7 @@ from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows import progress, ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles
 from elastic_cp.tensor.stored.rewriting import Plan
 
@@ -43,7 +43,9 @@ async def write(
     requests = [
         m.Rewrite(epoch, block, plan, folder, *own) for block, own in enumerate(zip(*sources, strict=True))
     ]
-    replies = await view.calls(list(zip(view.blocks, requests, strict=True)))
+    replies = await progress.showing(
+        view, view.blocks, view.calls(list(zip(view.blocks, requests, strict=True)))
+    )
 
     cancelling = defaultdict(list)
     for node, reply in zip(view.blocks, replies, strict=True):

@@ -80,6 +80,8 @@ class Session:
     kept: dict[int, KeptRows]
     """By block, and taken over with it."""
     scope: Scope = field(default_factory=Scope)
+    share_done: float = field(default=0.0, init=False)
+    """Of the range of a dataset that it is opening or writing."""
 
     def __post_init__(self) -> None:
         """What the disk has not given back is not taken over."""

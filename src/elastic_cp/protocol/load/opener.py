@@ -9,6 +9,7 @@ from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.windows import progress
 from elastic_cp.protocol.windows.parts import PORTION_ROWS, LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.draft import Draft
@@ -71,6 +72,6 @@ async def open_block(session: Session, parts: Parts, request: OpenWindow) -> tup
     portions = await read(step)
     for following in later:
         _, portions = await both(compute(partial(open_buckets, step, portions)), read(following))
-        step = following
+        progress.note_step(session, ends, step := following)
     await compute(partial(open_buckets, step, portions))
     return replace(await compute(opener.finish), rows=window.kept), Unsent(window.dropped, 0, window.seen)

@@ -14,7 +14,7 @@ from elastic_cp.protocol.epochs.view import View, by_node
 from elastic_cp.protocol.load import shuffling
 from elastic_cp.protocol.load.messages import Prepare
 from elastic_cp.protocol.load.opener import OpenWindow
-from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows import progress, ranges
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.grid import MOST_WANTED_BLOCKS, Grid
 from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
@@ -59,8 +59,7 @@ async def open_blocks(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[i
 
     async def open_on(node: Member, own: list[int]) -> None:
         for block in own:
-            await view.call(node, requests.pop(block))
-            view.writer.done = 1 - len(requests) / len(placed)
+            await view.call(node, requests[block])
 
     view.go_on("loading")
     places = packing.pack(({block: node.address for block, node in placed.items()}, view.mesh, []))
@@ -68,4 +67,5 @@ async def open_blocks(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[i
         view.epoch, view.writer.record.reading, form, spec.options, question.loss, places, 0.0, squeeze=False
     )
     await view.each(view.members, lambda _: prepare)
-    await every(open_on(node, own) for node, own in by_node(view.blocks, requests).items())
+    due = by_node(view.blocks, requests)
+    await progress.showing(view, due, every(open_on(node, own) for node, own in due.items()))
