@@ -1,4 +1,4 @@
-"""A trial for the log links: a short fit from a start of its own.
+"""A trial for the log links, and for signed losses on given cells alone: a short fit from a start of its own.
 
 At a low rank some starts lead to a poor optimum, which a few passes over a few slices show. On some tensors
 most do, and a start that is pruned back from a higher rank does not. On others pruning loses more than a
@@ -54,13 +54,13 @@ class RestartingSearcher:
     def __init__(self, problem: Problem, training: Sample, common: Sample, margins: list[Array]) -> None:
         """`margins` are those of the modes other than the slice mode, over the whole tensor."""
         # Few components are all spent on the margins.
-        is_sparse = not are_listed(problem.shape, problem.totals.nnz)
+        is_sparse = not (problem.settings.only_given or are_listed(problem.shape, problem.totals.nnz))
         self._follows_poisson = is_sparse and problem.settings.rank > len(problem.shape)
         validation = common.block
         entries = wanted_entries(sum(other_sizes(validation)), problem.settings.rank, *ENTRIES)
         count = max(slices_holding(validation, 0, entries), SLICES_PER_COMPONENT * problem.settings.rank)
         self._block = block = run_of_slices(validation, 0, min(count, len(validation.starts) - 1))
-        values, lengths = block.values.astype(np.float64), np.diff(block.starts)
+        values, lengths = np.abs(block.values, dtype=np.float64), np.diff(block.starts)
         total = float(values.sum())
         self._problem = replace(
             problem,

@@ -37,6 +37,8 @@ class Searcher(Protocol):
 
 
 def make_searcher(problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> Searcher:
+    if problem.settings.only_given and not loss_of(problem).nonnegative:
+        return RestartingSearcher(problem, training, validation, margins)
     if problem.settings.only_given:
         return _Declining(problem.settings.rank, [np.full((len(each), 1), 1 / len(each)) for each in margins])
     if not validation.block.mask:
