@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
+from elastic_cp.model.control import controller
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.kernel import Kernel
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.training import budget
+from elastic_cp.model.training import budget, estimating
 from tests.model.inprocess import Job
 from tests.model.planted import full, partitioned
 
@@ -79,3 +80,27 @@ def test_the_last_refit_gives_the_score_of_its_own_rows_and_of_no_others(long_pa
         for mode in range(3):
             other = [rows * np.float32(1.5) if n == mode else rows for n, rows in enumerate(factors)]
             assert replica.score(other) == fresh.score(other)
+
+
+def test_estimated_passes_gain_what_real_ones_do(long_passes, monkeypatch):
+    random, jobs = np.random.default_rng(0), []
+    means = 200_000 * full([random.dirichlet([0.3] * size, 6).T for size in (30_000, 12, 10)])
+    last, this = (partitioned(random.poisson(means).astype(float), (3, 1, 1)) for _ in range(2))
+    earlier = job_on(last).run(3).factors()
+    monkeypatch.setattr(controller, "NEAR_REST", 1e6)
+    for most in (3, 0):
+        monkeypatch.setattr(controller, "MOST_ESTIMATES", most)
+        jobs.append(job := Job(this, Settings(rank=5), earlier, entry_s=1e-5, searchers=0))
+        job.step(), job.step()
+        before = job.fit(refit=True)
+        assert job.controller.plan.estimated == bool(most)
+        job.step()
+    estimated, real = (job.fit(refit=True) - before for job in jobs)
+    assert estimated > estimating.WORTH * real > 0
+    assert jobs[1].passes - jobs[0].passes == pytest.approx(1 - estimating.SAMPLED_PART, abs=0.02)
+
+
+def test_no_pass_is_estimated_from_few_slices(long_passes, monkeypatch):
+    monkeypatch.setattr(controller, "NEAR_REST", 1e6)
+    plans = plans_of(job_on(week(2), job_on(week(1)).run().factors()))
+    assert not any(plan.anchor or plan.estimated for plan in plans)

@@ -43,6 +43,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Poisson: and by this part of the step from the previous period's start to the center."""
     share: float = 1.0
     """Poisson: let this part of the block's slices stand for all of them."""
+    anchor: bool = False
+    """Poisson: also count a sample of the slices alone, so that later passes can be estimated."""
+    estimated: bool = False
+    """Poisson: visit only that sample, and take the whole block's counts to have changed as its did."""
     pull: float = 0.0
     """For `elastic`, the spring's strength; for `tied`, the part of the way that a replica is pulled in."""
     tolerance: float = 1.0

@@ -37,6 +37,7 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.steps import LEAST_STEP, are_listed
 from elastic_cp.model.solvers.thresholds import came_from_far
 from elastic_cp.model.training.budget import REFIT_SHARE, first_share, has_long_passes
+from elastic_cp.model.training.estimating import can_estimate
 from elastic_cp.model.training.groups import gauged_part
 from elastic_cp.model.training.merging import center_rate
 
@@ -74,6 +75,7 @@ CLOSEST = 1 / 40
 Rows that lag hold the momentum back, so the pace seems lower than it is."""
 MOST_PASSES = 3000
 MOST_UNGAUGED_PASSES = 4
+MOST_ESTIMATES = 2
 LEAST_MASS = 1e-9
 """Of the total. A count that is kept up by differences cannot be told from zero below this."""
 CLOSE_FIT = 0.5
@@ -126,6 +128,8 @@ class Controller:
         self._ungauged = math.inf
         """Passes."""
         self._spread = 0.0
+        self._estimates = 0
+        """The passes that may still be estimated from the first."""
         self._doubt: str | None = None
         self._stopping = False
         self._limit_s = self._deadline = math.inf
@@ -352,6 +356,10 @@ class Controller:
         waits |= settings.method == "elastic" and not self._loss.by_counts
         if gauge := self._is_gauge_due():
             self._ungauged = 0
+        anchor = first and self._may_estimate()
+        is_near = self._gauges.residual <= NEAR_REST and self._gauges.gain > 0 and self._deadline == math.inf
+        estimated = self._estimates > 0 and is_near
+        self._estimates = MOST_ESTIMATES if anchor else (self._estimates - 1) * estimated
         return replace(
             self._common_plan(),
             barrier=waits,
@@ -363,7 +371,15 @@ class Controller:
             share=memory.share,
             pull=self._pull(),
             gauge=gauge,
+            anchor=anchor,
+            estimated=estimated,
         )
+
+    def _may_estimate(self) -> bool:
+        """A warm start's first pass takes in what is new, and the next few are mostly there to show rest."""
+        problem, settings = self._problem, self._settings
+        is_plain = self._is_em and problem.has_private_slices and not (settings.period or settings.batch)
+        return problem.warm and is_plain and can_estimate(problem) and not self._memory.passes
 
     def _is_gauge_due(self) -> bool:
         return self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1

@@ -30,15 +30,18 @@ def share_after_search(problem: Problem) -> float:
     return SLOW_REFIT_SHARE if is_slow else REFIT_SHARE
 
 
+def least_part_of_slices(problem: Problem) -> float:
+    rows = max(size for mode, size in enumerate(problem.shape) if mode != problem.slice_mode)
+    return LEAST_SLICES_PER_ROW * rows / problem.shape[problem.slice_mode]
+
+
 def first_share(problem: Problem) -> float:
     """The part of the slices that a fit begins with. The start's error is larger than such a sample's."""
     settings = problem.settings
     counts_passes = settings.method in ("elastic", "sync") and not (settings.period or settings.batch)
     if problem.warm or not (loss_of(problem).by_counts and problem.has_private_slices and counts_passes):
         return 1.0
-    rows = max(size for mode, size in enumerate(problem.shape) if mode != problem.slice_mode)
-    by_slices = LEAST_SLICES_PER_ROW * rows / problem.shape[problem.slice_mode]
-    return max(by_slices, LEAST_SHARE_ENTRIES * problem.blocks / problem.totals.nnz)
+    return max(least_part_of_slices(problem), LEAST_SHARE_ENTRIES * problem.blocks / problem.totals.nnz)
 
 
 class Budget:

@@ -31,6 +31,7 @@ from elastic_cp.model.solvers.exposure import LEAST_PACE, hasten_levels, observe
 from elastic_cp.model.solvers.steps import lists_its_cells
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.budget import Budget, has_long_passes
+from elastic_cp.model.training.estimating import SAMPLED_PART, WORTH, Anchor
 from elastic_cp.model.training.filling import filled
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
@@ -108,6 +109,7 @@ class PoissonReplica:
         self._tied: list[Array] = []
         """For `tied`: the replica's columns, which outlive an exchange."""
         self._has_passed = False
+        self._anchor: Anchor | None = None
         self._scored: tuple[list[Array], float] | None = None
         """The factors that the last refit left, and their likelihood."""
 
@@ -122,8 +124,9 @@ class PoissonReplica:
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
         mode, starts = self._block.slice_mode, self._block.starts
+        anchor = self._anchor if plan.estimated else None
         # A share is the last slices, since the first are gauged and must not be known by heart.
-        first_slice = int(np.searchsorted(starts, int((1 - plan.share) * starts[-1]), side="right")) - 1
+        first_slice = self._first_of_the_last(SAMPLED_PART if anchor else plan.share)
         entries = int(starts[-1] - starts[first_slice])
         batches = min(max(1, entries // (BATCH_ENTRIES_PER_ROW * self._shared_rows + 1)), MOST_BATCHES)
         if self._problem.threads > 1:
@@ -170,19 +173,26 @@ class PoissonReplica:
             self._kernel.seek(first_slice)
         start = self._start(ahead)
         self._solve_faint(start, own)
-        counts, looseness, weight = self._run_period(plan, budget, start, own)
+        anchors = plan.anchor and self._total > 0 and not (self._block.mask or self._is_below_float32)
+        sampled = self._count_the_sample(start, own, stopped) if anchor or anchors else []
+        if anchor:
+            counts, looseness, weight = anchor.estimate(sampled), 0.0, 1.0
+            budget.spend(entries)
+        else:
+            counts, looseness, weight = self._run_period(plan, budget, start, own)
+            self._anchor = Anchor([each.copy() for each in counts], sampled) if anchors else None
         self._unobserved = self._complete_replicated(start, own)
         self._started = _sampled(start.shared)
         self._has_passed |= budget.done >= len(self._block.values) > 0
         weight *= SHARE_WEIGHT if plan.share < 1 else 1
         proposals, mass = self._propose(plan, start, counts, own, weight)
-        if plan.share < 1:
+        if plan.share < 1 or anchor:
             proposals[mode], self._unproposed = None, own
         return proposals, Report(
             seconds=budget.seconds,
             entries=budget.done,
             passes=budget.passes,
-            stride=self.momentum.stride * weight,
+            stride=self.momentum.stride * weight * (WORTH if anchor else 1),
             precise=looseness <= PRECISE,
             drowned=self._is_drowned,
             finite=bool(np.isfinite(mass).all()),
@@ -191,6 +201,24 @@ class PoissonReplica:
             spread=_distance(self._started, _sampled(counts), center.own_sums),
             moved=moved,
         )
+
+    def _first_of_the_last(self, part: float) -> int:
+        """The slice at which this part of the entries is left."""
+        starts = self._block.starts
+        return int(np.searchsorted(starts, int((1 - part) * starts[-1]), side="right")) - 1
+
+    def _count_the_sample(self, start: Start, own: Array, stopped: Callable[[], bool]) -> list[Array]:
+        kernel, starts, first = self._kernel, self._block.starts, self._first_of_the_last(SAMPLED_PART)
+
+        def run() -> None:
+            kernel.seek(first)
+            left = int(starts[-1] - starts[first])
+            while left > 0 and not stopped():
+                left -= kernel.advance(min(left, self._chunk(int(starts[-1]))))
+
+        self._load_slices(start, own, INNER)
+        kernel.set_shared(start.shared)
+        return [each.copy() for each in kernel.count(run)]
 
     def _start(self, factors: list[Array]) -> Start:
         own, shared = factors[self._block.slice_mode], [factors[mode] for mode in self._shared_modes]
