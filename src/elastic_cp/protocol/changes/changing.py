@@ -119,7 +119,7 @@ class Changing:
         notes = replace(notes, added=(*notes.added, *added), described=described)
         (files, replies), saved_notes = await both(
             writing.write(view, dataset, plan, erases=bool(self._change.erases), matches=matches),
-            notes_of.save(view, dataset, notes, is_new=notes != self._stored_notes),
+            notes_of.saved_if_new(view, dataset, notes, self._stored_notes),
         )
         counts, unsent = [reply.counts for reply in replies], replies[0].unsent
         if inputs:

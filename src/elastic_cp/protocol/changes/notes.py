@@ -49,13 +49,14 @@ async def load(view: View, dataset: DatasetRecord) -> Notes:
     return await Store(view.cluster.host, view.cluster.peers).load(ranges.locate(view, dataset.notes), Notes)
 
 
-async def save(view: View, dataset: DatasetRecord, notes: Notes, *, is_new: bool) -> Named:
-    if dataset.notes and not is_new:  # So whole weeks can be dropped from full disks.
+async def saved_if_new(view: View, dataset: DatasetRecord, notes: Notes, stored: Notes) -> Named:
+    if dataset.notes and notes == stored:  # So whole weeks can be dropped from full disks.
         return dataset.notes
-    name, packed = (
-        f"{dataset.claim_folder}/notes",
-        await view.cluster.host.threads.compute(lambda: packing.pack(notes)),
-    )
+    return await save(view, notes, dataset.claim_folder)
+
+
+async def save(view: View, notes: Notes, folder: str) -> Named:
+    name, packed = f"{folder}/notes", await view.cluster.host.threads.compute(lambda: packing.pack(notes))
     return Named(name, await view.call(view.workers[0], m.SaveNotes(view.epoch, name, packed)))
 
 
