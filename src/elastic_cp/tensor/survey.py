@@ -29,10 +29,18 @@ class Tally(msgspec.Struct, frozen=True, eq=False):
         return Tally(self.labels.take(positions), self.rows[positions], self.runs[positions])
 
     def lowest_hashes(self) -> "Tally":
-        return self.take(self.labels.hash_order()[:SAMPLE_LABELS])
+        some = self._least(self.labels.hashes(), SAMPLE_LABELS)
+        return some.take(some.labels.hash_order()[:SAMPLE_LABELS])
 
     def heaviest(self) -> "Tally":
-        return self.take(np.argsort(-self.rows, kind="stable")[:HEAVY_LABELS])
+        some = self._least(-self.rows, HEAVY_LABELS)
+        return some.take(np.argsort(-some.rows, kind="stable")[:HEAVY_LABELS])
+
+    def _least(self, keys: Array, count: int) -> "Tally":
+        """With any that tie, and without sorting the rest."""
+        if len(keys) <= count:
+            return self
+        return self.take(np.flatnonzero(keys <= np.partition(keys, count)[count]))
 
 
 class ModeSurvey(msgspec.Struct, frozen=True, eq=False):
