@@ -7,7 +7,7 @@ from elastic_cp.client.verify import buckets
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_buckets_give_each_nonzero_cell_once_with_its_sum(seed, monkeypatch):
+def test_buckets_give_each_cell_once_with_its_sum(seed, monkeypatch):
     monkeypatch.setattr(buckets, "CELLS_AT_ONCE", 3)
     random = np.random.default_rng(seed)
     shape = [int(size) for size in random.choice([1, 2, 9, 1000, 2**31, 2**32], random.integers(2, 9))]
@@ -32,4 +32,4 @@ def test_buckets_give_each_nonzero_cell_once_with_its_sum(seed, monkeypatch):
         for bucket in wanted:
             for indices, sums in layout.cells(batches, bucket):
                 found += zip(map(tuple, np.stack(indices).T.tolist()), sums.tolist(), strict=True)
-    assert sorted(found) == sorted(item for item in expected.items() if item[1])
+    assert sorted(found) == sorted(expected.items())

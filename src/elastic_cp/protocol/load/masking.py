@@ -98,7 +98,7 @@ def _notes(found: Folded, folding: Folding, options: InputOptions) -> list[str]:
         f"{dark:,} were not observed and {len(found.weights) - dark:,} only in part"
     ]
     if found.used < rows:
-        cause = lacking if found.unmatched else "their labels were dark throughout, so the result lacks them"
+        cause = lacking if found.unmatched else "they declare labels dark throughout, which the input lacks"
         notes.append(f"--unknown: {rows - found.used:,} of its rows match nothing: {cause}")
     return notes
 

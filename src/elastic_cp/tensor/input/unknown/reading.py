@@ -37,6 +37,10 @@ def read_list(given: "str | os.PathLike[str] | pa.Table", options: InputOptions)
         raise InputError(f"--unknown: cannot read {given}: {error.strerror or error}") from None
     except InputError as error:
         raise InputError(f"--unknown {error}") from None
+    if not table.types:
+        raise InputError(
+            f"--unknown {table.path}: the file is empty; a list of no outages still has its header"
+        )
     return _List(f"--unknown {table.path}", table.types, chunks, options).read()
 
 
