@@ -60,13 +60,23 @@ def test_jobs_queue_and_one_ending_badly_does_not_touch_the_next(cluster, at, ta
     eventually(lambda: bad.status().ended)  # Its columns are checked before its turn comes.
     assert [status.state for status in cluster.jobs()] == ["running"] * 3 + ["failed", "queued"]
     eventually(lambda: good.status().queue_place == 1)
-    lines = [f"job {good.id}: queued, place 1", "name: Zoë's <b>", f"submitted by: {getpass.getuser()}"]
+    why = "waiting for one of 3 jobs to end, 3 of them its submitter's"
+    lines = [
+        f"job {good.id}: queued, place 1, {why}",
+        "name: Zoë's <b>",
+        f"submitted by: {getpass.getuser()}",
+    ]
     assert run("status", good.id, *at).stdout.splitlines() == lines
     assert run_json("status", first.id, *at)["machines"] == sorted({n.machine for n in cluster.nodes()})
     assert "one line" in run("submit", taps_csv, "--rank", 3, "--name", "a\nb", *at, status=2).stderr
     nodes = run_json("status", *at)["nodes"]
     assert {role for node in nodes for role in node["roles"]} == {"coordinator", "owner", "worker"}
     assert all(node["alive"] and Path(node["data_dir"]).is_dir() for node in nodes)
+
+    for options, by in ((["--submitter", "Zoë"], "Zoë"), (["--priority"], "with priority")):
+        passing = run("submit", taps_csv, *MODES, "--rank", 2, *options, *at).stdout.strip()
+        assert cluster.job(passing).wait().state == "converged" and good.status().state == "queued"
+        assert run("status", passing, *at).stdout.splitlines()[1].endswith(by)
 
     run("cancel", first.id, *at)
     assert "cancelled" in run("wait", first.id, *at, status=1).stderr

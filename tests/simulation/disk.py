@@ -160,6 +160,9 @@ class Threads:
         self._spent_s = 0.0
         self._held_by = None
 
+    def of(self, party):
+        return self
+
     def spend(self, seconds):
         """Makes the work that is running take this much longer."""
         self._spent_s += seconds

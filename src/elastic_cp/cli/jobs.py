@@ -41,7 +41,8 @@ def status(
 def _about(job: Status) -> list[str]:
     more = f" and {len(job.machines) - _MACHINES_SHOWN} more" if len(job.machines) > _MACHINES_SHOWN else ""
     machines = " ".join(job.machines[:_MACHINES_SHOWN]) + more
-    facts = {"name": job.name, "submitted by": job.submitter, "machines": machines}
+    submitter = f"{job.submitter}, with priority" if job.priority else job.submitter
+    facts = {"name": job.name, "submitted by": submitter, "machines": machines}
     return [f"{what}: {fact}" for what, fact in facts.items() if fact]
 
 

@@ -195,6 +195,12 @@ class FitFlags(InputFlags):
         float | None, _model(metavar="SECONDS", help="Stop fitting after this long, converged or not.")
     ] = None
     name: Annotated[str | None, Option(help="Shown in `status` and on the dashboard.")] = None
+    submitter: Annotated[
+        str | None, Option(metavar="NAME", help="Whose share of the cluster it uses. Default: your login.")
+    ] = None
+    priority: Annotated[
+        bool, Option("--priority", help="Start before other jobs, and get most of the cores.")
+    ] = False
     method: Annotated[Method, _tuning(help="How workers exchange rows.")] = "elastic"
     grid: Annotated[str | None, _tuning(metavar="64x8x1x1", help="Parts in each mode.")] = None
     partition: Annotated[Literal["hash", "ranges"], _tuning(help="How labels are put in parts.")] = "hash"

@@ -69,6 +69,8 @@ class Options(TypedDict, total=False):
     seed: int
     time_limit: float | None
     name: str | None
+    submitter: str | None
+    priority: bool
 
 
 _CHECKED_AS: dict[str, Any] = {
@@ -134,8 +136,9 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
             raise InputError(f"--{name} needs numbers of {least} or more that fit in 63 bits")
     if (values.get("since") or date.min) > (values.get("until") or date.max):
         raise InputError("--since is after --until, so no date would be left")
-    if len(title := values.get("name") or "") > LONGEST_NAME or _has_controls(title):
-        raise InputError(f"--name takes one line of up to {LONGEST_NAME} characters")
+    for name in ("name", "submitter"):
+        if len(text := values.get(name) or "") > LONGEST_NAME or _has_controls(text):
+            raise InputError(f"--{name} takes one line of up to {LONGEST_NAME} characters")
     if values.get("count_rows") and values.get("value"):
         raise InputError("--count-rows counts each row as 1, so it cannot go with --value")
     if values.get("method") == "tied" and values.get("pull") is not None and not 0 < values["pull"] <= 1:

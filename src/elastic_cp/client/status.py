@@ -31,6 +31,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     ended_at: float | None = None
     name: str | None = None
     submitter: str | None = None
+    priority: bool = False
     machines: tuple[str, ...] = ()
     """Those that it works on now."""
     inputs: tuple[str, ...]

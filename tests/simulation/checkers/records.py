@@ -73,7 +73,8 @@ class RecordChecker:
         working = [each for each in self._records.values() if each.state in ("loading", "running")]
         at_once = sum(each.term == record.term for each in working)
         self.most_at_once = max(self.most_at_once, at_once)
-        if at_once > 1 and allocation.ROWS_A_NODE < 1:
+        large = [each.spec.priority for each in working if each.term == record.term and each.spec.inputs]
+        if len(large) > len(set(large)) and allocation.ROWS_A_NODE < 1:
             self._complain("queue: one leader works on two large jobs at once")
         if record.layout and not old.layout:
             if record.layout.dataset:

@@ -173,6 +173,8 @@ class Cluster:
                 owners=values.get("owners"),
                 time_limit_s=values.get("time_limit"),
                 name=values.get("name"),
+                submitter=values.get("submitter"),
+                priority=values.get("priority", False),
                 notes=notes | (warm.notes_on(earlier) if earlier else {}),
             )
             return self._send(spec, paths_in(data) is None or upload, stall_timeout, rows)
@@ -191,7 +193,7 @@ class Cluster:
             self._run(datasets.dataset_record(control, name))  # So that a typo is refused now.
         if uploads := [] if name else self._uploads(control, list(spec.inputs), upload):
             manifests.check_here(spec.inputs, uploads, spec.options)
-        spec = msgspec.structs.replace(spec, submitter=_user())
+        spec = msgspec.structs.replace(spec, submitter=spec.submitter or _user())
         return self._job(self._run(control.submit(spec, uploads, rows)))
 
     def dataset(self, name: str) -> Dataset:

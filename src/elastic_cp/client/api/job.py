@@ -286,6 +286,7 @@ async def status_of(
         ended_at=record.events[-1].time if record.ended and record.events else None,
         name=record.spec.name,
         submitter=record.spec.submitter,
+        priority=record.spec.priority,
         machines=record.machines if record.state in ACTIVE else (),
         inputs=record.spec.inputs,
         rank=saved.rank if saved and saved.rank else record.rank,
@@ -328,7 +329,9 @@ async def status_of(
         finally:
             abandon(asking)
         reason = progress.failure if progress else _NO_COORDINATOR if insists else None
-        status = replace(status, queue_place=progress.queue_place if progress else None)
+        if progress:
+            why = status.reason or progress.why_queued
+            status = replace(status, queue_place=progress.queue_place, reason=why)
         return replace(status, state="stalled", reason=reason) if reason else status
     due_at = now() + timeout_s
     if progress := await control.progress(record.id, timeout_s):

@@ -122,7 +122,17 @@ class Disk(Protocol):
     async def free_bytes(self) -> int: ...
 
 
+class Party(msgspec.Struct, frozen=True):
+    """Those among whom the nodes are shared. A submitter's jobs with priority count apart from the rest."""
+
+    submitter: str | None = None
+    priority: bool = False
+
+
 class Threads(Protocol):
+    def of(self, party: Party) -> "Threads":
+        """The same, for work that counts toward that party's share of the cores."""
+
     async def compute(self, work: Callable[[], T]) -> T:
         """Runs long work off the event loop, at a priority below the loop's."""
 

@@ -11,7 +11,7 @@ from elastic_cp.model.problem import Problem, Settings
 from elastic_cp.model.search.continuing import Earlier
 from elastic_cp.model.search.tournament import Standings
 from elastic_cp.protocol.core.datasets import Change, Changed, Pin, TileFile, VersionRead
-from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.ports import Member, Party
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.tensor.calendar import Rescaling, Time, weekday_bounds
 from elastic_cp.tensor.grid import Grid, Sharding
@@ -70,7 +70,8 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True):
     """Such a job fits nothing. Its inputs, if it has any, are added to the dataset."""
     name: str | None = None
     submitter: str | None = None
-    """As the client says, for display alone."""
+    """As the client says. The nodes are shared among submitters."""
+    priority: bool = False
     notes: dict[str, str] = {}
     """The client's own, such as where a warm start came from."""
 
@@ -367,6 +368,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def deleted(self) -> bool:
         return self.spec is None
+
+    @property
+    def party(self) -> Party:
+        """Nobody's name is on a sum, so each counts by itself."""
+        return Party(self.spec.submitter, self.spec.priority) if self.spec else Party(self.id)
 
     @property
     def reading(self) -> int:

@@ -1,12 +1,12 @@
 """Which nodes each job works on, and which jobs wait. See journal/jobs-side-by-side.md.
 
 Large jobs run one at a time, since two would only halve each other. Small ones run beside them, on the least
-busy nodes. Each kind starts in order: loaded jobs first, then the rest as they were submitted.
+busy nodes. Each kind starts in order: loaded jobs first, then the rest as `fairness.py` has it. A job with
+priority gets nodes as if those without were not there.
 """
 
 import asyncio
 import bisect
-import itertools
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -17,10 +17,11 @@ import msgspec
 
 from elastic_cp.model.search.tournament import ENOUGH, LEAST_COST, USUAL_RANK
 from elastic_cp.protocol.core import bounds, placement
-from elastic_cp.protocol.core.ports import Member, Request
+from elastic_cp.protocol.core.ports import Member, Party, Request
 from elastic_cp.protocol.core.records import JobRecord, Source
 from elastic_cp.protocol.core.tasks import Signal, first, now
 from elastic_cp.protocol.core.zones import Topology
+from elastic_cp.protocol.epochs.fairness import PLACES_A_NODE, Ticket, Turns, has_place
 from elastic_cp.protocol.nodes.membership import Membership
 
 SMALLEST_TEAM = ENOUGH[1] // ENOUGH[0]
@@ -30,7 +31,8 @@ ROWS_A_NODE = 2_000_000
 """With fewer, a node's passes over its block take less time than its exchanges."""
 HEADROOM = 2
 """A large job leaves this many times the nodes that small ones lately kept busy, and at most half of all."""
-MOST_SMALL_JOBS_A_NODE = 3
+MOST_SMALL_JOBS_A_NODE = PLACES_A_NODE // 2
+"""Of one submitter."""
 SERVING_AS_JOBS = 2
 """The leader, and one node of each ledger host. Ten analysts' requests take up to two thirds of its core."""
 CROWDED_FOR_S = 30.0
@@ -38,6 +40,7 @@ CROWDED_FOR_S = 30.0
 LOAN_S = 10.0
 WORKERS_A_FAR_KEEPER = 3
 """So that it has about as many copies to write as any worker."""
+NO_MEMORY = "waiting for memory that other jobs have"
 
 
 class Loan(msgspec.Struct, frozen=True):
@@ -93,13 +96,25 @@ class Claim:
     """Bytes by host, that it holds or waits for."""
     used: set[str] = field(default_factory=set)
     """The nodes of all its shares."""
-    loan: int = 0
-    """A loan's number, from 1. It comes after the jobs that the leader knew of when it was asked for."""
+    loan: bool = False
+    has_asked: bool = False
+    """For a share, which a job does once it has looked for its input."""
+    why_queued: str | None = None
+    ticket: Ticket = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.ticket = Ticket(self.record.party, (self.record.turn, 0), has_started=bool(self.record.workers))
 
     @property
-    def order(self) -> tuple[bool, int, int, float, str]:
+    def order(self) -> tuple[object, ...]:
         record = self.record
-        return record.layout is None, record.turn, self.loan, record.submitted_at, record.id
+        return record.layout is None, self.ticket.order, record.submitted_at, record.id
+
+    @property
+    def only_removes(self) -> bool:
+        """A drop, an erasure, or an add of nothing new. It works where the files lie, and takes no place."""
+        spec = self.record.spec
+        return bool(spec and spec.change and not self.sources and (self.has_asked or not spec.inputs))
 
     @property
     def is_stalled(self) -> bool:
@@ -125,7 +140,7 @@ class Allocation:
         self._parked: dict[str, Mapping[str, int]] = {}
         """By job and host: the memory that a job has left its blocks in, without a place in the line."""
         self._freed = Signal()
-        self._last_turn, self._loans = 0, itertools.count(1)
+        self._turns = Turns()
         self._loan_ends: dict[str, asyncio.TimerHandle] = {}
         self._crowds: list[tuple[float, int]] = []
         """When a job lately started beside others, and how many nodes the small ones then kept busy."""
@@ -133,13 +148,14 @@ class Allocation:
         """Held while a share is written to the ledger."""
 
     def join(self, claim: Claim) -> None:
+        if claim.record.id not in self._line:
+            self._turns.enter(claim.ticket, self._tickets())
         self._line[claim.record.id] = claim
-        self._last_turn = max(self._last_turn, claim.record.turn)
         self._freed.notify()
 
     def leave(self, claim: Claim) -> None:
         self._line.pop(claim.record.id, None)
-        claim.share, claim.waits, claim.memory = None, False, {}
+        claim.share, claim.waits, claim.why_queued, claim.memory = None, False, None, {}
         self._freed.notify()
 
     def step_aside(self, claim: Claim) -> None:
@@ -161,7 +177,12 @@ class Allocation:
 
     def end(self, claim: Claim) -> None:
         self._parked.pop(claim.record.id, None)
+        if claim.share:
+            self._turns.send_back_after(claim.ticket, self._tickets())
         self.leave(claim)
+
+    def _tickets(self) -> list[Ticket]:
+        return [each.ticket for each in self._line.values()]
 
     def is_in_the_way(self, job: str) -> bool:
         """Whether another job waits for memory on a host where this one has left its blocks."""
@@ -176,8 +197,15 @@ class Allocation:
         return bool(self._line.keys() - {job})
 
     def place(self, claim: Claim) -> int:
-        """Among the jobs that wait, from 1."""
-        return 1 + sum(not other.share and other.order < claim.order for other in self._line.values())
+        """Among the jobs that wait, from 1, if their submitters go on taking turns."""
+        served = {each.ticket.party for each in self._line.values() if each.share}
+        rounds, expected = Counter[Party](), {}
+        for each in sorted((self._line | {claim.record.id: claim}).values(), key=attrgetter("order")):
+            if each is claim or not each.share:
+                party = each.ticket.party
+                expected[each.record.id] = not party.priority, rounds[party], party in served, each.order
+                rounds[party] += 1
+        return 1 + sum(each < expected[claim.record.id] for each in expected.values())
 
     def stalled_holder(self, claim: Claim) -> str | None:
         """A job that this one waits for, if all that it may wait for are stalled. Sums end by themselves."""
@@ -214,11 +242,14 @@ class Allocation:
 
     def take(self, claim: Claim) -> Share | None:
         """The nodes for the job's next epoch, unless it must wait. It keeps those that it had."""
+        claim.has_asked = True
         everyone = Share.of_all(self._members.usable())
         passed_over = self.passed_over(claim.record.id)
         most = len(everyone.workers) - len(passed_over)
         is_large = _is_large(claim, most)
-        others = [each for each in self._line.values() if each is not claim]
+        others = [each for each in self._line.values() if each is not claim and not each.only_removes]
+        if has_priority := claim.ticket.party.priority:
+            others = _seen_with_priority(others, most)
         if claim.loan and any(each.share and each.is_stalled for each in others):
             # A sum stores nothing, so it need not wait for stalled jobs, or for those that wait behind them.
             others = [each for each in others if each.loan or (each.share and not each.is_stalled)]
@@ -228,30 +259,27 @@ class Allocation:
         ledgers = {node.host: node for node in everyone.workers if node.on_ledger_host}
         serving, taken = {node.id for node in (self._leader, *ledgers.values())}, _jobs_by_node(large)
 
-        crowd = sum(_kept_busy(each, most, most) for each in (small if is_large else [claim, *small]))
+        counted = small if is_large or claim.only_removes else [claim, *small]
+        crowd = sum(_kept_busy(each, most, most) for each in counted)
         self._crowds = [(at, nodes) for at, nodes in self._crowds if now() - at < CROWDED_FOR_S]
         left = min(most // 2, HEADROOM * max([crowd, *(nodes for _, nodes in self._crowds)]))
         room = most - (left if is_large else len(serving | taken.keys()))
-        wanted = _wanted(claim, most, room if company or self._crowds else None)
+        wanted = _wanted(claim, most, room if (company or self._crowds) and not has_priority else None)
 
         in_order = placement.by_copyset(everyone.members, self._members.known())
-        ranked = sorted(_ranked(claim, in_order, small_jobs, taken, serving), key=passed_over.__contains__)
+        own = _jobs_by_node([each for each in small if each.ticket.party == claim.ticket.party])
+        full = {node for node, jobs in small_jobs.items() if not has_place(own[node], jobs)}
+        ranked = _ranked(claim, in_order, small_jobs, taken, serving, full)
+        ranked.sort(key=passed_over.__contains__)
         workers = [node for node in ranked if node.works][: min(most, max(len(claim.workers), wanted))]
         if claim.share is None:
-            if is_large:
-                ahead, is_full = large, any(other.share for other in large)
-            else:  # A job of unknown size counts as large, and may be small.
-                ahead = [
-                    each
-                    for each in others
-                    if each.waits and (each.rows == math.inf or not _is_large(each, most))
-                ]
-                is_full = any(small_jobs[node.id] >= MOST_SMALL_JOBS_A_NODE for node in workers)
-            is_next = all(each.share or each.order > claim.order for each in ahead)
-            claim.waits = is_full or not is_next or not self._has_room(claim)
+            why = _why_not_yet(claim, others, most, full & {node.id for node in workers})
+            claim.why_queued = why or (None if self._has_room(claim) else NO_MEMORY)
+            claim.waits = claim.why_queued is not None
             if claim.waits:
                 return None
-            if any(other.share for other in company):
+            self._turns.start(claim.ticket, self._tickets())
+            if any(other.share for other in company) and not claim.only_removes:
                 self._crowds.append((now(), crowd))
             self._freed.notify()  # The next in line may fit too.
         claim.share = (
@@ -266,8 +294,10 @@ class Allocation:
 
     def lend(self, request: Borrow) -> Loan:
         """The ledger knows nothing of a loan, so it ends by itself when its client has gone."""
-        record = JobRecord(id=request.name, submitted_at=request.asked_at, spec=None, turn=self._last_turn)
-        claim = self._line.setdefault(record.id, Claim(record, request.sources, loan=next(self._loans)))
+        record = JobRecord(id=request.name, submitted_at=request.asked_at, spec=None)
+        if (claim := self._line.get(record.id)) is None:
+            self._line[record.id] = claim = Claim(record, request.sources, loan=True)
+            claim.ticket.arrival = self._turns.now()
 
         def end() -> None:
             del self._loan_ends[record.id]
@@ -316,25 +346,84 @@ def _jobs_by_node(claims: Sequence[Claim]) -> Counter[str]:
     return Counter(node for claim in claims if claim.share for node in claim.workers)
 
 
+def _seen_with_priority(others: list[Claim], most: int) -> list[Claim]:
+    """Jobs with priority, and those that they have passed too often and that nothing else holds up."""
+    running = {_is_large(each, most) for each in others if each.share and not each.ticket.party.priority}
+    return [
+        each
+        for each in others
+        if each.ticket.party.priority or (each.ticket.is_urgent and _is_large(each, most) not in running)
+    ]
+
+
+def _why_not_yet(claim: Claim, others: list[Claim], most: int, full: set[str]) -> str | None:
+    """`full` are those of the job's nodes that have no place for it."""
+    if claim.only_removes:
+        return None
+    party = claim.ticket.party
+    if _is_large(claim, most):
+        rivals = [each for each in others if _is_large(each, most)]
+        if running := next((each for each in rivals if each.share), None):
+            return f"waiting for {_title(running)} to end, since large jobs run one at a time"
+    else:
+        small = [each for each in others if each.share and not _is_large(each, most)]
+        if full:
+            there = [each.ticket.party for each in small if each.workers & full]
+            return (
+                f"waiting for one of {len(there)} jobs to end, {there.count(party)} of them its submitter's"
+            )
+        # A submitter who is being served holds up nobody else. A job of unknown size may be small.
+        served = {each.ticket.party for each in small} - {party}
+        rivals = [
+            each
+            for each in others
+            if each.waits
+            and each.ticket.party not in served
+            and (each.rows == math.inf or not _is_large(each, most))
+        ]
+    ahead = min((each for each in rivals if not each.share), key=attrgetter("order"), default=claim)
+    return f"waiting for {_title(ahead)} to start, whose turn is first" if ahead.order < claim.order else None
+
+
+def _title(claim: Claim) -> str:
+    if claim.loan:
+        return "a sum over an input"
+    submitter = claim.ticket.party.submitter
+    return f"job {claim.record.id}" + (f" of {submitter}" if submitter else "")
+
+
 def _ranked(
-    claim: Claim, nodes: list[Member], small: Counter[str], large: Counter[str], serving: set[str]
+    claim: Claim,
+    nodes: list[Member],
+    small: Counter[str],
+    large: Counter[str],
+    serving: set[str],
+    full: set[str],
 ) -> list[Member]:
     """Small jobs crowd the other nodes before they share one with a large job, and slow all of it."""
     had = claim.workers
     holders = {node for each in claim.sources if each.upload for node in each.upload.stored.holders}
 
     def busyness(node: str) -> tuple[int, ...]:
-        is_full, jobs = (
+        is_crowded, jobs = (
             small[node] >= MOST_SMALL_JOBS_A_NODE,
             small[node] + SERVING_AS_JOBS * (node in serving),
         )
-        return node not in had, is_full, large[node], jobs, node in serving, node not in holders
+        return (
+            node not in had,
+            node in full,
+            is_crowded,
+            large[node],
+            jobs,
+            node in serving,
+            node not in holders,
+        )
 
     return sorted(nodes, key=lambda node: busyness(node.id))
 
 
 def _is_large(claim: Claim, most: int) -> bool:
-    return claim.rows / ROWS_A_NODE > max(SMALLEST_TEAM, most / 2)
+    return not claim.only_removes and claim.rows / ROWS_A_NODE > max(SMALLEST_TEAM, most / 2)
 
 
 def _wanted(claim: Claim, most: int, room: int | None) -> int:

@@ -3,7 +3,7 @@
 import msgspec
 
 from elastic_cp.model.search.tournament import Trial
-from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.protocol.core.ports import Epoch, Party, Request
 from elastic_cp.protocol.storage.messages import Keeper, ListFolders
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.scatter.receipts import Receipts
@@ -63,6 +63,7 @@ class Open(Request[Opened], frozen=True):
     """The ranks whose search has not ended."""
     leader: str = ""
     """Who opens it, and in which term. A ledger that has gone back gives an epoch's number out again."""
+    party: Party = Party()
 
 
 class Confirm(Request[None], frozen=True):

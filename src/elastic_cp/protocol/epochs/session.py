@@ -133,7 +133,7 @@ class Session:
 
     @property
     def threads(self) -> Threads:
-        return self.host.threads
+        return self.host.threads.of(self.opened.party)
 
     async def soon(self, work: Callable[[], T], size_bytes: int) -> T:
         """For arithmetic that others wait for, on so many bytes."""

@@ -278,6 +278,7 @@ class View:
                 timeout_s,
                 searches,
                 f"{me.incarnation}.{self.cluster.term}",
+                record.party,
             )
 
         async def list_on(other: Member) -> dict[str, list[str]] | None:

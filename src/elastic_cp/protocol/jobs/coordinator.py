@@ -110,7 +110,8 @@ class Coordinator:
         writer, attempt = self._writer, self._attempt
         progress = m.Progress(epoch=writer.record.epoch, phase=writer.phase, done=writer.done)
         if writer.phase == QUEUE_PHASE:
-            return replace(progress, queue_place=self._cluster.allocation.place(self._claim))
+            place = self._cluster.allocation.place(self._claim)
+            return replace(progress, queue_place=place, why_queued=self._claim.why_queued)
         if attempt is None or attempt.training is None:
             holdup = self._watch.holdup(attempt) if attempt else None
             return replace(progress, failure=(self._failure if writer.phase == "recover" else None) or holdup)

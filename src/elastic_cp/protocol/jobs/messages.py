@@ -63,6 +63,7 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     failure: str | None = None
     """What holds the job up. The record that the client has read may not show it yet."""
     queue_place: int | None = None
+    why_queued: str | None = None
 
 
 class AwaitChange(Request[bool], frozen=True):
