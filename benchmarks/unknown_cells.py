@@ -37,8 +37,8 @@ def outages(given: argparse.Namespace) -> None:
                 given.work / name, given.riders, weeks=given.weeks, outages=share, seed=given.seed
             )
     true, seen = (
-        pd.read_parquet(given.work / name, columns=["station"]).station.value_counts().rename(str)
-        for name in ("whole", "dark")
+        pd.read_parquet(files, columns=["station"]).station.value_counts().rename(str)
+        for files in (sorted((given.work / name).glob("*.parquet")) for name in ("whole", "dark"))
     )
     listed = given.work / "dark" / "_outages.csv"
     hit = pd.read_csv(listed).station.value_counts().index[: len(true) // 30].intersection(seen.index)

@@ -1,0 +1,90 @@
+# Unknown cells
+
+A dark station was fitted as an empty one. With 3% of station-hours dark, the darkest thirtieth of the stations came out 5% low over eight weeks, and 10% over one.
+Figures are from 4 cores of a machine with a load of 30. "Hangzhou" is its metro's 80 stations × 25 days × 108 slots (Xinyu Chen's `transdim`, from doi:10.5281/zenodo.3145403), with 40% of station-days hidden, at rank 30.
+Its error is the mean relative one over the hidden cells that are not zero.
+
+## What a weight means
+
+For Poisson, `w·m − x·log m`. That is `w·f(x/w, m)`, which also gives the exact likelihood under `negative-binomial` and `poisson-log`, so every loss takes that form.
+Binary data cannot, since `x/w` is above 1 and the loss then has no floor. `w·f(x, m)` would only discount the cell, and leave the odds too low. So zeros weigh `w` and ones weigh 1.
+
+## Where the mask lives
+
+The options keep the list unfolded, since a dataset's fits have other windows and modes. 120,685 outages take about 250 kB of `result.json`.
+The coordinator folds it, because the null model needs the whole mask beside the whole margins, and each block keeps its part as a field. So copies, samples and runs of slices carry it, and there is no new stored file to repair.
+`verify` folds by its own, plain code, and fits its own null model. It shares the reading of the list, the period, and the dropping of dark rows.
+
+Rows inside a dark range are left out and counted. Keeping them would count them twice, and where the weight is 0 the loss has no floor.
+A refusal would stop a weekly job for a log that is some minutes off. Leaving out what is declared unobserved biases nothing. A wrong time zone shows in the count.
+
+## Poisson: filling, and not dividing
+
+Dividing each shared row by its exposure is additive only where all blocks lack the same cells, and two masked modes that move at once overshoot, which the momentum does not bear. I did not build that.
+Adding the unobserved cells' expected counts is plain EM on any grid. Private rows are fitted to their observed share in the kernel, and nothing is added for each nonzero.
+Without a mask, a pass of five inner steps took 49.6, 49.7 and 57.1 ns a nonzero, against 54.4, 50.0 and 51.3 at 6a687fa. The machine was too busy to tell them apart.
+
+Filling moves a row's level only by its observed share, and one station is nothing to the stopping rule. Fitted over observed counts, for stations observed for an eighth, on one day in seven, and for a fiftieth:
+
+| | Cold | Warm, from half their level |
+|---|---|---|
+| Filling | 0.99, 0.92, 1.01 | 1.20, 1.23, 0.69 |
+| The filling follows what was seen of the row, up to a pace of 0.75 | 1.00, 1.01, 1.00 | 0.98, 0.99, 0.98 |
+
+The second is used where slices are private and not masked, and there is no ridge. Elsewhere such rows are still slow.
+
+## A mask on the slice mode: two wrong guesses
+
+Tests at rank 3 passed. Then the survey happened to make Hangzhou's stations the slices, and the fit "converged" at 0.82 where it should be 0.92, with errors of 13 to 80.
+I blamed slices whose component lies on their own dark days, where a few counts set an entry thousands of times too high.
+
+| Tried, two masks each | Fit | Error |
+|---|---|---|
+| A floor of 0.03, 0.2 or 0.5 of the mean on a slice's shares | 0.64 to 0.80 | 0.64 to 8.8 |
+| The same as a proximal step (`experiments/held_masked_slices.patch`) | 0.68 to 0.86 | 0.43 to 1.0 |
+| One mini-batch a pass | 0.919 | 0.20, 0.22 |
+| That with the proximal step | 0.89, 0.90 | 0.39, 0.40 |
+
+What found it was starting from a good solution and printing each step: `sync` rose, and `elastic` fell. A mini-batch of a few stations has those stations' gaps, and the replica took them for the days' pattern. The huge entries were an effect.
+
+## The search
+
+One process, two searchers, two masks. Without a mask the search takes 15 s.
+
+| Slices are slots | Search, s | Fit | Error |
+|---|---|---|---|
+| None | 0 | 0.915 | 0.197, 0.200 |
+| On a sample filled from the null model | 16 to 17 | 0.919, 0.920 | 0.202, 0.203 |
+| Annealing divides by the exposure | 4.4 to 6.1 | 0.923, 0.922 | 0.191, 0.192 |
+
+Filling is left for the trials by least squares. With stations as slices, the days' exposure needs the slices' rows: with their lengths in their place, four masks gave 0.903 to 0.910 and errors of 0.26 to 0.38, and with the rows 0.916 to 0.921 and 0.20 to 0.22, in 18 s.
+There no search at all does as well, which I have not followed up. A sparse tensor that has lost under 5% is searched without the mask, and each row is then raised by the null model's ratio.
+
+## Only the given cells
+
+No sum has a closed form, so Poisson takes the multiplicative steps, and reached the planted loss on 8 seeds of 8 without a search. The others needed more:
+
+| | Before | Change | After |
+|---|---|---|---|
+| `gaussian`, 400 × 40 × 30, 4 to 6% given | 4 of 8 seeds ended 1 to 18% short of the planted model | The log links' short fits as trials | None |
+| `poisson-log`, the same | 7 of 8 diverged or rested far short | Those trials, and no step moves a cell's logarithm by over 1 | 2 of 8 |
+| | | The log links' prior | None; 0.3 to 4% short of a planted model that is not of its form |
+| `gaussian`, 10,000 × 1,000 × 12 with a mean of zero, 23 cells a slice | Fit 0.56; held-out error 8.1, where the values' spread is 2 | A ridge of 0.02, 0.1 or 0.5 of the given share | Fit 0.82, 0.97, 0.88; error 1.6, 0.51, 0.96 |
+
+So the trials now take a ridge of 0.1. Training has only the user's. On ratings with a mean of 3.5 and a noise of 0.3, that took the held-out error from 0.70 to 0.43.
+It does not cure the tensor with a mean of zero, which ends at 0.73 without a ridge and at 0.81 with 0.05. So the 0.97 was partly luck, and that search is still too weak.
+
+## The targets
+
+| | Time, against the same fit without the list | Bias of the darkest thirtieth |
+|---|---|---|
+| 8 weeks, 26 million taps | 1.17, 1.11, 1.13 | +0.02% |
+| 1 week, 33 million taps | 1.22, 1.15, 1.04 | −0.05% |
+
+On a mask that nothing was tuned on, Hangzhou's errors were 0.184, 0.187 and 0.191 in 4.7 to 4.9 s. pyttb's were 0.185 to 0.187 in 32 to 35 s, at a slightly lower loss. Its runs came after ours, and not in turn.
+Nothing was run at full size or on separate machines.
+
+## Left
+
+- Faint tables under `gamma` and `negative-binomial` take 370 to 870 exchanges with a mask, and 9 without, since `FaintSteps` knows none.
+- The list travels with the options to every reader, and is written with every change of the job's record. The mask goes to every node. Neither was measured on many nodes.
