@@ -22,12 +22,13 @@ from elastic_cp.cluster.processes.launch import NodePlan
 from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.own_memory import resident_bytes
 from elastic_cp.cluster.processes.threads import ThreadPools
+from elastic_cp.cluster.processes.trimming import keep_within
 from elastic_cp.cluster.storage import disk
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.model.paging.pool import Pools
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.listing.memory import note_mounts
 from elastic_cp.tensor.input import mounts
 from elastic_cp.tensor.input.access import is_within
@@ -78,7 +79,9 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
             async with serve(listener, node.handle, config.key, config.server_tls):
                 log.info("%s (incarnation %s) listens on %s", me.id, me.incarnation, me.address)
                 on_ready()
-                await both(node.run(), _note_mounts(host))
+                assert host.pools is not None
+                trimming = keep_within(me.memory_bytes, host.pools.are_spilling)
+                await every([node.run(), _note_mounts(host), trimming])
 
     uvloop.run(main())
 

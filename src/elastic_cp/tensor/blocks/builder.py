@@ -110,22 +110,21 @@ class BlockBuilder:
             opened = self._open()
             if not self._is_finished:
                 layers = [
-                    Labels.concatenate(
-                        [dictionaries[s].labels[m] for s in sharding.layer_shards(self._block, m)]
-                    )
+                    [dictionaries[s].labels[m] for s in sharding.layer_shards(self._block, m)]
                     for m in range(len(self._modes))
                 ]
                 rows = [self._rows_in(layer, opened.labels[mode], mode) for mode, layer in enumerate(layers)]
-                block = renumbered(opened.block, rows, tuple(map(len, layers)))
+                block = renumbered(opened.block, rows, tuple(sum(map(len, layer)) for layer in layers))
                 self._opened = opened = replace(opened, block=block)
                 self._is_finished = True
             return Built(opened.block, opened.totals, opened.tally, _extent(opened))
 
-    def _rows_in(self, layer: Labels, seen: Labels, mode: int) -> Array | None:
+    def _rows_in(self, layer: list[Labels], seen: Labels, mode: int) -> Array | None:
         """The rows of the labels seen, or None if they are the whole layer."""
-        if seen.equals(layer):
+        ends = np.cumsum([0, *map(len, layer)]).tolist()
+        if ends[-1] == len(seen) and all(map(Labels.equals, map(seen.slice, ends, ends[1:]), layer)):
             return None
-        rows = seen.positions_in(layer)
+        rows = seen.positions_in(Labels.concatenate(layer))
         if len(missing := np.flatnonzero(rows < 0)):
             (label,) = seen.take(missing[:1]).to_list()
             raise InputError(

@@ -1,0 +1,71 @@
+# A fit in bounded memory
+
+## The problem
+
+A tensor that exceeded memory was refused. 1.5 billion raw taps of 11 million cards took 21 GB on 8 nodes, and were to fit in 4 GB, in 1.5 times the time. That leaves a node 480 MB,
+for 2.4 GB of tiles, 1.3 GB of entries and four copies of 175 MB of riders' rows. About sixty files touch a block's arrays, and nearly all only ask for their length or a range.
+
+## Choices
+
+**An array of runs, in place of a block of runs.** `model/paging/` has one type, a sequence of immutable pages that are each in memory or on disk. It stands in for the indices, the values and the private rows.
+Copies share pages, so the center's, the pinned and the kept rows cost nothing. The Poisson kernel is shown one window of slices after another. NumPy's other functions read the whole array,
+so code that knows nothing of pages is right but large; a test forbids that for each loss's training.
+
+| Not built | Why |
+|---|---|
+| `mmap` | No checksum, and a hung disk hangs a thread for good |
+| Paging by `userfaultfd` or signals | Not allowed in many containers, and system calls fail on protected pages |
+| Many small blocks a node | Each has 20 copies of the shared rows, and its own exchange |
+| Least recently used | A pass is a cycle, so it would evict exactly what comes next. A page stays where it was first put. |
+| One file with holes punched | A nameless file that is closed drops its dirty pages unwritten, and leaves no card numbers after a crash |
+
+**No new format.** Where a job may not fit, a block's private rows are cut into shards of a 32nd of a node's memory, and its copy into runs of slices of that size. Versions, dictionaries, repair and the export
+then stream by taking files in turn. A run's file is a stored block by itself, so it could go to another machine.
+
+**Each node decides what to spill,** by the coordinator's own estimate, so there is no new message. The coordinator refuses only what cannot be spilled, and reserves the whole host.
+
+**A spill is never the only copy of anything that cannot be recomputed.** An error ends the epoch as a missing file does. The next takes over no block, draft or rows with a lost page.
+Keeping a draft through a full disk was left out, since each retry would add to what waits in memory.
+
+## Where the memory went
+
+Two nodes with 481 MB each, on a crowded machine, one run each. The figures are one node's.
+
+| Finding | Before | After |
+|---|---|---|
+| Two excerpts for the search were cut at once, with a dozen arrays as long as the slices each | 545 MB allocated | 325 to 357 |
+| A warm start counted 23 million entries at once | 1,168 MB allocated | 222 |
+| glibc kept what was freed. A node that spills now trims its heap. | 370 MB resident while training | 230 |
+| A reference cycle in the Parquet reader kept each row group's last batch | 430 to 570 MB allocated while reading | 150 to 210 |
+| One bundle of input in flight a node, and not two | 250 to 300 MB allocated | 150 to 180 |
+| `ulimit -v` of 2 GB was taken for memory | No thread could start | 500 MB resident |
+
+The old rule of one bundle for each 2 GB of a host would have let two of eight cores read.
+
+## What went wrong
+
+- The native code took a window for the whole pass when it weighed a mini-batch. The large fit still converged, to 0.30659 against 0.30663, and hid it. A test that demands the plain kernel's very numbers found it.
+- A draft whose pages were damaged while it was hashed was taken over by every epoch, and stalled for good. The simulator found it.
+- The trimming was lost in a merge, which gave the first measurement below.
+
+## Results
+
+`benchmarks/bounded_memory.py FOLDER ample 4GB`, on 8 cores of a 32-core EPYC with 128 GB, alternately, with exact totals. The file cache had room for the spills, so a slow disk has not been measured.
+
+| | Seconds | Peak GB |
+|---|---|---|
+| Ample | 66.0, 67.8, 51.5 | 21.0, 21.6, 21.6 |
+| 4 GB, without trimming | 94.1, 74.9, 70.4 | 4.12, 3.98, 3.91 |
+
+The estimate now counts the tiles' dictionaries and a key's bytes. By calculation it gives 27 GB for that ample fit.
+
+On four nodes with 1,850 MB together and 187 million taps, their peak was 1,497 MB in an add, 1,496 in a fit of the dataset, 1,607 in `assign`, and 1,363 in a fit that lost a node.
+600 further seeds of the simulator's random faults broke no promise with everything spilled.
+
+## What is left
+
+- The long mode's labels and margins stay in memory, so very many cards are still refused. The peak is where a block's labels are joined.
+- A sampled score's guides hold five copies of the private rows. So, for a moment, do faint tables, a mask on the long mode, and the other losses' momentum after a failure hold some, which the estimate does not know.
+- Every node searches, with 250 MB, or 850 under least squares. Fewer searchers would let more nodes train.
+- With 48 MB of lanes, a tile's dictionary is 8 of its 13 bytes a row. Packed ids would nearly halve the spill.
+- A node whose disk takes no spills stalls the job, although other machines could take its block.
