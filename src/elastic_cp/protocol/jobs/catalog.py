@@ -35,7 +35,7 @@ log = logging.getLogger(__name__)
 
 
 def retention(record: JobRecord) -> Retention:
-    if record.state in SUCCEEDED:
+    if record.state in SUCCEEDED or (record.ended and record.spec and record.spec.change):
         before = f"{record.id}/~"  # Above every name: a finished job needs none of its uploads.
     elif record.ended or record.latest is None:
         before = packing.folder_path(Epoch(record.id, record.epoch + record.ended), 0, "")
