@@ -68,6 +68,8 @@ On five nodes the last of these holds up no shuffle, but its equal rows have the
 | `3a817f84` | 51.5, 47.6, 48.1 | 40.0, 37.4, 37.7 | 5.1, 5.1, 5.0 |
 | `7a21acec` | 36.0, 34.8, 35.3 | 26.6, 26.3, 26.8 | 5.3, 4.9, 4.7 |
 
+The later changes have not been timed at that size, and neither has the peak of memory since the cycle below was ended. In one thread it is 1.27 GB, for 1.30 before all this and 1.76 with the cycle.
+
 ## What failed
 
 - **A cycle of references** between a reader and its generator of pages kept each row group until the next collection. At full size the peak rose from 52 GB to 68. A test now counts Arrow's bytes with the collector off.
