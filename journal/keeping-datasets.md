@@ -77,3 +77,6 @@ A plain list of rows follows each commit, and every fit's blocks are held agains
 | A node that was away for 3 s could cost 2,000 copies | A local cluster's log after a restart | Six are asked of a node at a time, and the repair stops when it returns |
 | Growth from 3 machines to 6 copied every file to the last one, at full speed | Real machines | All copies had come to lie too close by name. That copy now goes to the file's home, at the pace of a move. |
 | A spare was dropped on the word of a file that was visible but not yet durable | 1 seed | A file that is being written counts as no copy. The seed's own path was the simulator's fault: its disk did not sync at a start, as the real one does. |
+
+After these fixes 2,400 seeds passed, a quarter each plain, with zones, with jobs side by side, and with both. They made 8,850 versions and checked 3,634 fits.
+A seed repeats its run, but not its digest, since a record's checksum depends on the input's temporary path.
