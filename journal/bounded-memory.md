@@ -57,6 +57,8 @@ The old rule of one bundle for each 2 GB of a host would have let two of eight c
 | Ample | 66.0, 67.8, 51.5 | 21.0, 21.6, 21.6 |
 | 4 GB, without trimming | 94.1, 74.9, 70.4 | 4.12, 3.98, 3.91 |
 
+On a quarter of that input, two nodes and 1,112 MB, trimming and one copy less of the labels took the peak from 1,019 to 791 MB, and the time from 73 to 77 s, in one run each.
+
 The estimate now counts the tiles' dictionaries and a key's bytes. By calculation it gives 27 GB for that ample fit.
 
 On four nodes with 1,850 MB together and 187 million taps, their peak was 1,497 MB in an add, 1,496 in a fit of the dataset, 1,607 in `assign`, and 1,363 in a fit that lost a node.
@@ -65,7 +67,7 @@ On four nodes with 1,850 MB together and 187 million taps, their peak was 1,497 
 ## What is left
 
 - The long mode's labels and margins stay in memory, so very many cards are still refused. The peak is where a block's labels are joined.
-- A sampled score's guides hold five copies of the private rows. So, for a moment, do faint tables, a mask on the long mode, and the other losses' momentum after a failure hold some, which the estimate does not know.
+- A sampled score's guides hold five copies of the private rows. Faint tables, a mask on the long mode, and the other losses' momentum after a failure hold some too, which the estimate does not know.
 - Every node searches, with 250 MB, or 850 under least squares. Fewer searchers would let more nodes train.
 - With 48 MB of lanes, a tile's dictionary is 8 of its 13 bytes a row. Packed ids would nearly halve the spill.
 - A node whose disk takes no spills stalls the job, although other machines could take its block.
