@@ -8,6 +8,7 @@ from elastic_cp.protocol.core import mesh, tree
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load import gridding, loading, shuffler
 from elastic_cp.protocol.search import teams
+from elastic_cp.protocol.train import routes
 from tests.simulation import inputs, users
 from tests.simulation.checkers.zones import declare
 from tests.simulation.faults import Faults
@@ -17,6 +18,8 @@ CROWDED_FROM = 10**9
 """From this seed on jobs are small, so they run side by side, and there are more of them."""
 ZONED_FROM = CROWDED_FROM // 2
 """The later half of the seeds of either kind have zones, and now and then lose a whole one."""
+UNEVEN = range(4 * 10**8, 4 * 10**8 + 10**6)
+"""In these seeds of each kind, machines turn slow, are measured, add up exchanges, and stop on notice."""
 GRIDS = (None, None, None, (1, 1, 1), (2, 1, 1), (3, 1, 1), (2, 2, 1), (1, 3, 1), (1, 1, 5), (3, 2, 1))
 SMALL_TEAMS = [(allocation, "SMALLEST_TEAM", 2), (teams, "SMALLEST_TEAM", 2)]
 """So that ranks are searched side by side on the few blocks that the counting model can have."""
@@ -60,6 +63,9 @@ def make_world(seed, log=None):
         world.limits += SMALL_TEAMS
     if seed % CROWDED_FROM >= ZONED_FROM and not world.one_host:
         declare(world, _zones(world.random("zones"), machines))
+    world.measures_speeds = seed % ZONED_FROM in UNEVEN
+    if world.measures_speeds:
+        world.limits.append((routes, "LEAST_SUMMED_BYTES", 0))
     return world
 
 
@@ -80,6 +86,29 @@ async def _zone_outage(world, faults, stormy_s):
     await asyncio.sleep(draw.uniform(0, stormy_s / 2))
     for cure in cures:
         cure()
+
+
+async def _slow_spell(world, stormy_s):
+    draw = world.random("slow spell")
+    places = world.on(draw.choice(world.places).machine)
+    kind, slowness = draw.choice((("slowness", 5), ("slowness", 20), ("mount_slowness", 300)))
+    for after_s, value in ((draw.uniform(-1, 1) * stormy_s / 2, slowness), (stormy_s, 1.0)):
+        await asyncio.sleep(after_s)
+        for place in places:
+            setattr(place, kind, value)
+
+
+async def _restart_on_notice(world, stormy_s):
+    draw = world.random("notice")
+    machine, grace_s = draw.choice(world.places).machine, draw.choice((1.0, 10.0))
+    await asyncio.sleep(draw.uniform(0, stormy_s))
+    with contextlib.suppress(ElasticError, TimeoutError):
+        in_the_way = await asyncio.wait_for(users.give_notice(world, machine, grace_s), grace_s + 1)
+        world.counts["notices in which all was handed over"] += not in_the_way
+    for place in world.on(machine):
+        if place.process:
+            place.kill()
+            place.start()
 
 
 async def story(world):
@@ -116,6 +145,8 @@ async def story(world):
         people.append(_operator(world, draw, expendable, stormy_s))
     if world.zones:
         people.append(_zone_outage(world, faults, stormy_s))
+    if world.measures_speeds:
+        people += [_slow_spell(world, stormy_s), _restart_on_notice(world, stormy_s)]
     busy = asyncio.gather(*people)
     await asyncio.sleep(stormy_s * draw.uniform(1.0, 1.5))
     world.note("CALM")

@@ -6,12 +6,13 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.__main__ import run_seed
+from tests.simulation.seeds import UNEVEN
 
 SEEDS = 400
 SEEDS_A_TEST = 20
 
 
-@pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_A_TEST))
+@pytest.mark.parametrize("first", [*range(0, SEEDS, SEEDS_A_TEST), *UNEVEN[:40:SEEDS_A_TEST]])
 def test_random_faults_break_no_promise(first):
     results = map(run_seed, range(first, first + SEEDS_A_TEST))
     assert {seed: failure for seed, _, _, failure in results if failure} == {}
