@@ -7,6 +7,8 @@ install is replaced under running nodes.
 import importlib
 import pkgutil
 
+import pyarrow as pa
+
 from elastic_cp import libraries
 
 _PACKAGES = ("model", "protocol", "tensor")
@@ -16,6 +18,7 @@ _FOR_SOME_INPUT = ("botocore.config", "botocore.session", "tzdata")
 def load_all() -> None:
     """Raises ImportError or OSError if a part is missing, damaged or out of date."""
     libraries.load_all()
+    pa.array([""])  # Its first array makes it import pandas, if that is installed.
     for name in _FOR_SOME_INPUT:
         importlib.import_module(name)
     for name in _PACKAGES:
