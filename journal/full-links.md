@@ -103,21 +103,45 @@ Longer sendings take the same as before: 2.23 s against 2.27 s, and 3.80 s again
 | `test_budget.py` | Its bound of 0.2 s was fitted to the result, so it guards only against getting worse. |
 | The job's script with added cases | The workload is unchanged. |
 
+## A second look
+
+**The stall on 16 machines.** All 436 failures said `[Errno 110]`, which is the kernel's verdict and not ours, and came 3 s into a shuffle although the kernel's limit was 15 s. But the kernel counts from the last packet that came.
+The first job had left its connections idle and unprobed for a minute. A call then turned the probes on and waited for the budget, and the first probe that went unanswered for a second ended the connection. After seven idle minutes all were new, so that job had no stall.
+A caller that can read a connection's state now leaves the kernel no limit. `test_starved_connections.py` repeats this on real sockets. The 16 machines were not run again.
+
+**The stall at 5 ms** came from servers' resets. A server cut any reply that stood still, tried one padding, and had no trial at all without an idle connection. Now it leaves replies of up to 256 bytes to the caller, who sees such a cut by its probes.
+Any write that is as large and arrives proves the path, and up to four paddings go at once. Tests of the first two fail with the old server; that of the paddings passes with it too. Two runs at 5 ms had no stall and no failed call, but the stall was rare before.
+
+**Other programs' queues.** Like any rule that goes by delay, the budget gave way to traffic that keeps the queue long. These are seconds at 1 Gbit/s, beside 16 streams into one machine (`--machines 3 --nodes 4 --compete 16 --bytes 500000`):
+
+| Queue | 6a687fa | The first rule | `LEAST_BYTES` of 64 KiB | Of 256 KiB |
+|---|---|---|---|---|
+| CUBIC, 20 ms | 0.84 | 0.83 | | |
+| CUBIC, 50 ms | 1.23 | 0.77 | | |
+| CUBIC, 100 ms | 1.78 | 6.35 | | |
+| CUBIC, 200 ms | 3.37 | 23.5 | 7.84 | 3.20 |
+| BBR, 200 ms | 0.45 | 0.42 | | |
+
+A floor of 256 KiB mends that. But at 25 Mbit/s with a queue of 1 s, it raises an urgent call's median from 0.13 to 0.68 s. The right floor follows the link's speed, which a node does not know.
+
+So the least time that a frame to a machine has taken since the last pause now counts as that path's own delay.
+
+| That least time | Beside CUBIC at 200 ms | At 100 ms | An urgent call's median, alone at 25 Mbit/s and 1 s |
+|---|---|---|---|
+| Is ignored | 22.7 s | 6.35 s | 0.13 s |
+| Is added, by connection | 3.8 | | 0.34 |
+| Is added, by machine | 3.8 | | 0.32 |
+| Takes the place of the 50 ms | 13.7 | | 0.24 |
+| Is added if over 75 ms | 4.0 | 7.9 | 0.27 |
+
+The rule that was kept adds it if it is over 50 ms. That keeps `test_budget.py`'s bounds on the queue, which adding it always did not. The price is a queue twice as long where many nodes share a slow link.
+
+**The job's ratio** did not move with that rule: 36.7, 32.1 and 30.8 s at 5 ms, 50 ms and 1 s. Its first 4.9 s send nothing. Part of that was pyarrow importing pandas in each of 48 nodes, at 0.26 s each.
+With the import made once, before the nodes are forked, it is 3.5 s, and the job takes 32.9 s at 5 ms and 29.5 s at 50 ms: **1.74 and 1.62 times the link's need, for an aim of 1.3.** The rest is processor time of 48 nodes on four cores, and a search of 9 s.
+
 ## Limits
 
 - On free links the transport alone is slower than at 6a687fa when processors are the limit. In four alternating runs, calls of 100 bytes took 1.05 to 1.08 s against 0.96 to 1.03.
   Those of 25 kB took about 12% longer in most runs (-4 to 62% in all twelve), and those of 4 MB 0.94 to 0.96 s against 0.91 to 0.97. That is 7 to 30 microseconds a call, and a profile shows no single cause.
 - A process's first burst on a long path takes two more round trips: 0.39 s against 0.22 s at 80 ms. A larger first budget there is unsafe, since a connection that opens on a full link looks just as far.
-- Like any rule that goes by delay, the budget gives way to traffic that keeps the queue long. These are seconds at 1 Gbit/s, beside 16 streams into one machine (`--machines 3 --nodes 4 --compete 16 --bytes 500000`):
-
-  | Queue | 6a687fa | Now | `LEAST_BYTES` of 64 KiB | Of 256 KiB |
-  |---|---|---|---|---|
-  | CUBIC, 20 ms | 0.84 | 0.83 | | |
-  | CUBIC, 50 ms | 1.23 | 0.77 | | |
-  | CUBIC, 100 ms | 1.78 | 6.35 | | |
-  | CUBIC, 200 ms | 3.37 | 23.5 | 7.84 | 3.20 |
-  | BBR, 200 ms | 0.45 | 0.42 | | |
-
-  A floor of 256 KiB mends that. But at 25 Mbit/s with a queue of 1 s, it raises an urgent call's median from 0.13 to 0.68 s. The right floor follows the link's speed, which a node does not know.
-- A queue of 5 ms can still cause a false stall. One later run under BBR had one of 2 s, after two connections were reset by their servers, and ended in one epoch.
-  A server does not replace a lost padding, as a caller does. With that changed, two runs had no stall but one still had a reset, and a real fault's message also named a healthy node. It was not kept.
+- Beside other programs' queue of 100 ms, large messages may still take four times as long as at 6a687fa. Of a queue over 250 ms, only that much is allowed for.

@@ -44,7 +44,7 @@ Every run has the generator's total and the same 5,317,509,739 nonzeros, and the
 ## The stall
 
 It began 3 s into the keyed shuffle, with no fault. Up to 16 nodes could not reach up to 36 others, and 436 `Deliver` calls were repeated after `Connection timed out`, all within 10 s. The rest of that shuffle had none, on links as full, and nor had the two other runs.
-So the trouble is in the shuffle's first burst. The cause was not found. This job began 10 s after the last one's export, and the capped job without a stall began after seven idle minutes. So what a job leaves behind may matter as much as the key. Try two jobs in quick succession on capped links.
+So the trouble is in the shuffle's first burst. This job began 10 s after the last one's export, and the capped job without a stall began after seven idle minutes. The cause was [the kernel's timeout on idle connections](full-links.md#a-second-look), which is mended.
 
 ## Where the time goes
 

@@ -34,3 +34,5 @@ The case allows etcd 2 GB, and it still peaked at 1.8 to 2.04 GB. etcd keeps its
 | 25 | 280 MB | 19.1 s |
 
 The case then peaked at 1.35 GB. Those are single runs on a loaded machine. The cost in CPU time with many small writes was not measured. **Test.** `tests/cluster/test_etcd_memory.py`, which times nothing.
+
+A later run, beside four other cases on four cores, peaked at 2.2 GB with etcd 3.4.23, which is over the case's limit. `status` took 3 s at most, and the leader did not change. The cause was not looked for.

@@ -11,7 +11,7 @@ from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every, first, now
-from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.epochs.view import View, some
 from elastic_cp.protocol.nodes import speeds
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
 from elastic_cp.protocol.nodes.messages import GetSpeed
@@ -57,6 +57,7 @@ async def _try(view: View, machines: list[str]) -> None:
     others = [nodes for nodes in groups if nodes[0].machine not in (*machines, *members.slow)]
     compared = others[:: math.ceil(len(others) / COMPARED_MACHINES) or 1]
     nodes = [node for own in groups for node in own if own in compared or node.machine in machines]
+    log.info("trying the speed of %s", some(machines))
     found, _ = await _speeds(view.cluster.peers, nodes, TRIAL_S, members.patience_s)
     usual = {node: found.pop(node) for node in list(found) if node.machine not in machines}
     if len({node.machine for node in usual}) >= speeds.LEAST_MACHINES - 1:
