@@ -133,8 +133,9 @@ So the least time that a frame to a machine has taken since the last pause now c
 | Is added, by machine | 3.8 | | 0.32 |
 | Takes the place of the 50 ms | 13.7 | | 0.24 |
 | Is added if over 75 ms | 4.0 | 7.9 | 0.27 |
+| **Is added if over 50 ms** | 3.3 | 2.2 | 0.28 |
 
-The rule that was kept adds it if it is over 50 ms. That keeps `test_budget.py`'s bounds on the queue, which adding it always did not. The price is a queue twice as long where many nodes share a slow link.
+The last keeps `test_budget.py`'s bounds on the queue, which adding it always did not. The price is a queue twice as long where many nodes share a slow link.
 
 **The job's ratio** did not move with that rule: 36.7, 32.1 and 30.8 s at 5 ms, 50 ms and 1 s. Its first 4.9 s send nothing. Part of that was pyarrow importing pandas in each of 48 nodes, at 0.26 s each.
 With the import made once, before the nodes are forked, it is 3.5 s, and the job takes 32.9 s at 5 ms and 29.5 s at 50 ms: **1.74 and 1.62 times the link's need, for an aim of 1.3.** The rest is processor time of 48 nodes on four cores, and a search of 9 s.
@@ -144,4 +145,4 @@ With the import made once, before the nodes are forked, it is 3.5 s, and the job
 - On free links the transport alone is slower than at 6a687fa when processors are the limit. In four alternating runs, calls of 100 bytes took 1.05 to 1.08 s against 0.96 to 1.03.
   Those of 25 kB took about 12% longer in most runs (-4 to 62% in all twelve), and those of 4 MB 0.94 to 0.96 s against 0.91 to 0.97. That is 7 to 30 microseconds a call, and a profile shows no single cause.
 - A process's first burst on a long path takes two more round trips: 0.39 s against 0.22 s at 80 ms. A larger first budget there is unsafe, since a connection that opens on a full link looks just as far.
-- Beside other programs' queue of 100 ms, large messages may still take four times as long as at 6a687fa. Of a queue over 250 ms, only that much is allowed for.
+- Large messages still give way to other programs that keep over 300 ms in a link's queue.
