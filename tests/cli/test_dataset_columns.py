@@ -117,3 +117,22 @@ def test_negative_values_are_stored_for_the_losses_that_allow_them(add, dataset,
     assert fit(dataset, 1, cluster=cluster, loss="gaussian").summary.total == 15
     with pytest.raises(InputError, match="negative"):
         fit(dataset, 1, cluster=cluster)
+
+
+def test_one_file_without_times_does_not_make_labels_of_the_others(add, tmp_path):
+    save(tmp_path / "a.csv", TAPS)
+    with pytest.raises(InputError, match=r"b\.csv, line 2, column 'time': 'soon' is not a date and time"):
+        add("b.csv", {"time": ["soon"] * 12})
+
+
+def test_files_whose_times_are_all_missing_do_not_undo_the_service_day(add):
+    add("a.csv", day_starts="04:00", drop_incomplete=True)
+    for name in "bc":
+        assert add(f"{name}.csv", {"station": [name] * 12, "time": [""] * 12}).rows == 12
+
+
+@pytest.mark.parametrize("options", [{"allow_overlap": True}, {"modes": ["card", "station"]}])
+def test_rows_may_equal_stored_ones_while_files_are_merged(dataset, tmp_path, options):
+    for night in range(4):
+        path = save(tmp_path / f"{night}.csv", TAPS | {"bus": [f"B{night}"] * 12})
+        assert dataset.add(path, **{"modes": list(TAPS)} | options).rows == 12 * (night + 1)

@@ -56,7 +56,8 @@ async def fixed_files(view: View, dataset: DatasetRecord, notes: Notes) -> tuple
     if read and not any(own.modes for _, own in found):
         return None, notes
     schemas.refuse_dates_among_times(found, dataset.schema)
-    schema = merge_schemas([*notes.described, *found], view.spec.options)
+    options = replace(view.spec.options, day_starts=None) if read else view.spec.options  # That is settled.
+    schema = merge_schemas([*notes.described, *found], options)
     schema = replace(schema, is_one_table=all(own.is_one_table for _, own in found))
     if read and (schema.value or "").lower() != (read.schema.value or "").lower():
         has = f"its values in {read.schema.value!r}" if read.schema.value else "no values, and counts rows"

@@ -124,6 +124,7 @@ class Changing:
         counts, unsent = [reply.counts for reply in replies], replies[0].unsent
         if inputs:
             await judging.refuse_repeats(view, inputs, Equals.total([own.equals for own in counts]))
+        if inputs and matches:  # Files that are merged meet the new rows in any case.
             adding.refuse_stored_rows(dataset.name, inputs, counts)
 
         view.writer.enter("save")

@@ -59,6 +59,8 @@ def merge_schemas(
     for mode in first.modes:
         views = [(file, _alike(mode.name, {m.name: m for m in schema.modes})) for file, schema in found]
         views = [view for view in views if not _evidence(view[1]).blank] or views
+        if options.keeps_times:  # One file's times make it a column of times, which the others must have too.
+            views = [view for view in views if view[1].time_part] or views
         if fitted is None:
             _refuse_nearly_unique(views, first)
             _refuse_row_numbers(views, first, constant)
