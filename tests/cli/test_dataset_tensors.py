@@ -7,6 +7,7 @@ import pytest
 from elastic_cp import InputError, fit, verify
 from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.core import packing
+from tests.cluster.waiting import eventually
 from tests.tensor.feeds import write_feed
 from tests.tensor.reading_support import save
 from tests.tensor.test_counted_once import NAMES, TIMED, taps
@@ -79,6 +80,16 @@ def test_no_stored_file_spells_out_an_erased_rider(cluster, tmp_path):
     assert ids[0] not in notes()
     assert dataset.add(save(tmp_path / "b.parquet", {"card": ids, "station": ["T"] * 20})).erased == 1
     assert ids[0] not in notes()
+
+
+def test_the_uploads_of_a_failed_add_leave_the_disks(cluster, tmp_path):
+    """No erasure would reach them."""
+    bad = save(tmp_path / "unwanted.csv", {"card": ["a", ""], "station": ["S", "T"]})
+    with pytest.raises(InputError, match="the label is empty"):
+        cluster.dataset("unborn").add(bad, upload=True, on_status=(seen := []).append)
+    eventually(lambda: not list(tmp_path.parent.glob("cluster*/nodes/*/files/*/upload/*unwanted.csv")))
+    with pytest.raises(InputError, match="repeat the command"):
+        cluster.job(seen[-1].job).restart()
 
 
 def test_a_later_column_of_counts_is_not_passed_over(cluster, tmp_path):
