@@ -44,3 +44,7 @@ If all scaled perfectly, `verify` would take about 6 s and `assign` about 8 (ext
 
 `erase` rewrites only the parts that hold the label, and leaves the other rows and the weights alone, so every other prediction stays the same to the bit.
 Scaling the columns back to a sum of 1 would rewrite all 40 million rows, and still leave the rider's taps in the shared factors. What the columns lack of 1 is the sum of the erased rows, without a label.
+
+## The weekly script's test
+
+A model that did not write the change read it: `test_weekly_reruns.py` keeps every assertion of its own and of the removed `test_the_weekly_script`, allowing only for the jobs that add and drop, and now checks the dates and the total too. It is not weaker.

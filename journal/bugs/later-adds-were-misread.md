@@ -16,10 +16,19 @@ Status: fixed, but for what the last section lists.
 | A later file that needs `--date-order`, `--timezone` or the like | The add asked for the option, and then refused it | An option that tells how files are written may begin with any add |
 | Negative values | Refused for the Poisson loss, though an add has no loss | Each fit checks the values |
 | An erased rider in a later file | The rows stayed out, but the id could be stored among the file's sample labels | Erased labels are taken from the sample. An erasure no longer discards the others, which had let a new spelling of every id pass. |
+| One file of a first add has no readable times | The column was stored as labels | One file's times make it a column of times |
+| `--allow-overlap`, in an add that also merges stored files | Refused, advising `--allow-overlap` | Equal rows are judged only where the add looks for them |
+| An added file that is then gzipped, with no key and no dates | Taken for a new file | Refused, as among plain files |
+| A failed add with uploads | The uploads stayed on two disks, with an erased rider in them, and the erasure was called complete | They are swept, and an ended change is not restarted |
 
-**Tests.** `tests/cli/test_dataset_columns.py`, and `test_no_stored_file_spells_out_an_erased_rider`.
+**Tests.** `tests/cli/test_dataset_columns.py` and `test_dataset_tensors.py`.
+
+**What held.** About a hundred random histories of adds, drops and erasures gave DuckDB's rows for each day, and its nonzeros and totals under random modes, filters, zones and service days.
 
 ## What remains
 
 - The long column and the key's columns cannot go from integers to text, since their hashes place the rows. The add is refused.
 - A dropped row's key goes with it. If a file that it would supersede is added only later, that file's row counts. Keeping the key would keep the rider's id after the drop.
+- A sample of the latest file's labels outlives a drop of that file's days, until the next add. An erasure does reach it. The sample is what shows a new spelling, and a weekly schedule drops between any two adds.
+- Without a key and without dates, the rows of different adds are not compared.
+- A first add of 3 cards at 4 stations made the station the long column. With a million cards the total was right, but a fit took 17 s for 1.5 s, on three busy cores.

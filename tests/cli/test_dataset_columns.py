@@ -1,5 +1,6 @@
 """Later files of a dataset are often written otherwise than its first."""
 
+import gzip
 from datetime import UTC, datetime
 
 import pyarrow as pa
@@ -136,3 +137,11 @@ def test_rows_may_equal_stored_ones_while_files_are_merged(dataset, tmp_path, op
     for night in range(4):
         path = save(tmp_path / f"{night}.csv", TAPS | {"bus": [f"B{night}"] * 12})
         assert dataset.add(path, **{"modes": list(TAPS)} | options).rows == 12 * (night + 1)
+
+
+def test_a_file_that_is_compressed_after_its_add_does_not_count_twice(add, dataset, tmp_path):
+    add("a.csv", modes=["card", "station"])
+    (tmp_path / "a.csv.gz").write_bytes(gzip.compress((tmp_path / "a.csv").read_bytes()))
+    (tmp_path / "a.csv").unlink()
+    with pytest.raises(InputError, match=r"a\.csv\.gz looks like .*a\.csv in another form"):
+        dataset.add(tmp_path)

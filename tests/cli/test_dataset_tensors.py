@@ -67,19 +67,29 @@ def test_an_add_whose_ids_have_lost_their_zeros_here_and_there_leaves_the_datase
     assert (dataset.show().rows, dataset.show().version) == (2000, 1)
 
 
+def notes(dataset, tmp_path):
+    (path, *_) = tmp_path.parent.glob(f"cluster*/nodes/*/files/{dataset._record().notes.name}")
+    return repr(packing.unpack(packing.as_array(path.read_bytes()), Notes))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the latest file's sample stays until an add")
+def test_no_stored_file_spells_out_a_rider_of_dropped_days_alone(cluster, tmp_path):
+    dataset = cluster.dataset("late")
+    for card, day in ("00551234701", 12), ("00551234702", 10):
+        dataset.add({"card": [card], "time": [f"2025-03-{day} 08:00"]})
+    dataset.drop("2025-03-11")
+    assert "00551234702" not in notes(dataset, tmp_path)
+
+
 def test_no_stored_file_spells_out_an_erased_rider(cluster, tmp_path):
     dataset, ids = cluster.dataset("private"), [f"00{number}" for number in range(551234701419, 551234701439)]
     dataset.add(save(tmp_path / "a.parquet", {"card": ids, "station": ["S"] * 20}), modes=["card", "station"])
 
-    def notes():
-        (path, *_) = tmp_path.parent.glob(f"cluster*/nodes/*/files/{dataset._record().notes.name}")
-        return repr(packing.unpack(packing.as_array(path.read_bytes()), Notes))
-
-    assert ids[0] in notes()
+    assert ids[0] in notes(dataset, tmp_path)
     assert dataset.erase({"card": ids[:1]}).erased == 1
-    assert ids[0] not in notes()
+    assert ids[0] not in notes(dataset, tmp_path)
     assert dataset.add(save(tmp_path / "b.parquet", {"card": ids, "station": ["T"] * 20})).erased == 1
-    assert ids[0] not in notes()
+    assert ids[0] not in notes(dataset, tmp_path)
 
 
 def test_the_uploads_of_a_failed_add_leave_the_disks(cluster, tmp_path):

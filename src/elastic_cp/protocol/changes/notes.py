@@ -18,6 +18,8 @@ from elastic_cp.protocol.listing.readers import dealt
 from elastic_cp.protocol.load.messages import HashFiles
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges
+from elastic_cp.tensor.input.columns.agreement import without_format
+from elastic_cp.tensor.input.formats import table_suffix
 from elastic_cp.tensor.source import InputFile, Schema
 
 
@@ -112,4 +114,18 @@ async def new_among(
         by_path[file.path] = replace(by_path[file.path], file=file)
     others = (own for own in sources if own.file.path not in by_path)
     new = [own for own in others if found.get(own.file.path) not in alike.get(likeness(own.file), ())]
+    if not view.spec.options.key:  # A key settles copies exactly.
+        _refuse_other_forms(name, notes, new)
     return new, replace(notes, added=tuple(by_path.values()))
+
+
+def _refuse_other_forms(name: str, notes: Notes, new: Sequence[Source]) -> None:
+    """Old files are often compressed or converted where they lie."""
+    stored = {without_format(own.file.path): own.file for own in notes.added} if new else {}
+    for file in (own.file for own in new):
+        old = stored.get(without_format(file.path))
+        if old and (old.likeness == file.likeness or table_suffix(old.path) != table_suffix(file.path)):
+            raise InputError(
+                f"{file.path} looks like {old.path} in another form, which dataset {name} has, so its rows "
+                "would count twice. Leave it out, or rename it if they are new"
+            )

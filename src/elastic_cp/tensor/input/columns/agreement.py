@@ -122,12 +122,16 @@ def _refuse_lone_rows(rowless: Found, other: InputFile, schema: Schema) -> None:
             )
 
 
+def without_format(path: str) -> str:
+    return path[: path.lower().rindex(suffix)] if (suffix := table_suffix(path)) else path
+
+
 def _refuse_two_formats(found: Found) -> None:
     """Two formats of one table have the same name in one folder."""
     seen: dict[str, InputFile] = {}
     for file, _ in found:
         suffix = table_suffix(file.path)
-        other = seen.setdefault(file.path[: file.path.lower().rindex(suffix)] if suffix else file.path, file)
+        other = seen.setdefault(without_format(file.path), file)
         if table_suffix(other.path) != suffix:
             raise InputError(
                 f"{other.path} and {file.path} look like one table in two formats, whose entries would "
