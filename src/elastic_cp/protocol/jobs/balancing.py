@@ -7,6 +7,7 @@ keeps that safe beside another leader.
 import asyncio
 import contextlib
 import functools
+import zlib
 from collections import defaultdict, deque
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -69,7 +70,7 @@ async def plan(
             if holders and {*holders} != {*nodes} and are_ready(nodes):
                 moves.append(Move(file, holders, nodes))
         await asyncio.sleep(0)
-    return sorted(moves, key=lambda move: move.file.stored.checksum)  # Any order that spreads the load.
+    return sorted(moves, key=lambda move: zlib.crc32(move.file.name.encode()))  # To spread the load.
 
 
 class Balancing:
