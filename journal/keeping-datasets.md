@@ -80,3 +80,8 @@ A plain list of rows follows each commit, and every fit's blocks are held agains
 
 After these fixes 2,400 seeds passed, a quarter each plain, with zones, with jobs side by side, and with both. They made 8,850 versions and checked 3,634 fits.
 A seed repeats its run, but not its digest, since a record's checksum depends on the input's temporary path.
+
+## The simulator's changes
+
+A model that did not write them read them, and found none weaker without need. The simulated disk syncs at a node's start because `FolderDisk` syncs every folder then.
+Jobs on plain files are checked against the same tensor as before. The checks that are skipped concern only changes, which have no versions, and fits of a dataset that store no blocks.
