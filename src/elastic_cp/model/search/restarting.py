@@ -42,6 +42,8 @@ GENERATIONS = 2
 """Later ones would have nothing to learn from the earlier, so their trials pass."""
 FLOOR = 0.05
 """Of a Poisson pattern's mean entry. Its logarithm is taken to level off below that."""
+GIVEN_RIDGE = 0.1
+"""Times the share of the cells that are given. Without it a trial learns them by heart, and no pattern."""
 UNGAUGED = -1e200
 """Over its whole passes, the score of a stopped trial: below any gain, and the higher the further it came."""
 
@@ -62,6 +64,9 @@ class RestartingSearcher:
         self._block = block = run_of_slices(validation, 0, min(count, len(validation.starts) - 1))
         values, lengths = np.abs(block.values, dtype=np.float64), np.diff(block.starts)
         total = float(values.sum())
+        if problem.settings.only_given and loss_named(problem.settings.loss).signed:
+            ridge = problem.settings.ridge or GIVEN_RIDGE * problem.totals.nnz / math.prod(problem.shape)
+            problem = replace(problem, settings=replace(problem.settings, ridge=ridge))
         self._problem = replace(
             problem,
             settings=replace(problem.settings, method="elastic", period=None, batch=None, pull=None),
