@@ -18,6 +18,22 @@ These are single runs, in processor seconds. The limits are computed.
 
 The kernel is within about three times its limit, on a core whose other thread is busy. So the gain had to come from fewer visits.
 
+## On 32 vCPUs
+
+Half of the full size, 1.5 billion taps, on an AMD EPYC: `benchmarks/raw_taps.py DIR weeks warm` after `--scale 0.5`, with `3a817f84` and `d5d1f8d8` in turn and seeds 1 to 3. Every total was exact, and a pair's fits agree to 0.06%.
+
+| Seconds | Cold, before | After | Warm, before | After |
+|---|---|---|---|---|
+| List | 2.19, 1.45, 1.41 | 1.21, 0.89, 1.20 | 2.87, 1.48, 1.50 | 1.08, 0.96, 1.02 |
+| Survey | 0.90, 0.75, 0.74 | 0.65, 0.58, 0.63 | 1.17, 0.71, 0.66 | 0.65, 0.57, 0.59 |
+| Search | 2.06, 2.06, 3.98 | 1.94, 1.95, 4.04 | 0.64, 0.71, 0.75 | 0.65, 0.63, 0.76 |
+| Train | 8.29, 7.91, 7.57 | 5.19, 5.74, 5.73 | 5.04, 5.31, 5.66 | 4.41, 4.26, 4.53 |
+| Save | 1.38, 1.21, 1.18 | 0.39, 0.45, 0.48 | 1.17, 1.14, 1.27 | 0.46, 0.47, 0.52 |
+| Export | 1.17, 0.85, 0.86 | 0.51, 0.57, 0.55 | 1.12, 1.19, 1.35 | 0.90, 0.87, 0.92 |
+
+Training now includes the score. Doubled, a warm fit would train for under 9 s, **which misses the 6**, and save and export in at most 2.8. Before the estimated passes it trained for 5.3, 5.2 and 6.8 s.
+At that commit, 3 and 30 million nonzeros on 8 cores took medians of 1.88 and 2.56 s, against 1.90 and 2.92.
+
 ## Each change's own gain
 
 | Change | Gain | Cost |
@@ -29,7 +45,7 @@ The kernel is within about three times its limit, on a core whose other thread i
 | A loop for three narrow indices, one instruction to widen the values, and the next card's row asked for early | 0 to 15% of three passes in paired runs, and mostly 6% | |
 | Describing a file no longer runs three regular expressions and four hash tables over its sample of ids | 66 ms a file to 26 | |
 | Each machine's nodes take their own turns at its files | A machine with every 16th file gave all of them to one of its 8 nodes, which explains [the listing on 16 machines](raw-taps-on-16-machines.md). Not timed there again. | |
-| The survey partitions its labels instead of sorting them | The sorts took about 0.1 s a piece. Not timed afterwards. | |
+| The survey partitions its labels instead of sorting them | The sorts took about 0.1 s a piece. | |
 
 ## Estimated passes
 

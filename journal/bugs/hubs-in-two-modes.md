@@ -30,4 +30,7 @@ A card with half of all counts was no giant, for the same reason. It now is one 
 On another shape (1,500 x 60 x 24, new seeds), fits with 800 and 1,300 times each still came to rest at up to 1.49. So a fit ends as `stopped` where hubs of two modes leave under 0.12% of the counts, and those are more than noise.
 Some right fits are then called `stopped` too. A giant card beside a hub, on a grid that splits the slices, was 0.8% short and still gaining when the test's 60 exchanges ended.
 
+The first form of that rule called ordinary small tables `stopped`: peeling used up a short mode, and its tail passed for the rest. It flagged 56 of 360 tables with uneven patterns.
+With hubs limited to half of a mode's labels it flagged 16, and 6 once the smallest hub must be 200 times the rest. Those have patterns of about one label a mode.
+
 **Tests.** tests/model/test_hubs_in_two_modes.py.

@@ -52,14 +52,16 @@ def hubs_of(block: Block) -> list[Hub]:
 
     A hub's counts raise every label of the other modes, and may hide a hub there. So the labels that stand
     out most are taken away one by one, and the hubs end where the next one is smaller by the widest gap.
+    They are at most half of a mode's labels.
     """
     indices, values = block.indices[:PEELED], block.values[:PEELED].astype(np.float64)
     peeled: list[Hub] = []
-    total = values.sum()
-    while len(peeled) <= MOST_HUBS and values.any():
+    total, room = values.sum(), [np.count_nonzero(np.bincount(labels)) // 2 for labels in indices.T]
+    while len(peeled) <= MOST_HUBS and min(room) >= 0 and values.any():
         margins = [np.bincount(labels, values) for labels in indices.T]
         mode = int(np.argmax([m.max() * math.log(m.max() / m[m > 0].mean()) for m in margins]))
         peeled.append(Hub(mode, int(margins[mode].argmax()), float(margins[mode].max() / total)))
+        room[mode] -= 1
         others = indices[:, mode] != peeled[-1].label
         indices, values = indices.compress(others, axis=0), values[others]
     return peeled[: _above_the_gap(np.array([each.share for each in peeled]))]

@@ -18,6 +18,8 @@ from elastic_cp.model.solvers.drowning import (
 )
 from elastic_cp.model.training.slice_rows import margins_of, selected
 
+LEAST_STEP = 200
+"""The smallest hub over the rest. With less, the rest is only the tail of uneven patterns."""
 JUDGED_ENTRIES = 1 << 21
 """The leading ones, so that no copy of a large block is made."""
 
@@ -40,6 +42,8 @@ def is_drowned_by_several_modes(block: Block, margins: Sequence[Array]) -> bool:
     hubs = hubs_of(others)
     modes = len({hub.mode for hub in hubs}) + bool(giants.any())
     if modes < 2 or left * rest_beside(hubs) >= min(2 * modes * LEAST_REST, alone / LEAST_GAP):
+        return False
+    if min(hub.share for hub in hubs) < LEAST_STEP * rest_beside(hubs):
         return False
     rest = selected(others, beside(hubs, others.indices))
     margins = margins_of(rest)
