@@ -33,7 +33,7 @@ Its speed varied by a third within the hour, so a change's gain is that of the f
 | The vocabulary is indexed once, which counts with DuckDB's short row groups | 59 to scatter | 48 |
 | The last bundles shrink | 3.4 s on five cores | 3.1 s, within the noise |
 
-The decoders only ever decline. At a null, a quote, a ragged line or any damage, Arrow reads those rows, and gives the answer or the error. `verify` uses them too, so their check is the comparison with Arrow in the tests.
+The decoders only ever decline. At a null, a quote, a ragged line or any damage, Arrow reads those rows, and gives the answer or the error. `verify` has Arrow decode everything, and so checks them. At first it used them too.
 In 16,800 damaged files they never gave other values than Arrow. At first they read 40 that Arrow refused, for fields that they did not need; they now decline those. That test also found [an older loss of rows](bugs/a-damaged-page-header-lost-its-rows.md).
 
 ## Together

@@ -2,6 +2,7 @@ import json
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
@@ -9,7 +10,9 @@ from msgspec.structs import replace
 from elastic_cp import ElasticError, InputError, verify
 from elastic_cp.client.verify.verification import judge
 from elastic_cp.model.exchange import Baseline, Score
+from elastic_cp.tensor.input.formats import parquet_pages, unquoted
 from tests.client.handmade import random_matrices, write_result
+from tests.tensor.reading_support import read
 
 LABELS = {
     "card": ["007", "7", "<b>", "é", *(f"card {number}" for number in range(40))],
@@ -53,6 +56,28 @@ def test_a_wrong_figure_is_caught(tmp_path, field):
     summary[field] += {"nnz": 1, "fit": 1e-4}.get(field, 3e-6 * summary[field])
     path.write_text(json.dumps(summary))
     assert len(verify(path.parent, tmp_path / "in").disagreements) == 1
+
+
+@pytest.mark.parametrize("names", [["a.parquet"], ["a.csv"], [f"{number}.csv" for number in range(20)]])
+def test_the_loaders_decoders_are_not_used(tmp_path, monkeypatch, names):
+    result, folder = case(tmp_path, "gaussian"), tmp_path / "again"
+    table, rows = pq.read_table(tmp_path / "in"), 2000 // len(names)
+    folder.mkdir()
+    for number, name in enumerate(names):
+        if name.endswith(".csv"):
+            style = arrow_csv.WriteOptions(quoting_style="none")
+            arrow_csv.write_csv(table.slice(number * rows, rows), folder / name, style)
+        else:
+            pq.write_table(table, folder / name)
+
+    def fail(name, *_):
+        raise NotImplementedError(name)
+
+    for decoder in (parquet_pages, unquoted):
+        monkeypatch.setattr(decoder, "call", fail)
+    with pytest.raises(NotImplementedError):
+        read(folder, "gaussian", exact_labels=True)
+    assert verify(result, folder).disagreements == []
 
 
 def test_other_input_is_caught(tmp_path):

@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
-from typing import Any, Literal
+from typing import Any, ClassVar, Literal
 
 import msgspec
 import numpy as np
@@ -122,6 +122,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     reader_edition: int = 1
     """A job or a result is always read again by the rules that it was made under. Those without this field
     are of edition 1, and CHANGELOG.md lists what later editions read differently."""
+    decodes_natively: ClassVar[bool] = True
+    """Otherwise Arrow decodes everything. It changes no cell, so it is not recorded."""
 
     @staticmethod
     def for_new_job(values: Mapping[str, Any]) -> "InputOptions":

@@ -1,4 +1,4 @@
-"""A result's input, read again for verification. It shares the file readers with a fit, and nothing after."""
+"""A result's input, read again for verification. It shares only the rules for cells with a fit."""
 
 import abc
 import functools
@@ -41,6 +41,12 @@ OnStep = Callable[[str, float], None]
 """Is told the step under way, and how much of it is done."""
 
 
+class _ByArrow(InputOptions, frozen=True):
+    """A fault in the loader's own decoders must not be repeated here."""
+
+    decodes_natively = False
+
+
 class Rows(abc.ABC):
     """Those that a result is held against."""
 
@@ -70,7 +76,7 @@ class Input(Rows):
     ) -> None:
         """With `apart`, small files are not joined, since other machines' files may come between them."""
         super().__init__(result, pool)
-        self._options = msgspec.convert(result.summary.options, InputOptions)
+        self._options = msgspec.convert(result.summary.options, _ByArrow)
         self.numbers = numbers_in_job(result.summary, files) if self._options.key else {}
         """Of those files that the job read. Its order decides between rows, wherever the files are now."""
         is_known = len(self.numbers) == len(files)

@@ -65,7 +65,7 @@ class DelimitedTable(Table):
         self._text, self._plain_quotes = text, options.first_edition
         self._wary, self._multiline = options.reader_edition >= 5, options.multiline
         self._checks_quotes = self._wary or not (self._multiline and options.trust_quotes)
-        self._trusts_quotes = options.trust_quotes
+        self._trusts_quotes, self._decodes_natively = options.trust_quotes, options.decodes_natively
         self.types, self.rows, self.pieces = {}, 0, 1
         lines = list(islice(text.first_lines(), 3 * _LINES_LOOKED_AT))
         self._delimiter, header = self._find_header([line for line, _ in lines])
@@ -161,8 +161,8 @@ class DelimitedTable(Table):
         quoted = b'"' in block
         if not block.isascii():
             self._text.decode(block, offset)
-        places = list(map(self._names.index, names))
-        if not quoted and (cut := unquoted.columns_of(block, self._delimiter, len(self._names), places)):
+        places, is_native = list(map(self._names.index, names)), self._decodes_natively and not quoted
+        if is_native and (cut := unquoted.columns_of(block, self._delimiter, len(self._names), places)):
             return dict(zip(names, map(trimmed, cut), strict=True))
         text = self._usual_quotes(offset, block) if quoted and not self._plain_quotes else block
         syntax = arrow_csv.ParseOptions(

@@ -41,6 +41,7 @@ _CODED_BYTES_A_ROW = 4
 class ParquetTable(Table):
     def __init__(self, path: str, options: InputOptions) -> None:
         super().__init__(path)
+        self._decodes_natively = options.decodes_natively and not objects.is_url(path)
         # Nanoseconds, which Arrow would take, wrap around outside the years 1678 to 2262.
         self._int96_unit = None if options.first_edition else "us"
         with damage.reported(path, lambda: "cut off, damaged or not a Parquet file"):
@@ -108,7 +109,7 @@ class ParquetTable(Table):
         size = _SMALL_BATCH_ROWS if small else BATCH_ROWS if has_text else _CACHED_BATCH_ROWS
         coded = [name for name in names if self._is_coded_text(groups.start, name)]
         are_short = len(groups) > 1 and self._rows_in(groups.start) < FEWEST_ROWS_BY_PAGES
-        read = self._by_arrow if small or are_short or objects.is_url(self.path) else self._by_pages
+        read = self._by_pages if self._decodes_natively and not (small or are_short) else self._by_arrow
         with (
             damage.reported(self.path, lambda: f"damaged at or after row {start + 1:,}"),
             open_stored(self.path) as stream,
