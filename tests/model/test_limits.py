@@ -51,8 +51,8 @@ def sparse_job(rank):
 
 
 def test_a_refit_makes_the_rounds_that_its_time_allows(clock, monkeypatch):
-    def timed(pool, rows, evaluate=Pool.evaluate):
-        costs, slopes = evaluate(pool, rows)
+    def timed(pool, rows, *which, evaluate=Pool.evaluate):
+        costs, slopes = evaluate(pool, rows, *which)
         clock.now += slopes.size
         return costs, slopes
 
