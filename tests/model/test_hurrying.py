@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from elastic_cp.model.exchange import Plan, Report
+from elastic_cp.model.exchange import Plan, Proposal, Report
 from elastic_cp.protocol.core.tasks import Signal
 from elastic_cp.protocol.train import worker
 
@@ -25,7 +25,7 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(hurried,
 
         async def exchange(self, proposals, report, prompt):
             self.sequence += 1
-            exchanged.extend(proposals)
+            exchanged.extend(each and each.rows for each in proposals)
             return next(plans), ["rows"]
 
     async def compute(function):
@@ -33,11 +33,17 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(hurried,
         return function()
 
     async def replica(*_):
-        return SimpleNamespace(momentum=None, train=lambda plan, factors, stopped: (factors, Report()))
+        return SimpleNamespace(
+            momentum=None, train=lambda plan, factors, stopped: ([Proposal(*factors)], Report())
+        )
 
     scope, threads = SimpleNamespace(signal=Signal, closed=False), SimpleNamespace(compute=compute)
     working = worker.Working(SimpleNamespace(scope=scope, threads=threads))
     monkeypatch.setattr(worker, "Link", lambda *_: Link())
     monkeypatch.setattr(working, "_replica", replica)
-    asyncio.run(working.work(SimpleNamespace(block=0, problem=None, refit=False, plan=Plan())))
+    asyncio.run(
+        working.work(
+            SimpleNamespace(block=0, problem=SimpleNamespace(slice_mode=0), refit=False, plan=Plan())
+        )
+    )
     assert exchanged == proposed
