@@ -10,6 +10,9 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [unknown-cells](unknown-cells.md) | Weights, filling in for outages, and fitting only the given cells | Stands |
+| [the-weekly-phases](the-weekly-phases.md) | Looks, estimated passes, a refit that scores, and rows without zeros | Stands; adds to last-refit |
+| [bounded-memory](bounded-memory.md) | Paged arrays, and a fit within `--memory` | Stands |
 | [search](search.md) | Annealed trials on samples find the components before training | Stands; the next two replaced its samples and its budget |
 | [searching-on-groups](searching-on-groups.md) | A search in a fifth of the time | Groups stand; the next replaced its trial and its cure for faint patterns |
 | [contrast-and-ablations](contrast-and-ablations.md) | What each part of the search earns; faint patterns; searching beside the loading | Stands |
@@ -58,6 +61,10 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [stored-tiles](stored-tiles.md) | A dataset's files, and how adds, drops and erasures change them | Stands |
+| [fewer-passes-over-a-row](fewer-passes-over-a-row.md) | Native decoders, a fused scatter and a sorting network | Stands; replaces what tiles lists as left |
+| [choosing-rows](choosing-rows.md) | `--where`, and a service day that keeps the clock's hours | Stands |
+| [delta-and-iceberg](delta-and-iceberg.md) | Why the client copies a snapshot, and what is refused | Stands |
 | [one-reader](one-reader.md) | One reader and one rule for labels in every command | Stands |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes since `b34adea` cost in time | Stands |
 | [thresholds](thresholds.md) | The numbers behind the readers' and the reports' rules, which the manual leaves out | Stands |
@@ -65,7 +72,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [counting-once](counting-once.md) | Keys, and the refusal of repeats without one | Stands |
 | [tiles](tiles.md) | The path of a row through lanes and tiles | Stands |
 | [raw-taps-on-one-machine](raw-taps-on-one-machine.md) | Every run of the new loader beside `6a687fa` and DuckDB | Stands; three targets are missed |
-| [raw-taps-on-16-machines](raw-taps-on-16-machines.md) | The raw fit on free and full links, and where its time goes | Stands; both targets are missed |
+| [raw-taps-on-16-machines](raw-taps-on-16-machines.md) | The raw fit on free and full links, and where its time goes | the-refresh-on-16-machines has later runs |
 | [misread-input](misread-input.md) | When to read, to ask and to refuse | Stands; continued by one-reader |
 | [reading-input](reading-input.md) | Cutting CSV into pieces, and the readers' speed | Stands |
 | [unreliable-input](unreliable-input.md) | Input that changes or hangs | Stands |
@@ -82,6 +89,9 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [keeping-datasets](keeping-datasets.md) | Sweeping, moving and recovering a dataset's files | Stands |
+| [fair-shares](fair-shares.md) | Submitters take turns and share the cores; why opened windows are not shared | Stands; replaces the order in jobs-side-by-side |
+| [slow-machines](slow-machines.md) | Leaving slow machines, SIGTERM, lost labels and sums by place; a design for the rest | Stands; the aims from training and under silent kills are missed |
 | [protocol-as-coroutines](protocol-as-coroutines.md) | Coroutines over ports, and requests that can be repeated | Stands |
 | [one-tree](one-tree.md) | One tree for calls, heartbeats and announcements | Stands |
 | [sums-in-the-tree](sums-in-the-tree.md) | Calls packed and answers added up; idle nodes; what the transport costs | Stands |
@@ -118,6 +128,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [after-the-fit](after-the-fit.md) | `score`, `--fix`, `expected`, drift and the estimator | Stands |
+| [asking-a-dataset](asking-a-dataset.md) | Reading a dataset without a job; erasing a rider from a result | Stands; not timed at full size |
 | [predictive-fit](predictive-fit.md) | A fit that says when there is no pattern | Stands from "Why it was wrong"; its last section has the present form |
 | [several-ranks](several-ranks.md) | Several ranks in one job, and stability | Ranks stand; stability replaced its last section |
 | [stability](stability.md) | A figure that says what another seed would find | Stands |
@@ -148,6 +160,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [a-year-on-64-machines](a-year-on-64-machines.md) | Adding and fitting 35 billion taps | Stands |
+| [the-refresh-on-16-machines](the-refresh-on-16-machines.md) | The weekly refresh and the cold fit, on free and full links | Stands; its aims are missed |
 | [first-complete](first-complete.md) | The first complete version | History |
 | [full-size](full-size.md) | One machine, from one bottleneck to the next | History |
 | [512-machines](512-machines.md) | The first runs on 512 machines | History; relays and one-tree replaced its standby connections |

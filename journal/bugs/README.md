@@ -10,7 +10,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 |---|---|
 | [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
-| [Hubs in two modes still hide patterns](hubs-in-two-modes.md) |  |
+| [A dataset misread or refused files that were written otherwise than its first](later-adds-were-misread.md) |  |
 | [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
 
 ## Limits, which the manual states
@@ -42,6 +42,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A submission was refused as bad input while its own machine's nodes were starting](a-command-beside-its-machines-start-was-refused.md) |  |
 | [A coordinator built on a record that had gone back within its epoch](a-coordinator-wrote-on-a-record-that-had-gone-back.md) |  |
 | [A copy of a running local cluster joined the original](a-copy-of-a-local-cluster-joined-the-original.md) |  |
+| [A damaged page header lost its rows in silence](a-damaged-page-header-lost-its-rows.md) |  |
 | [One machine's dead data disk failed every new job](a-dead-data-disk-failed-every-job.md) |  |
 | [One dead data folder blocked reading from the others](a-dead-data-folder-blocked-the-others.md) | storage-13 |
 | [Two nodes of a machine that nobody could call passed the lease between them](a-deaf-machines-nodes-passed-the-lease-between-them.md) |  |
@@ -190,6 +191,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A signal during `--overwrite` left the replaced result hidden, and half of it came back later](half-of-a-replaced-result-came-back.md) | clients-15 |
 | [`predictive_fit` was too low at a low rank, and on sparse tensors of full boxes](held-cells-were-a-fibre-or-a-zero.md) |  |
 | [Hosts that were replaced "one at a time", as the manual said, lost converged jobs](hosts-replaced-in-turn-lost-jobs.md) |  |
+| [Hubs in two modes still hide patterns](hubs-in-two-modes.md) |  |
 | [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
 | [Ids that had been through floating point were merged or split](ids-rounded-by-floating-point.md) | input-4 |
 | [A warm start, `assign` and `anomalies` dropped options that they were to inherit](inherited-options-dropped.md) | input-6, analyst-4, analyst-7, analyst-15 |
