@@ -592,3 +592,11 @@ Every large run has found something: 5 of 30,000 seeds on 3c045e6, and 1 of 19,2
 About 108,000 fresh simulator seeds ran since `b34adea`, from both ranges. Of the last 56,000, two failed: [7325763](bugs/a-lost-greeting-hid-a-cut.md) and [1073014104](bugs/a-mended-listing-was-noticed-late.md). The last 6,000 ran at `2cc25bb`, and none failed.
 
 Under faults, long-lived clients sometimes print a traceback from uvloop, "Fatal error on SSL protocol", for a connection that has just closed. Three runs showed it, and no rule broke with it. It has not been reproduced by itself, or traced.
+
+## Further second readings
+
+By a model that did not make these changes:
+
+- The simulator's rule of one large job at a time now allows one with priority and one without, and passes over drops and erasures. That is looser, and follows the changed promise. For jobs without priority it is as strict.
+- For a dataset's fit, the rule on `loaded` is skipped whole. Its blocks rightly have no copies, but the copies of its labels and warm start then go unchecked too.
+- The earlier changes to `tests/simulation/links.py`, `test_https.py` (8 turns, not 12) and `test_what_changed.py` weakened no assertion.

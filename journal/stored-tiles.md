@@ -62,7 +62,7 @@ Opening 136 million rows of eight weeks on three cores, one or two runs each:
 
 ## What went wrong
 
-- The notes kept what the first file's columns showed, to hold later files against. That has a few dozen card numbers, which an erasure would have left on the disks. Now only the latest file's are kept, and an erasure clears them.
+- The notes kept what the first file's columns showed, to hold later files against. That has a few dozen card numbers, which an erasure would have left on the disks. Now only the latest file's are kept, less the erased ones, and only until one of its days is dropped.
 - The first full-size refresh took 34 s: add 9.7, drop 0.6, open 6.6, train 10.3, and 7 for the rest. The estimate had been 1 s for opening, from a prototype's 8 ns a row. But its tiles were sorted and folded when they were written.
   These keep the time whole, so that any part of it can be a mode, and every opening sorts.
 - A fit with dates but no mode of time was refused, since the blocks saw no days. The simulator found it.

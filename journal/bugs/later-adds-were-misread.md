@@ -29,6 +29,8 @@ Status: fixed, but for what the last section lists.
 
 - The long column and the key's columns cannot go from integers to text, since their hashes place the rows. The add is refused.
 - A dropped row's key goes with it. If a file that it would supersede is added only later, that file's row counts. Keeping the key would keep the rider's id after the drop.
-- A sample of the latest file's labels outlives a drop of that file's days, until the next add. An erasure does reach it. The sample is what shows a new spelling, and a weekly schedule drops between any two adds.
+- A sample of the latest file's labels is what shows a new spelling. It goes once any of that file's days is dropped, so the next add is then held only against the stored numbers.
 - Without a key and without dates, the rows of different adds are not compared.
 - A first add of 3 cards at 4 stations made the station the long column. With a million cards the total was right, but a fit took 17 s for 1.5 s, on three busy cores.
+
+A model that did not make the change read the new setup of `test_a_later_column_of_counts_is_not_passed_over`: it still reaches the check without the sample, and asserts the same.

@@ -72,7 +72,6 @@ def notes(dataset, tmp_path):
     return repr(packing.unpack(packing.as_array(path.read_bytes()), Notes))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the latest file's sample stays until an add")
 def test_no_stored_file_spells_out_a_rider_of_dropped_days_alone(cluster, tmp_path):
     dataset = cluster.dataset("late")
     for card, day in ("00551234701", 12), ("00551234702", 10):

@@ -27,7 +27,7 @@ from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.source import Numerals, Schema, Seen
 from elastic_cp.tensor.stored import erasures, schemas
 from elastic_cp.tensor.stored.columns import stored_form
-from elastic_cp.tensor.stored.rewriting import Plan
+from elastic_cp.tensor.stored.rewriting import Counts, Plan
 
 SPARE_COPIES_S = 10.0
 """How long a commit waits for third copies. Those that are not made by then are left to the repair."""
@@ -113,13 +113,8 @@ class Changing:
         matches = bool(
             inputs and (columns.key or (columns.dated_mode and not view.spec.options.allow_overlap))
         )
-        described = tuple(
-            (file, erasures.forgotten(own, notes.erased, plan.salt)) for file, own in notes.described
-        )
-        notes = replace(notes, added=(*notes.added, *added), described=described)
-        (files, replies), saved_notes = await both(
-            writing.write(view, dataset, plan, erases=bool(self._change.erases), matches=matches),
-            notes_of.saved_if_new(view, dataset, notes, self._stored_notes),
+        files, replies = await writing.write(
+            view, dataset, plan, erases=bool(self._change.erases), matches=matches
         )
         counts, unsent = [reply.counts for reply in replies], replies[0].unsent
         if inputs:
@@ -128,6 +123,8 @@ class Changing:
             adding.refuse_stored_rows(dataset.name, inputs, counts)
 
         view.writer.enter("save")
+        notes = _sifted(replace(notes, added=(*notes.added, *added)), plan, counts)
+        saved_notes = await notes_of.saved_if_new(view, dataset, notes, self._stored_notes)
         new = replace(
             dataset,
             schema=_with_clocks(columns, dataset.schema, replies),
@@ -197,8 +194,15 @@ def _with_erasures(notes: Notes, dataset: DatasetRecord, columns: Schema, change
                 f"dataset {dataset.name} has no column of labels called {name!r}; it has {names}"
             )
         erased[column.name] = erasures.joined(erased.get(column.name, b""), listed)
-    is_emptied = change.before and max(dataset.rows_by_day, default=0) < day_of(change.before)
-    return replace(notes, erased=erased, described=() if is_emptied else notes.described)
+    return replace(notes, erased=erased)
+
+
+def _sifted(notes: Notes, plan: Plan, counts: Sequence[Counts]) -> Notes:
+    """Without the labels that are erased, or may be of dropped days alone."""
+    since = min((day for own in counts for day in own.days_of_last_file), default=notes.described_since)
+    kept = notes.described if plan.first_day is None or since >= plan.first_day else ()
+    described = tuple((file, erasures.forgotten(own, notes.erased, plan.salt)) for file, own in kept)
+    return replace(notes, described=described, described_since=since)
 
 
 def _former_integers(earlier: Schema | None, columns: Schema) -> Seen:

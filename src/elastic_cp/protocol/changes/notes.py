@@ -42,6 +42,8 @@ class Notes(msgspec.Struct, frozen=True):
     """What the latest file said, with which new ones must agree. It has some of that file's labels."""
     erased: dict[str, bytes] = {}
     """Digests, by column."""
+    described_since: int = 0
+    """The first day of the described file. Its labels go when that is dropped."""
 
 
 async def load(view: View, dataset: DatasetRecord) -> Notes:

@@ -91,6 +91,7 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     """Without a key: the new rows that equal a stored one, by their file's first piece."""
     timed: list[str]
     """The columns of times in which it has met a time of day."""
+    days_of_last_file: list[int]
 
 
 class NewRows(NamedTuple):
@@ -137,6 +138,7 @@ class Rewriter:
         )
         self._weeks, by_code = np.unique(week_of(self._days), return_inverse=True)
         self._week_by_code = by_code.astype(np.min_scalar_type(len(self._weeks)))
+        self._is_of_last_file = np.zeros(len(self._days), np.bool_)
         self._gains = np.zeros(len(self._days), np.int64)
         erased = {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
         self._erased_ids = erased.get(plan.long_column.name)
@@ -158,6 +160,7 @@ class Rewriter:
             self._waiting.append(
                 self._with_dates(self._matcher.settled(Rows.of_tiles(bucket[1], self._fields)))
             )
+            self._note_last_file(self._waiting[-1])
         others = self._files[self._replaced :]
         candidates = [self._matcher.candidates(rows, others) for rows in self._waiting] if others else []
         met = (
@@ -196,13 +199,26 @@ class Rewriter:
             (own.name, self._lists[at]) for at, own in enumerate(self._columns) if own.role == "quarter"
         )
         timed = [name for name, own in quarters if (own.values % QUARTERS_A_DAY).any()]
-        return Counts(dict(by_day), matcher.superseded, self._erased_rows, matcher.equals(), shared, timed)
+        return Counts(
+            dict(by_day),
+            matcher.superseded,
+            self._erased_rows,
+            matcher.equals(),
+            shared,
+            timed,
+            np.unique(self._days[self._is_of_last_file]).tolist(),
+        )
 
     def _end(self, week: int, high: int) -> Ended:
         written, low = self._writers.pop(week).finish(), self._begun[week]
         days = written.lists[self._dated].values // QUARTERS_A_DAY if self._dated else self._days
         self._begun[week] = high
         return Ended(written, low, high, int(days.min()), int(days.max()))
+
+    def _note_last_file(self, rows: Rows) -> None:
+        own = np.flatnonzero(each(rows.columns[FILE], rows.size) == self._plan.file_of_piece[-1])
+        if self._dated and len(own):
+            self._is_of_last_file[each(rows.columns[self._dated], rows.size)[own]] = True
 
     def _with_dates(self, rows: Rows) -> Rows:
         """A void row has no time. It takes the add's middle one, so that it is dropped with the rest."""
