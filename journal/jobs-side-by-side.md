@@ -7,6 +7,7 @@ every node, and so any machine's failure ended its epoch. The aim, for ten analy
 hour, the slowest 1% of small jobs within twice their time alone, and the weekly fit within 1.3 times.
 
 The first sections are of the first design. [Where the time went](#where-the-time-went) replaced its fifth, its lull and its choice of nodes.
+[Fair shares](fair-shares.md) replaced the order among submitters, and the equal priority of all threads.
 
 ## What was built
 
