@@ -76,7 +76,7 @@ It may be more for a large warm fit, which has no search. To be safe it needs:
 - Nothing here ran on separate machines, or with 50 real clients on a dataset. The jobs an hour were not measured. The analysts of `benchmarks/analysts.py` all have one name, and its weekly fit has no priority.
 - People who share a login, and give no `--submitter`, still wait for each other as before.
 - Large jobs take turns by their number, not by their length, and none is interrupted.
-- A dataset's add has no `--priority` or `--submitter`, so the weekly add, if large, waits for a running large fit.
+- An add with priority still waits for its dataset's earlier changes, which may have none.
 - An erasure now runs beside a large fit, with no reservation of memory. The two were not measured together.
 - The sums for `anomalies` carry no name. Each takes a turn of its own, and their processor time, like that of exports and of packing files, is in nobody's account.
 - A new leader forgets whose turn it was. Each submitter's order survives.

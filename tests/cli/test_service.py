@@ -54,6 +54,13 @@ def test_a_job_from_submit_to_a_shared_export(at, taps_csv, tmp_path):
     assert "no job" in run("status", "unknown", *at, status=2).stderr
 
 
+def test_an_add_can_have_priority_and_a_submitter(cluster, at, taps_csv):
+    options = "--modes", "card,station,fare", "--count-rows", "--priority", "--submitter", "timer"
+    status = cluster.job(run_json("dataset", "add", "urgent", taps_csv, *options, *at)["job"]).status()
+    cluster.dataset("urgent").delete()
+    assert (status.state, status.submitter, status.priority) == ("converged", "timer", True)
+
+
 def test_jobs_queue_and_one_ending_badly_does_not_touch_the_next(cluster, at, taps_csv):
     first, *others = [running_job(cluster, taps_csv) for _ in range(3)]
     bad, good = cluster.submit(taps_csv, 3), cluster.submit(taps_csv, 3, modes=TAP_MODES, name="Zoë's <b>")

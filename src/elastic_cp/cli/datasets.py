@@ -30,13 +30,16 @@ def add(
     cluster: p.ClusterPath,
     flags: p.ReadingFlags,
     upload: p.Upload = None,
+    submitter: p.Submitter = None,
+    priority: p.Priority = False,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
 ) -> None:
     """Store the rows of the files that are not in yet. The first add fixes the columns and the options."""
+    options = flags.options() | {"submitter": submitter, "priority": priority}
     with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
         changed = connected.dataset(name).add(
-            inputs, upload=upload, stall_timeout=stall_timeout, on_status=on_status, **flags.options()
+            inputs, upload=upload, stall_timeout=stall_timeout, on_status=on_status, **options
         )
     _announce(name, changed, as_json)
 

@@ -37,6 +37,10 @@ Overwrite = Annotated[bool, Option("--overwrite", help="Replace an earlier resul
 Json = Annotated[bool, Option("--json", help="Answer in JSON.")]
 Labels = Annotated[list[str], Option(metavar="MODE=FILE", help="The labels to erase, one a line.")]
 WarmStart = Annotated[str | None, Option(help="Start from this result, matching rows by label.")]
+Submitter = Annotated[
+    str | None, Option(metavar="NAME", help="Whose share of the cluster it uses. Default: your login.")
+]
+Priority = Annotated[bool, Option("--priority", help="Start before other jobs, and get most of the cores.")]
 Upload = Annotated[
     bool | None,
     Option(help="Send the files to the cluster. Default: if its nodes cannot see some of them."),
@@ -195,12 +199,8 @@ class FitFlags(InputFlags):
         float | None, _model(metavar="SECONDS", help="Stop fitting after this long, converged or not.")
     ] = None
     name: Annotated[str | None, Option(help="Shown in `status` and on the dashboard.")] = None
-    submitter: Annotated[
-        str | None, Option(metavar="NAME", help="Whose share of the cluster it uses. Default: your login.")
-    ] = None
-    priority: Annotated[
-        bool, Option("--priority", help="Start before other jobs, and get most of the cores.")
-    ] = False
+    submitter: Submitter = None
+    priority: Priority = False
     method: Annotated[Method, _tuning(help="How workers exchange rows.")] = "elastic"
     grid: Annotated[str | None, _tuning(metavar="64x8x1x1", help="Parts in each mode.")] = None
     partition: Annotated[Literal["hash", "ranges"], _tuning(help="How labels are put in parts.")] = "hash"

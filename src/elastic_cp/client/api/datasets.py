@@ -72,6 +72,7 @@ class Dataset:
     ) -> Changed:
         """Stores the rows of `data`, in any form that `fit` takes. The first add fixes the options."""
         values = {name: value for name, value in checked(1, options).items() if value is not None}
+        party = {name: values.pop(name) for name in ("submitter", "priority") if name in values}
         for name in values.keys() - {"rank"} - ({*InputOptions.__struct_fields__} - _OF_FITS):
             raise InputError(f"--{name.replace('_', '-')} is for a fit of the dataset, and not for an add")
         is_table = paths_in(data) is None
@@ -80,7 +81,7 @@ class Dataset:
                 raise InputError("a dataset is made from files or tables, and not from another dataset")
             spec = self._spec(Change(dataset=self.name), InputOptions.for_new_job(values))
             spec = replace(spec, inputs=tuple(paths), notes={"from_memory": "yes"} if is_table else {})
-            job = self._submit(spec, is_table or upload, stall_timeout)
+            job = self._submit(replace(spec, **party), is_table or upload, stall_timeout)
         return _outcome(job, stall_timeout, on_status)
 
     def drop(
