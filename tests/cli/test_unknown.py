@@ -125,6 +125,44 @@ def test_rows_inside_a_dark_range_are_left_out_and_counted(fit, both_weeks, all_
     assert elastic_cp.verify(result, taps).disagreements == []
 
 
+def test_rows_in_part_of_a_quarter_of_an_hour_are_not_counted_twice(fit, all_taps, nodes):
+    taps, hours = all_taps.drop(columns="is_lost"), MONDAY + np.arange(336) * HOUR
+    listed = pd.DataFrame({"station": "S1", "start": hours + 301, "end": hours + 3299})
+    (dataset := nodes.dataset("minutes")).add(taps, modes=MODES)
+    of_table, stored = (fit(data, unknown=listed) for data in (taps, dataset))
+    is_inside = (taps.station == "S1") & (60 * taps.time.dt.minute + taps.time.dt.second).between(301, 3298)
+    assert stored.summary.total == of_table.summary.total
+    assert len(taps) - stored.summary.total == pytest.approx(is_inside.sum(), rel=0.005)
+    assert elastic_cp.verify(stored, dataset, cluster=nodes).disagreements == []
+
+
+def test_a_datasets_outages_hold_without_a_mode_of_time(fit, all_taps, nodes):
+    (dataset := nodes.dataset("undated")).add(all_taps.drop(columns="is_lost"), modes=MODES)
+    asked = {"modes": MODES[:2], "where": ["time:weekday=mon..thu"], "unknown": outages(OUTAGES[1:2])}
+    with pytest.raises(elastic_cp.InputError, match="--since and --until will do"):
+        fit(dataset, **asked)
+    result, taps = fit(dataset, **asked, **week(0)), all_taps[all_taps.time.dt.day < 7]
+    own = taps[taps.station == "S1"]
+    assert result.summary.total == len(taps) - own.is_lost.sum()
+    cards, stations = in_order(result)
+    assert (cards @ stations[1]).sum() == pytest.approx((~own.is_lost).sum() / 0.75, rel=0.01)
+    assert elastic_cp.verify(result, dataset, cluster=nodes).disagreements == []
+
+
+def test_a_small_table_is_sliced_along_a_mode_that_the_list_leaves_whole(fit):
+    x = np.random.default_rng(3).poisson(5, (30, 8, 20))
+    result = fit(x, 2, modes=None, unknown=[{"mode1": 3, "mode2": 2}])
+    assert result.summary.slice_mode == 2 and elastic_cp.verify(result, x).agrees
+
+
+def test_an_outage_that_was_given_with_a_zone_is_taken_back_by_the_local_clock(fit, all_taps, nodes):
+    taps, dataset = all_taps.drop(columns="is_lost"), nodes.dataset("zones")
+    declared = {"station": "S1", "start": "2025-03-05T13:00Z", "end": None}
+    dataset.add(taps[taps.time.dt.day < 10], modes=MODES, timezone="America/New_York", unknown=[declared])
+    dataset.add(taps[taps.time.dt.day >= 10], unknown=[declared | {"start": "2025-03-05 08:00", "weight": 1}])
+    assert fit(dataset, unknown=None).summary.total == len(taps)
+
+
 def test_a_list_that_matches_nothing_is_refused_unless_it_is_of_another_period(fit):
     with pytest.raises(elastic_cp.InputError, match="matches nothing: the input has no station 'S99'"):
         fit(unknown=outages([(99, 3, 9)]))

@@ -10,6 +10,7 @@ import pytest
 
 from elastic_cp.client.options import checked
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input.columns.timestamps import on_service_days
 from elastic_cp.tensor.input.unknown.darkness import Darkness
 from elastic_cp.tensor.input.unknown.declared import FOREVER, joined
 from elastic_cp.tensor.input.unknown.folding import Folding
@@ -97,16 +98,38 @@ def test_a_row_is_dark_if_all_the_time_that_it_may_stand_for_is(seed):
     random = np.random.default_rng(seed)
     rows, count = random_rows(random), 1500
     stations, fares = random.choice([*STATIONS, "D"], count), random.choice(FARES, count)
-    quarters = random.integers(0, 96 * DAYS, count)
+    seconds = random.integers(0, 86400 * DAYS, count)
+    seconds -= seconds % random.choice([1, 60, 900, 3600], count)
 
-    def is_dark(station, fare, quarter):
-        steps = range(3 * quarter, 3 * quarter + (3 if quarter % 4 else 12))
-        return all(weight_at(rows, station, fare, MONDAY + step * STEP / 2) == 0 for step in steps)
+    def is_dark(station, fare, second):
+        span = max(span for span in (1, 600, 900, 1800, 3600) if second % span == 0)
+        times = (MONDAY + datetime.timedelta(seconds=each) for each in range(second, second + span, 300))
+        return all(weight_at(rows, station, fare, time) == 0 for time in times)
 
     darkness, labels = Darkness(schema_of(), options_of(rows)), [pa.array(stations), pa.array(fares)]
     codes = {mode: darkness.codes(mode, labels[mode]) for mode in darkness.modes}
-    found = darkness.covers(count, codes, quarters + 96 * (MONDAY - EPOCH).days)
-    assert found.tolist() == np.flatnonzero(list(map(is_dark, stations, fares, quarters))).tolist() != []
+    found = darkness.covers(count, codes, seconds + 86400 * (MONDAY - EPOCH).days)
+    assert found.tolist() == np.flatnonzero(list(map(is_dark, stations, fares, seconds))).tolist() != []
+
+
+@pytest.mark.parametrize(
+    ("part", "late", "ranges", "dark", "kept"),
+    [
+        ("hour", 0, [("A", 8.1, 8.9)], [8.1, 8.11, 8.89], [8, 8.09, 8.5, 8.9]),
+        ("hour", 0, [("A", 8, 8.2), ("A", 8.2, 8.6), (None, 8.6, 9)], [8, 8.5], [9]),
+        ("weekday", 0, [("A", 7, 8.6)], [7, 8.1], [8]),
+        ("date", 0, [("A", 0, 30)], [0, 24.1], [24]),
+        ("date", 4, [("A", 4, 28)], [4, 24, 24.1], [3.9, 28]),
+    ],
+)
+def test_rows_at_the_edges_of_ranges(part, late, ranges, dark, kept):
+    hour = datetime.timedelta(hours=1)
+    rows = [{"station": own, "start": MONDAY + a * hour, "end": MONDAY + b * hour} for own, a, b in ranges]
+    options = options_of(rows, day_starts=f"0{late}:00")
+    darkness, count = Darkness(schema_of([part], late > 0), options), len(dark + kept)
+    seconds = np.round(3600 * np.array(dark + kept)).astype(int) + 86400 * (MONDAY - EPOCH).days
+    codes = {0: darkness.codes(0, pa.array(["A"] * count))}
+    assert darkness.covers(count, codes, on_service_days(seconds, options)).tolist() == [*range(len(dark))]
 
 
 def ranges_in(options, schema=None):

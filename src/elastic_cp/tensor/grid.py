@@ -6,7 +6,7 @@ shards. Shards are ranges of the labels' hashes, so a layer's rows are in hash o
 
 import math
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import Literal
 
 import msgspec
@@ -28,6 +28,8 @@ SMALL_BLOCK_ROWS = 250_000
 """A block this small is never overloaded: a pass over it takes less time than an exchange."""
 PRIVATE_ROWS_WORTH = 4.0
 """How many times more rows a grid may exchange if it keeps the long mode private, which converges faster."""
+WHOLE_SLICES_WORTH, FEW_SLICES = 4, 4096
+"""Where no mode has more labels, the slice mode may be so many times shorter if the mask leaves it whole."""
 OWNER_INTAKE_BYTES = 8 << 20
 """What the owner of a shard of a split mode should receive in one round of exchanges."""
 MAX_SHARDS_PER_LAYER = 64
@@ -179,10 +181,16 @@ def choose_grid(
     wanted: tuple[int, ...] | None,
     partition: Literal["hash", "ranges"],
     threads: int = 1,
+    masked: Collection[int] = (),
 ) -> Grid:
-    """The wanted grid, or the one with `blocks` blocks that exchanges the fewest rows and overloads none."""
+    """The wanted grid, or the one with `blocks` blocks that exchanges the fewest rows and overloads none.
+
+    `masked` are the modes along which the cells' weights may differ.
+    """
     sizes = estimate_sizes(survey, total_rows)
-    slice_mode = sizes.index(max(sizes))
+    worth = WHOLE_SLICES_WORTH if max(sizes) <= FEW_SLICES else 1
+    worths = [size if mode in masked else size * worth for mode, size in enumerate(sizes)]
+    slice_mode = worths.index(max(worths))
     if wanted is None:
         counts = _cheapest_counts(sizes, heaviest_shares(survey, total_rows), total_rows, blocks, slice_mode)
     else:

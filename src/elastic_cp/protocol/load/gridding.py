@@ -19,6 +19,7 @@ from elastic_cp.protocol.load.fixed_modes import fixed_modes, grid_beside
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.tensor import needs
 from elastic_cp.tensor.grid import Grid, choose_grid, threads_for
+from elastic_cp.tensor.input.unknown.matching import masked_modes
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored.columns import range_grid
@@ -83,12 +84,13 @@ def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
         threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
     places = sum(nodes // threads for nodes in by_host)
     blocks = block_count(view.writer.record, places, rows)
-    grid = choose_grid(merged, rows, inputs.schema, blocks, spec.grid, spec.partition, threads)
+    masked = masked_modes(inputs.schema, spec.options)
+    grid = choose_grid(merged, rows, inputs.schema, blocks, spec.grid, spec.partition, threads, masked)
     # Other grids need a number with many factors.
     if spec.grid is None and len(by_host) > 1 and grid.counts[grid.slice_mode] == blocks:
         blocks = min(blocks, places - places // NODES_A_SPARE)
         counts = tuple(min(count, blocks) for count in grid.counts)
-        grid = choose_grid(merged, rows, inputs.schema, blocks, counts, spec.partition, threads)
+        grid = choose_grid(merged, rows, inputs.schema, blocks, counts, spec.partition, threads, masked)
     if spec.assigns is not None:
         is_assigned = [mode.name == spec.assigns for mode in inputs.schema.modes]
         grid = Grid(tuple(blocks if each else 1 for each in is_assigned), is_assigned.index(True))

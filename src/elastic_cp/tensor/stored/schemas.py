@@ -13,7 +13,7 @@ from elastic_cp.tensor.input.columns.agreement import Found, merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.formats.table import Chunk, Table
 from elastic_cp.tensor.input.unknown.declared import joined
-from elastic_cp.tensor.input.unknown.matching import matched
+from elastic_cp.tensor.input.unknown.matching import local_times, matched
 from elastic_cp.tensor.source import INSTANT, InputFile, InputOptions, Mode, Schema
 
 _OF_ONE_ADD = ("allow_overlap", "multiline", "trust_quotes", "drop_incomplete", "reader_edition")
@@ -243,7 +243,9 @@ def _refuse_differences(
 
 def _completed(given: InputOptions, stored: InputOptions) -> InputOptions:
     closed = tuple(sorted({*(given.closed or ()), *(stored.closed or ())})) or None
-    unknown = given.unknown or stored.unknown
-    if given.unknown and stored.unknown and given.unknown != stored.unknown:
-        unknown = joined(stored.unknown, given.unknown, _by_column(stored.modes or ()))
-    return replace(stored, **_stated(given) | {"closed": closed, "unknown": unknown})
+    options = replace(stored, **_stated(given) | {"closed": closed})
+    if not (given.unknown and stored.unknown) or given.unknown == stored.unknown:
+        return options
+    modes = _by_column(stored.modes or ())
+    unknown = joined(stored.unknown, given.unknown, modes, lambda rows: local_times(rows, options))
+    return replace(options, unknown=unknown)

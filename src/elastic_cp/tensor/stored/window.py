@@ -73,8 +73,17 @@ class Question(msgspec.Struct, frozen=True, dict=True):
             VALUE if self.schema.value else VOID,
             *self.sifted,
             *map(self.column_of, self.schema.modes),
+            *self.dark_clock,
         }
         return sorted(column for column in wanted if column is not None)
+
+    @functools.cached_property
+    def dark_clock(self) -> tuple[int, ...]:
+        """The columns of the quarters and of the seconds within them, if ranges of time are dark."""
+        if not (self.options.unknown and darkness_of(self.schema, self.options).is_timed):
+            return ()
+        dated = self.schema.dated_mode or self.stored.dated_mode
+        return (quarters, quarters + 1) if dated and (quarters := self.column_of(dated)) else ()
 
     def column_of(self, mode: Mode) -> int | None:
         """That of its labels or quarters. None for the long column."""
@@ -194,9 +203,12 @@ class Window:
                 labels = time_labels(listed.values * QUARTER_S, part) if part else listed.to_arrow()
                 self._dark_codes[mode] = darkness.codes(mode, labels)
             codes[mode] = self._dark_codes[mode].take(common(column), mode="clip")
-        dated = question.schema.dated_mode and question.column_of(question.schema.dated_mode)
-        quarters = self.lists[dated].values.take(common(dated), mode="clip") if dated else None
-        dark = darkness.covers(cut.size, codes, quarters)
+        seconds = None
+        if question.dark_clock:
+            quarters, within = question.dark_clock
+            seconds = (self.lists[quarters].values * QUARTER_S).take(common(quarters), mode="clip")
+            seconds += cut.numbers(within)
+        dark = darkness.covers(cut.size, codes, seconds)
         for column in filter(None, question.sifted):
             dark = dark[common(column, dark) != LEFT_OUT] if len(dark) else dark
         return dark

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, is_bytes, is_text
 from elastic_cp.tensor.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
-from elastic_cp.tensor.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import cells, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
@@ -236,8 +235,8 @@ class _Rows:
     def _leave_out_dark(self, schema: Schema) -> int:
         darkness, dated = darkness_of(schema, self._options), schema.dated_mode
         codes = {mode: darkness.codes(mode, self._labels(schema.modes[mode])) for mode in darkness.modes}
-        quarters = self._times(dated) // QUARTER_S if dated and darkness.is_timed else None
-        if len(dark := darkness.covers(self._count, codes, quarters)):
+        seconds = self._times(dated) if dated and darkness.is_timed else None
+        if len(dark := darkness.covers(self._count, codes, seconds)):
             self._keep(np.bincount(dark, minlength=self._count) == 0)
         return len(dark)
 

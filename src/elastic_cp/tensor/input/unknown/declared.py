@@ -3,7 +3,7 @@
 import base64
 import functools
 import zlib
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 import msgspec
@@ -89,7 +89,12 @@ def _unpacked(columns: tuple[str, ...], packed: str) -> Rows:
     return Rows(columns, labels, table[5:], table[:2].cumsum(axis=0), table[2:4] > 0, table[4].view(float))
 
 
-def joined(first: Unknown | None, second: Unknown | None, modes: Collection[str]) -> Unknown | None:
+def joined(
+    first: Unknown | None,
+    second: Unknown | None,
+    modes: Collection[str],
+    local_times: Callable[[Rows], Array] = lambda rows: rows.times,
+) -> Unknown | None:
     """One list with the rows of both, for a dataset or a fit of it. It need not match anything.
 
     A row of the second replaces those of the first with its start and its labels in the columns `modes`. So
@@ -108,7 +113,7 @@ def joined(first: Unknown | None, second: Unknown | None, modes: Collection[str]
     rows = Rows(
         tuple(names.values()), list(map(list, labels.values())), np.hstack(codes), times, is_utc, weights
     )
-    keys = np.vstack([times[0], rows.codes[[name in modes for name in names]].clip(WHOLE)])
+    keys = np.vstack([local_times(rows)[0], rows.codes[[name in modes for name in names]].clip(WHOLE)])
     order, is_later = np.lexsort(keys), np.arange(len(weights)) >= len(lists[0].weights)
     alike = np.cumsum(np.diff(keys[:, order], prepend=0).any(axis=0))
     is_replaced = np.isin(alike, alike[is_later[order]]) & ~is_later[order]

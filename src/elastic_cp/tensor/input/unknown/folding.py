@@ -21,7 +21,7 @@ from elastic_cp.tensor.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
 from elastic_cp.tensor.input.unknown.declared import WHOLE
-from elastic_cp.tensor.input.unknown.matching import Matched, matched, modes_of_time, places
+from elastic_cp.tensor.input.unknown.matching import Matched, day_starts_s, matched, modes_of_time, places
 from elastic_cp.tensor.source import InputOptions, Schema
 
 MOST_CELLS = 1 << 24
@@ -80,26 +80,28 @@ class Folding:
         return " x ".join(self._schema.modes[mode].name for mode in self.modes)
 
     def _period(self, days: Sequence[int]) -> tuple[int, int]:
-        options, dated = self._options, self._schema.dated_mode
+        options = self._options
         if not (days or (options.since and options.until)):
             raise InputError(
                 "--unknown has start and end, but no mode tells the dates; make one from the input's times, "
-                "as in --modes station,time:hour-of-week, or name the cells by their labels"
+                "as in --modes station,time:hour-of-week, or name the cells by their labels. "
+                "For a dataset, --since and --until will do"
             )
         first = day_of(options.since) if options.since else min(days)
         last = day_of(options.until) if options.until else max(days)
-        start_s = options.day_starts_s if dated and dated.has_service_days else 0
+        start_s = day_starts_s(self._schema, options)
         return first * DAY_S + start_s, (last + 1) * DAY_S + start_s
 
     def clock(self) -> Clock:
-        options, dated = self._options, self._schema.dated_mode
+        options, schema = self._options, self._schema
         starts = np.arange(*self.period, QUARTER_S)
-        if not (self.is_timed and dated):
+        if not self.is_timed:
             return Clock(starts, starts, np.ones(len(starts), bool))
-        on_days = on_service_days(starts, options) if dated.has_service_days else starts
-        is_closed = np.isin(on_days // DAY_S, list(map(day_of, options.closed or ())))
-        is_kept = selection.kept(dated, as_arrow(on_days), self._schema, options).is_kept
-        return Clock(starts, on_days, is_kept & ~is_closed)
+        on_days = on_service_days(starts, options) if day_starts_s(schema, options) else starts
+        counts = ~np.isin(on_days // DAY_S, list(map(day_of, options.closed or ())))
+        if dated := schema.dated_mode or next((own for own in schema.filters if own.time_part), None):
+            counts &= selection.kept(dated, as_arrow(on_days), schema, options).is_kept
+        return Clock(starts, on_days, counts)
 
     def folded(self, labels: Mapping[int, pa.Array]) -> Folded:
         """`labels` has the tensor's, for each of the `modes`."""

@@ -80,7 +80,7 @@ def matched(schema: Schema, options: InputOptions) -> Matched:
         )
     if remarks:
         notes.append(f"its column{'s' * (len(remarks) > 1)} {', '.join(remarks)} had no effect")
-    return Matched(labels, codes, _local(rows, options), rows.weights, notes).chosen(is_usable)
+    return Matched(labels, codes, local_times(rows, options), rows.weights, notes).chosen(is_usable)
 
 
 def places(labels: pa.Array, among: pa.Array) -> Array:
@@ -101,7 +101,20 @@ def modes_of_time(schema: Schema) -> list[int]:
     return [number for number, mode in enumerate(schema.modes) if mode.time_part and mode.sources == sources]
 
 
-def _local(rows: Rows, options: InputOptions) -> Array:
+def day_starts_s(schema: Schema, options: InputOptions) -> int:
+    """A dataset has service days also where no mode is made from its times."""
+    return 0 if schema.dated_mode and not schema.dated_mode.has_service_days else options.day_starts_s
+
+
+def masked_modes(schema: Schema, options: InputOptions) -> set[int]:
+    """Those along which the cells' weights may differ."""
+    if options.unknown is None:
+        return set()
+    rows = matched(schema, options)
+    return {*rows.codes, *(modes_of_time(schema) if rows.is_timed else ())}
+
+
+def local_times(rows: Rows, options: InputOptions) -> Array:
     if not rows.is_utc.any():
         return rows.times
     if not options.timezone:
