@@ -93,8 +93,8 @@ def _notes(facts: "DatasetFacts") -> Iterator[str]:
         yield "note: no file is removed until `elastic-cp dataset keep-files --undo`"
     if facts.restored_in is not None:
         yield (
-            f"note: it was restored from a backup at version {facts.restored_in}. "
-            "Erasures made after that backup are undone, so repeat them"
+            f"note: a restore or `cluster resume` took it back to version {facts.restored_in}. "
+            "Any later erasures were undone, so repeat them"
         )
     if facts.erasure:
         awaited = [*(f"job {job}" for job in facts.erasure.jobs), *facts.erasure.machines]
