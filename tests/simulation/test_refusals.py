@@ -29,7 +29,7 @@ def test_a_refusal_that_quotes_an_odd_name_fails_the_job_as_bad_input(where, mon
         node = (followers(world)[0] if where == "follower" else world.leader).node
         handler_for = node._handler_for
         if where == "coordinator":
-            monkeypatch.setattr(attempt, "fixed_inputs", refuse)
+            monkeypatch.setattr(attempt, "job_inputs", refuse)
         else:
             node._handler_for = lambda each: refuse if isinstance(each, Prepare) else handler_for(each)
         reason = r"caf\udce9.csv is a link out of the data folders"
