@@ -83,6 +83,12 @@ def test_single_events_are_counted_whatever_numbers_they_carry(saved, rows, mode
     assert len(read(saved(taps(rows, rows)), modes=modes).rows) == rows
 
 
+@pytest.mark.parametrize("name", ["is_transfer", "hasPass", "night_flag", "dow", "epoch"])
+def test_a_flag_or_a_time_in_a_sparse_table_is_no_count(saved, name):
+    table, modes = taps(1, 300, 10**6), ["card", "stop", "stunde"]
+    assert len(read(saved(table[modes].assign(**{name: table.tag % 2})), modes=modes).rows) == 300
+
+
 ODD = [
     pa.nulls(240),
     pa.array([None] * 240, pa.int64()),

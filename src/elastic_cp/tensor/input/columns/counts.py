@@ -30,7 +30,8 @@ _COUNT_NAME = re.compile(
 _LABEL_OR_PRICE_NAME = re.compile(
     r"(?i)(.*[^a-z])?(id|card|ticket|rider|user|item|station|stop|origin|destination|route|line|zone|gate"
     r"|customer|platform|direction|device|validator|vehicle|bus|bike|operator|product|type|class|category|mode"
-    r"|transaction|txn|seq|sequence|index|zip|date|time|timestamp|weekday|slot|age|fare|price|amount|cents)\d*"
+    r"|transaction|txn|seq|sequence|index|zip|date|time|timestamp|weekday|slot|age|fare|price|amount|cents"
+    r"|epoch|dow|flag)\d*|(is|has)[^a-z].+"
 )
 _NUMBER = r"[-+]?[0-9]+([,.' ][0-9]{3})*([.,][0-9]+)?([eE][-+]?[0-9]+)?"
 _WHOLE_NUMBER = r"[0-9]+([,.' ][0-9]{3})*([.,]0+)?|[0-9.]+[eE]\+?[0-9]+"
