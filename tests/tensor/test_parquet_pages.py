@@ -2,6 +2,8 @@
 
 import gc
 import random
+from contextlib import suppress
+from datetime import date
 
 import numpy as np
 import pyarrow as pa
@@ -141,6 +143,47 @@ def test_a_page_whose_kind_is_damaged_loses_no_rows(tmp_path, by_arrow):
     path.write_bytes(damaged)
     with pytest.raises(InputError, match="damaged"):
         read(path, by_arrow=by_arrow)
+
+
+@pytest.mark.parametrize("by_arrow", [False, True])
+def test_a_flipped_bit_in_the_footer_loses_no_rows_and_aborts_nothing(tmp_path, by_arrow):
+    numbers, path = np.arange(100), tmp_path / "a.parquet"
+    columns = {"stop": ["a", "b"] * 50, "card": numbers.astype(np.uint64), "time": numbers.astype("M8[ms]")}
+    pq.write_table(pa.table(columns), path, store_schema=False)
+    sound = path.read_bytes()
+    for bit in range(8 * pq.read_metadata(path).serialized_size):
+        damaged = bytearray(sound)
+        damaged[-9 - bit // 8] ^= 1 << bit % 8
+        path.write_bytes(damaged)
+        with suppress(InputError):
+            table = parquet.ParquetTable(str(path), InputOptions.for_new_job({}))
+            if table.types.get("card") == pa.uint64():
+                table.exceeds_int64("card")
+            if "time" in table.types:
+                table.rows_if_outside(0, "time", date(1970, 1, 1), None)
+            assert table.rows == len(read(path, by_arrow=by_arrow)) == 100
+
+
+@pytest.mark.parametrize("by_arrow", [False, True])
+@pytest.mark.parametrize(
+    "card",
+    [
+        "'c' || if(i < 2048, i % 5, i)",
+        pytest.param(
+            "(hash(i) >> 32)::uinteger",
+            marks=pytest.mark.xfail(strict=True, raises=InputError, reason="Arrow cannot read these deltas"),
+        ),
+    ],
+)
+def test_duckdbs_second_version_is_read(tmp_path, by_arrow, card):
+    duckdb, path = pytest.importorskip("duckdb"), tmp_path / "a.parquet"
+    query = f"select {card} as card from range(6000) rows(i)"
+    duckdb.sql(f"copy ({query}) to '{path}' (parquet_version v2, row_group_size 2048)")
+    cards = [card for (card,) in duckdb.sql(query).fetchall()]
+    table = parquet.ParquetTable(str(path), InputOptions.for_new_job({}))
+    table.pieces = 1
+    chunks = table.chunks(0, ["card"], small=by_arrow)
+    assert [card for own in chunks for card in own.columns["card"].to_pylist()] == cards
 
 
 def test_batches_are_let_go_without_the_collector_of_cycles(tmp_path, monkeypatch):

@@ -18,7 +18,7 @@ def reported(path: str, fault: Callable[[], str]) -> Iterator[None]:
     """Raises MemoryError, or else an InputError that says what is wrong with the file."""
     try:
         yield
-    except (pa.ArrowException, OSError) as error:
+    except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         is_memory = isinstance(error, MemoryError) or getattr(error, "errno", None) == errno.ENOMEM
         if is_memory or _NO_MEMORY.search(str(error).replace(path, "")):
             raise MemoryError(f"while reading {path}: {error}") from None

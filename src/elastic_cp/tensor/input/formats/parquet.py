@@ -15,6 +15,7 @@ from elastic_cp.tensor.arrays import is_text, plain_text
 from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.formats import damage
 from elastic_cp.tensor.input.formats.lines import open_stored
+from elastic_cp.tensor.input.formats.parquet_chunks import Described, described
 from elastic_cp.tensor.input.formats.parquet_pages import ChunkReader, Declined, is_simple
 from elastic_cp.tensor.input.formats.parquet_types import (
     INDEX_LEVEL,
@@ -36,6 +37,8 @@ _READ_BUFFER_BYTES = 1 << 16
 """The system reads ahead in proportion, so with 1 MiB a look at the first rows read the whole file."""
 _CODED_BYTES_A_ROW = 4
 """A text column that takes less than this is stored as codes, and is cheapest to read as codes."""
+_NEVER_CODED = frozenset({"DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"})
+"""Writers of Parquet's version 2 fall back on these, which Arrow cannot read as codes."""
 
 
 class ParquetTable(Table):
@@ -68,6 +71,8 @@ class ParquetTable(Table):
         self.own_value = (self._schema.metadata or {}).get(VALUE_KEY, b"").decode(errors="replace") or None
         # Some writers leave the footer's own count at 0.
         self.rows = sum(map(self._rows_in, range(self._footer.num_row_groups)))
+        if self.rows != self._footer.num_rows and self._has_uncounted_rows():
+            raise InputError(f"{path}: damaged (its footer's counts of rows disagree)")
         self.rows = self._footer.num_rows if options.first_edition else self.rows
         wanted = count_pieces(self.rows, smallest=1 << 16, largest=2 * BATCH_ROWS)
         self.pieces = max(1, min(wanted, self._footer.num_row_groups))
@@ -86,16 +91,17 @@ class ParquetTable(Table):
         return pa.types.is_time(self.types[name]) and self._stored_names[name] in utc_clocks(self._footer)
 
     def exceeds_int64(self, name: str) -> bool:
-        for group in range(self._footer.num_row_groups):
-            statistics = self._stored(group, name).statistics
-            if statistics is None or not statistics.has_min_max or statistics.max_raw < 0:
-                return True
-        return False
+        chunks = self._described(range(self._footer.num_row_groups), [name]).get(name)
+        return chunks is None or any(
+            own is None or not own.has_min_max or own.max_raw < 0 for own in (c.statistics for c in chunks)
+        )
 
     def rows_if_outside(self, piece: int, name: str, since: date | None, until: date | None) -> int:
         first, last = (since or date.min).toordinal(), (until or date.max).toordinal()
-        for group in self._groups(piece):
-            days = date_span(self._stored(group, name).statistics)
+        if not (chunks := self._described(self._groups(piece), [name]).get(name)):
+            return 0
+        for chunk in chunks:
+            days = date_span(chunk.statistics)
             # A zone, or hours past midnight in another column, move a row by less than three days.
             if days is None or (days[0] <= last + 2 and days[1] >= first - 2):
                 return 0
@@ -107,9 +113,11 @@ class ParquetTable(Table):
         start = sum(map(self._rows_in, range(groups.start)))
         has_text = any(is_text(self.types[name]) for name in names)
         size = _SMALL_BATCH_ROWS if small else BATCH_ROWS if has_text else _CACHED_BATCH_ROWS
-        coded = [name for name in names if self._is_coded_text(groups.start, name)]
         are_short = len(groups) > 1 and self._rows_in(groups.start) < FEWEST_ROWS_BY_PAGES
-        read = self._by_pages if self._decodes_natively and not (small or are_short) else self._by_arrow
+        is_native = self._decodes_natively and not (small or are_short)
+        chunks = self._described(groups, [name for name in names if is_native or is_text(self.types[name])])
+        coded = [name for name in chunks if self._is_coded_text(name, chunks[name])]
+        read = partial(self._by_pages, chunks) if is_native else self._by_arrow
         with (
             damage.reported(self.path, lambda: f"damaged at or after row {start + 1:,}"),
             open_stored(self.path) as stream,
@@ -121,14 +129,23 @@ class ParquetTable(Table):
                 raise pa.ArrowInvalid("its pages do not have the rows that its footer counts")
 
     def _by_pages(
-        self, stream: pa.NativeFile, groups: range, names: Sequence[str], coded: Sequence[str], size: int
+        self,
+        chunks: dict[str, Described],
+        stream: pa.NativeFile,
+        groups: range,
+        names: Sequence[str],
+        coded: Sequence[str],
+        size: int,
     ) -> Iterator[list[pa.Array]]:
         """Arrow takes over at the first rows that are declined."""
-        for group in groups:
+        for at, group in enumerate(groups):
             done, rows = 0, self._rows_in(group)
             try:
+                if chunks.keys() != set(names):
+                    raise Declined
                 readers = [
-                    self._chunk_reader(stream, group, name, keeps_codes=name in coded) for name in names
+                    self._chunk_reader(stream, chunks[name][at], name, keeps_codes=name in coded)
+                    for name in names
                 ]
                 for done in range(0, rows, size):
                     yield [reader.take(min(size, rows - done)) for reader in readers]
@@ -140,13 +157,11 @@ class ParquetTable(Table):
                 return
 
     def _chunk_reader(
-        self, stream: pa.NativeFile, group: int, name: str, *, keeps_codes: bool
+        self, stream: pa.NativeFile, chunk: pq.ColumnChunkMetaData, name: str, *, keeps_codes: bool
     ) -> ChunkReader:
         if self._stored_names[name] in self._meanings:
             raise Declined
-        if (at := self._leaves.get(self._stored_names[name])) is None:
-            raise Declined
-        column, chunk = self._footer.schema.column(at), self._footer.row_group(group).column(at)
+        column = self._footer.schema.column(self._leaves[self._stored_names[name]])
         if not is_simple(column, chunk, self.types[name]):
             raise Declined
         return ChunkReader(stream, column, chunk, self.types[name], keeps_codes=keeps_codes)
@@ -189,18 +204,24 @@ class ParquetTable(Table):
             )
         return self._meanings[stored].convert(column) if stored in self._meanings else plain_text(column)
 
-    def _stored(self, group: int, name: str) -> pq.ColumnChunkMetaData:
-        stored = self._footer.row_group(group)
-        columns = map(stored.column, range(stored.num_columns))
-        return next(column for column in columns if column.path_in_schema == self._stored_names[name])
+    def _described(self, groups: range, names: Sequence[str]) -> dict[str, Described]:
+        """Without the columns that are nested, and empty if the footer is damaged there."""
+        flat = [name for name in names if self._stored_names[name] in self._leaves]
+        leaves = [self._leaves[self._stored_names[name]] for name in flat]
+        return dict(zip(flat, described(self._footer, groups, leaves), strict=False))
 
-    def _is_coded_text(self, group: int, name: str) -> bool:
+    def _has_uncounted_rows(self) -> bool:
+        """Arrow stops at a row group's count, however many values its columns have."""
+        columns = described(self._footer, range(self._footer.num_row_groups), list(self._leaves.values())[:1])
+        return any(not own or sum(chunk.num_values for chunk in own) > self.rows for own in columns)
+
+    def _is_coded_text(self, name: str, chunks: Described) -> bool:
         if not is_text(self.types[name]) or self._stored_names[name] in self._meanings:
             return False
-        stored = self._stored(group, name)
         return bool(
-            stored.has_dictionary_page
-            and stored.total_uncompressed_size < _CODED_BYTES_A_ROW * stored.num_values
+            chunks[0].has_dictionary_page
+            and chunks[0].total_uncompressed_size < _CODED_BYTES_A_ROW * chunks[0].num_values
+            and all(_NEVER_CODED.isdisjoint(chunk.encodings) for chunk in chunks)
         )
 
 

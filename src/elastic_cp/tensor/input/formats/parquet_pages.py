@@ -57,7 +57,7 @@ def is_simple(column: pq.ColumnSchema, chunk: pq.ColumnChunkMetaData, kind: pa.D
         return False
     if chunk.compression not in _CODECS or not _ENCODINGS.issuperset(chunk.encodings):
         return False
-    if (width := _WIDTHS.get(column.physical_type)) is None or chunk.physical_type != column.physical_type:
+    if (width := _WIDTHS.get(column.physical_type)) is None:
         return False
     if column.max_definition_level and chunk.is_stats_set and chunk.statistics.null_count:
         return False
