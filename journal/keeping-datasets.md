@@ -85,3 +85,4 @@ A seed repeats its run, but not its digest, since a record's checksum depends on
 
 A model that did not write them read them, and found none weaker without need. The simulated disk syncs at a node's start because `FolderDisk` syncs every folder then.
 Jobs on plain files are checked against the same tensor as before. The checks that are skipped concern only changes, which have no versions, and fits of a dataset that store no blocks.
+Another model read them too, with the same verdict. The files that `rest.litter` now allows are only those that the record names, and its current version's copy.

@@ -12,6 +12,7 @@ from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.jobs import balancing, purging
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows.parts import Parts
+from elastic_cp.tensor.calendar import date_of
 from tests.simulation import users
 from tests.simulation.__main__ import run_seed
 from tests.simulation.checkers import Violation
@@ -91,6 +92,34 @@ async def fill_the_disks_under_an_add(world, taps):
         place.platter.full = False
 
 
+async def drop_from_full_disks(world, taps):
+    await asyncio.sleep(10)
+    for place in world.places:
+        place.platter.full = True
+    job = await taps.drop(date(2025, 3, 11))
+    await users.until(world, lambda: world.records[job].ended)
+    assert "`elastic-cp dataset drop taps --before 2025-03-10`" in world.records[job].reason
+    assert (await finished(world, await taps.drop(date(2025, 3, 10)))).changed.dropped
+    await users.until(world, lambda: on_disks(world) == names_of(world), 15)
+    for place in world.places:
+        place.platter.full = False
+
+
+async def drop_a_lost_week_behind_a_stalled_add(world, taps):
+    await asyncio.sleep(10)
+    lost = min(taps.record.tile_files, key=lambda own: own.first_day)
+    for file in world.written[lost.file.name]:
+        file.damaged = True
+    add, drop = await taps.add(list(taps.feed.files)), await taps.drop(date(2025, 3, 10))
+    await asyncio.sleep(20)
+    assert f"file of {date_of(lost.first_day)} to {date_of(lost.last_day)}," in world.records[add].reason
+    waiting = world.records[drop]
+    assert (waiting.state, waiting.reason) == ("stalled", f"waiting for job {add}, which is stalled")
+    await world.control.cancel(add)
+    await finished(world, drop)
+    await finished(world, await taps.add(list(taps.feed.files)))
+
+
 async def delete_it_under_a_fit(world, taps):
     job = await taps.fit()
     world.wires.delays.append(lambda flight: flight.kind == "OpenWindow" and 20.0)
@@ -112,6 +141,8 @@ STORIES = [
     add_a_machine,
     erase_while_a_machine_is_away,
     fill_the_disks_under_an_add,
+    drop_from_full_disks,
+    drop_a_lost_week_behind_a_stalled_add,
     delete_it_under_a_fit,
 ]
 

@@ -1,35 +1,43 @@
 """One change of a dataset at a time, in the order of submission. `core/datasets.py` has the rules."""
 
 import asyncio
+from datetime import timedelta
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core.datasets import Changed, DatasetRecord
-from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
+from elastic_cp.protocol.core.records import JobRecord, State
 from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.core.tasks import now
 from elastic_cp.protocol.epochs.view import QUEUE_PHASE, JobWriter, Recover, Superseded, View
 
 LOOK_EVERY_S = 0.25
+QUEUE_STALLS_AFTER_S = 3.0
+"""The recovery of a job ahead is no stall of those that wait for it."""
 REMEMBERED_CHANGES = 64
 
 
 async def await_turn(registry: Registry, writer: JobWriter) -> None:
     """Call it while the job has no nodes, which the change ahead may need."""
-    phase, said = writer.phase, None
+    phase, said, moved_at = writer.phase, None, now()
     while ahead := await change_ahead(registry, writer.record):
-        if (text := f"waiting for job {ahead}, which changes the same dataset") != said:
+        state: State = "queued"
+        text = f"waiting for job {ahead.id}, which changes the same dataset"
+        if ahead.state != "stalled":
+            moved_at = now()
+        elif now() - moved_at >= QUEUE_STALLS_AFTER_S:
+            state, text = "stalled", f"waiting for job {ahead.id}, which is stalled"
+        if text != said:
             writer.enter(QUEUE_PHASE)
-            await writer.write(
-                lambda record: writer.noted(replace(record, state="queued", reason=text), text)
-            )
+            await writer.write(lambda record: writer.noted(replace(record, state=state, reason=text), text))  # noqa: B023
             said = text
         await asyncio.sleep(LOOK_EVERY_S)
     writer.enter(phase)
     if said:
-        await writer.write(lambda record: replace(record, reason=None))
+        await writer.write(lambda record: replace(record, state="queued", reason=None))
 
 
-async def change_ahead(registry: Registry, record: JobRecord) -> str | None:
+async def change_ahead(registry: Registry, record: JobRecord) -> JobRecord | None:
     """The job that has the claim never waits."""
     if (name := _changed_by(record)) is None:
         return None
@@ -42,7 +50,16 @@ async def change_ahead(registry: Registry, record: JobRecord) -> str | None:
     dataset = await registry.dataset(name)
     holder = dataset.claimed_by.job if dataset and dataset.claimed_by else None
     first = holder if holder in rivals else rivals[0]
-    return None if first == record.id else first
+    return None if first == record.id else jobs[first]
+
+
+def without_room(change: Change, reason: str) -> str:
+    """Why it fails. A drop within a week rewrites that week's files."""
+    text = f"the dataset is unchanged, since {reason}"
+    if change.before and (days := change.before.weekday()):
+        command = f"elastic-cp dataset drop {change.dataset} --before {change.before - timedelta(days)}"
+        text += f". Whole weeks are dropped without room, so first run `{command}`"
+    return text
 
 
 def committed(dataset: DatasetRecord, job: str) -> Changed | None:

@@ -12,7 +12,7 @@ Rules:
 
 import re
 import secrets
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from datetime import date
 
 import msgspec
@@ -141,6 +141,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The latest erasure or deletion whose files the record has let go, and the nodes that may have some."""
     restored_in: int = 0
     """The version that a backup last brought back."""
+    marked: tuple[str, ...] = ()
+    """The nodes that may still have that restore's mark, which is then no sign of another."""
     keeps_files: bool = False
     """Nothing leaves a disk, since a backup is being taken."""
     retired: tuple[Retired, ...] = ()
@@ -230,7 +232,14 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         is_noted = self.restored_in == self.version and not self.keeps_files
         return self if is_noted else replace(self, restored_in=self.version, keeps_files=False)
 
+    def with_marks(self, found: Mapping[str, bool], known: Iterable[str]) -> "DatasetRecord":
+        """`found` says, for each node that has listed its disk, whether a restore has left its mark there."""
+        is_new = any(has_mark and node not in self.marked for node, has_mark in found.items())
+        record, nodes = (self.restored(), known) if is_new else (self, self.marked)
+        marked = tuple(sorted(node for node in nodes if found.get(node, True)))
+        return record if marked == record.marked else replace(record, marked=marked)
+
     def emptied(self) -> "DatasetRecord":
         """What is left of a deleted dataset."""
         kept = {name: getattr(self, name) for name in ("name", "id", "claim", "changes", "keeps_files")}
-        return self.followed_by(DatasetRecord(deleted_in=self.version + 1, **kept))
+        return self.followed_by(DatasetRecord(deleted_in=self.version + 1, marked=self.marked, **kept))

@@ -51,8 +51,6 @@ BRIEF_EPOCH_S = 1.0
 BATCH_FAILURES_S = 0.1
 """Failures come in groups, and one epoch can mend them all."""
 LONGEST_BATCH_S = 2.0
-QUEUE_STALLS_AFTER_S = 3.0
-"""The recovery of a job ahead is no stall of those that wait for it."""
 RELEASE_S = 2.0
 """For the nodes to hear of it, and to let go of a job's blocks."""
 COORDINATOR_LOST = "the coordinator was lost"
@@ -294,7 +292,7 @@ class Coordinator:
             if (holder := allocation.stalled_holder(self._claim)) is None:
                 await writer.set_state("queued")
                 moved_at = now()
-            elif now() - moved_at >= QUEUE_STALLS_AFTER_S:
+            elif now() - moved_at >= claims.QUEUE_STALLS_AFTER_S:
                 await writer.set_state("stalled", f"waiting for job {holder}, which is stalled")
         writer.enter(phase)
         return share
@@ -383,7 +381,7 @@ class Coordinator:
             if (
                 view.spec.change and os.strerror(errno.ENOSPC) in reason
             ):  # It would hold up every later change.
-                await self._fail(f"the dataset is unchanged, since {reason}", bad_input=False)
+                await self._fail(claims.without_room(view.spec.change, reason), bad_input=False)
                 return None
             return await self._stall(Hindrance(reason), refuges.on_two_machines(room))
         self._stalls.note(reason, refuges.on_two_machines(room))

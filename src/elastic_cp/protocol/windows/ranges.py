@@ -12,6 +12,7 @@ from elastic_cp.protocol.epochs.view import Hindrance, View, some
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.windows.parts import LocatedTiles, rows_between
+from elastic_cp.tensor.calendar import date_of
 from elastic_cp.tensor.stored.rows import HASHES, bounds
 
 
@@ -25,18 +26,18 @@ async def find(view: View, files: Iterable[Named]) -> None:
         view.inventory = dataclasses.replace(view.inventory, holders=holders)
 
 
-def locate(view: View, file: Named) -> Located:
+def locate(view: View, file: Named, dates: str = "") -> Located:
     if not view.inventory.of(file.name):
         raise Hindrance(
-            f"no live node has a copy of a dataset's file, last held by {some(file.stored.holders)}"
+            f"no live node has a copy of a dataset's file{dates}, last held by {some(file.stored.holders)}"
         )
     return view.inventory.source(file.name, file.stored)
 
 
 def locate_tiles(view: View, tiles: TileFile) -> LocatedTiles:
-    return LocatedTiles(
-        tiles, locate(view, tiles.file), locate(view, tiles.cancelled) if tiles.cancelled else None
-    )
+    dates = f" of {date_of(tiles.first_day)} to {date_of(tiles.last_day)}" if tiles.last_day else ""
+    cancelled = locate(view, tiles.cancelled, dates) if tiles.cancelled else None
+    return LocatedTiles(tiles, locate(view, tiles.file, dates), cancelled)
 
 
 def by_range(files: Iterable[TileFile], count: int) -> list[list[TileFile]]:
