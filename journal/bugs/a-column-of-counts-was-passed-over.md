@@ -24,3 +24,5 @@ So the list is turned round, as [for private labels](../private-until-named.md):
 - **Its price** is one question for a label under another name, such as `tag` for the day. One test had that, and now has `fare`.
 - **Not taken:** believing a column with zeros in a sparse table. Boardings by trip and stop are just that.
 - **The limit.** Exact times, or rows that repeat, show single events, and then only a name such as `boardings` is asked about. Asking about every number there would stop nearly every raw feed. Nor is a column asked about that is named as an id or a time.
+
+**Second reading,** by a model that did not write the change. `fare` for `tag` in the test of odd columns weakens nothing, since those columns are still looked at. Of ten kinds of ordinary table at four sizes, two were asked about a flag, a weekday or Unix time, whose names are now known. Taxi trips are asked about `passenger_count`, which may well be meant.

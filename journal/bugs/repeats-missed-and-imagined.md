@@ -36,3 +36,5 @@ So a piece whose batch has ten rows for each cell now stops there, and names the
 and the share is reckoned from the distinct rows, so a table with no other column is compared whole. `inspect` and `anomalies` have the files of such a batch compared, whatever their own sample holds.
 
 The expected failure still failed after that: its sample of 33 rows cannot hold the 26 shared ones that proof takes. The second sample of a pair is now four times the first, and the test passes unchanged.
+
+**Second reading,** by a model that did not write the change. The former expected failure in `test_repeat_bound.py` still demands the refusal, with the sample of three billion rows: not weakened.

@@ -74,3 +74,6 @@ Nothing looks at letters, digits or other cells, and there is no threshold. It a
 Judging by the widths alone, which was not taken above, lacked only a word to overrule it. Now a cell whose every line is as wide as a row is refused until `--trust-quotes`. Ditto marks are refused even then.
 
 `test_rows_between_two_stray_quotes_are_not_swallowed` now runs with `--multiline` too. Three valid cells of the tests, and the random tables of `test_reading_text.py`, have such widths, and are read once told.
+
+**Second reading,** by a model that did not write the change. The cells that now need `--trust-quotes` are tested for the refusal and then for the same rows as before, and the random tables still compare every row: not weakened.
+Nor are four adapted scripts of earlier bugs, which keep their checks. One adds `--multiline`, one `--public`, and two hold back the request that completes an upload, in place of a PUT.

@@ -21,6 +21,7 @@ from elastic_cp.tensor.spellings import (
     longest_plain,
     may_hold_floats,
     same_number,
+    tidied,
     with_whole_numbers,
     without_idle_zeros,
     words_of,
@@ -172,6 +173,15 @@ def text_labels(column: pa.Array, *, hexadecimal: bool = False) -> pa.Array:
     if is_bytes(column.type) or hexadecimal:
         column = as_hex(column) if hexadecimal else column.cast(pa.binary())
     return _cast(column, pa.string(), "is not UTF-8 text")
+
+
+def tidy_labels(column: pa.Array, *, padded: bool) -> pa.Array:
+    """Nothing has checked yet that Parquet's strings are UTF-8."""
+    try:
+        return tidied(column, padded=padded)
+    except pa.ArrowInvalid:
+        _cast(decoded(column).cast(pa.binary()), pa.string(), "is not UTF-8 text")
+        raise
 
 
 def one_spelling(written: pa.Array, *, wary: bool, elsewhere: Iterable[pa.Array] = ()) -> pa.Array:
