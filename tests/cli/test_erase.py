@@ -1,11 +1,16 @@
 """A rider is found in exported results, and removed from them."""
 
+import msgspec
+import numpy as np
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from elastic_cp import InputError, Result, fit, verify
+from elastic_cp import InputError, Result, erase, fit, verify
 from elastic_cp.client.time_left import TimeLeft
+from elastic_cp.tensor.input.unknown.declared import FOREVER, Rows, Unknown
 from tests.cli.running import TAP_MODES, run, run_json, taps
+from tests.client.handmade import write_result
 
 GONE = "C000007"
 
@@ -45,6 +50,39 @@ def test_a_rider_leaves_every_file_and_the_others_stay(cluster, tmp_path):
     with pytest.raises(InputError, match="cannot be verified"):
         verify(first, taps())
     assert "no mode 'cards'" in run("erase", first, "--labels", f"cards={listed}", status=2).stderr
+
+
+def test_the_first_selves_stay_without_the_rider(cluster, tmp_path):
+    result = fit(taps(), 3, cluster=cluster, modes=TAP_MODES, public=["card"])
+    for name in "ab":
+        result = fit(taps(), out=tmp_path / name, cluster=cluster, warm_start=result)
+    stations, cards = result.first_factor("station"), result.first_factor("card")
+    erase(result, {"card": [GONE]})
+    result = Result(result.path)
+    assert result.first_factor("station") == stations
+    assert result.first_factor("card") == cards.filter(pc.field("label") != GONE) != cards
+
+
+@pytest.mark.parametrize("others", [["C000009"], []])
+def test_a_rider_leaves_the_list_of_unknown_cells(tmp_path, others):
+    cards, times = [GONE, *others], np.tile([[-FOREVER], [FOREVER]], 1 + len(others))
+    rows = Rows(("Card",), [cards], np.arange(len(cards))[None], times, times == 0, np.zeros(len(cards)))
+    result = handmade(tmp_path, options={"unknown": msgspec.to_builtins(Unknown.of(rows))})
+    erase(result, {"card": [GONE]})
+    left = msgspec.convert(Result(tmp_path / "result").summary.options["unknown"], Unknown)
+    assert (left.rows().labels[0] if left.packed else []) == others
+    assert not erase(result, {"card": [GONE]}).had_any
+
+
+def test_lists_under_two_spellings_of_a_mode_both_count(tmp_path):
+    assert erase(handmade(tmp_path), {"card": [GONE], "Card": ["C000008"]}).rows == {"card": 2}
+
+
+def handmade(folder, **changes):
+    labels = {"card": [GONE, "C000008", "C000009"], "station": ["Zoo"]}
+    return write_result(
+        folder / "result", labels, [np.full((3, 1), 1 / 3), np.ones((1, 1))], [9.0], **changes
+    )
 
 
 def test_the_time_left_follows_the_pace_of_one_step():

@@ -15,7 +15,7 @@ from elastic_cp.tensor import left_out
 class Erased(msgspec.Struct, frozen=True):
     result: str
     had_any: bool
-    """Also among the rows of its warm start, or in a `--where`."""
+    """Also among the rows of its warm start, or in a `--where` or an `--unknown`."""
     rows: dict[str, int]
     """By mode, the labels that had a row in the factor."""
 

@@ -1,9 +1,11 @@
 """Finds people's labels in an exported result, and removes them with their rows."""
 
 import shutil
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -12,6 +14,7 @@ from msgspec.structs import replace
 from elastic_cp import resources
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
+from elastic_cp.client.results.layout import FIRST
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.synced import written
@@ -21,6 +24,7 @@ from elastic_cp.tensor.arrays import as_arrow, text_array
 from elastic_cp.tensor.factor_files import GROUP_ROWS, LABEL
 from elastic_cp.tensor.input.columns import listed_dates, selection
 from elastic_cp.tensor.input.columns.cells import BadCell
+from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import Mode
 
 
@@ -29,7 +33,10 @@ class Erasure:
 
     def __init__(self, result: ResultFolder, lists: Mapping[str, Sequence[str]]) -> None:
         self._result, self._options = result, result.summary.reading()
-        self._hashes = {name.lower(): listed_dates.packed(labels) for name, labels in lists.items()}
+        by_mode = defaultdict[str, list[str]](list)
+        for name, labels in lists.items():
+            by_mode[name.lower()] += labels
+        self._hashes = {name: listed_dates.packed(labels) for name, labels in by_mode.items()}
         self._rows: dict[Path, np.ndarray] = {}
         self.held: dict[str, int] = {}
         """By mode, how many of the labels have rows."""
@@ -58,7 +65,8 @@ class Erasure:
             self._summary.write(staging / DRAFT)
 
     def _files(self, mode: str) -> list[Path]:
-        return [*self._result.files(mode), *filter(Path.exists, [previous_file(self._result.path, mode)])]
+        earlier = [previous_file(self._result.path, mode, kind) for kind in ("", FIRST)]
+        return [*self._result.files(mode), *filter(Path.exists, earlier)]
 
     def _rows_in(self, path: Path, mode: str) -> np.ndarray:
         with damage_named(path):
@@ -82,11 +90,27 @@ class Erasure:
             if self._are_listed(own.name, text_array(own.labels)).any():
                 options["where"] = filters = list(options["where"])
                 filters[at] = filters[at] | {"labels": []}
+        unknown = options.get("unknown") and msgspec.convert(options["unknown"], Unknown)
+        if unknown and (left := self._unknown_without(unknown)) != unknown:
+            options["unknown"] = msgspec.json.decode(msgspec.json.encode(left))
         erased = {mode: count + summary.erased_labels.get(mode, 0) for mode, count in self.held.items()}
         shape = [
             size - self.held.get(mode, 0) for mode, size in zip(summary.modes, summary.shape, strict=True)
         ]
         return replace(summary, options=options, shape=shape, erased_labels=summary.erased_labels | erased)
+
+    def _unknown_without(self, unknown: Unknown) -> Unknown:
+        """Without the rows that name such a label. If none is left, it is as after `strip`."""
+        if unknown.packed is None:
+            return unknown
+        rows, names_one = unknown.rows(), np.zeros(unknown.count, np.bool_)
+        for name, labels, codes in zip(rows.columns, rows.labels, rows.codes, strict=True):
+            names_one |= np.isin(codes, np.flatnonzero(self._are_listed(name, text_array(labels))))
+        if not names_one.any():
+            return unknown
+        if names_one.all():
+            return replace(unknown, packed=None)
+        return Unknown.of(rows.chosen(np.flatnonzero(~names_one)), is_inherited=unknown.is_inherited)
 
     def _copy(self, original: Path, copy: Path) -> None:
         copy.parent.mkdir(parents=True, exist_ok=True)
