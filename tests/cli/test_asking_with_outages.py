@@ -38,3 +38,23 @@ def test_a_declared_outage_does_not_count_against_fixed_patterns(cluster, weeks)
     np.testing.assert_allclose(held.matrix("station"), result.matrix("station"), atol=1e-5)
     np.testing.assert_allclose(held.weights, result.weights, rtol=0.02)
     assert held.converged and elastic_cp.verify(held, seen).agrees
+
+
+def test_a_mode_of_dates_has_no_row_for_a_dark_one_so_that_does_not_count(cluster, weeks):
+    whole, _ = weeks
+    seen, modes = whole[whole.tapped_at.dt.day != 14], ["station", "tapped_at:date"]
+    result = elastic_cp.fit(seen, 1, modes=modes, unknown=OUTAGES[1:], cluster=cluster)
+    friday = elastic_cp.expected(result, ["weekday"], per_week=True)["expected"][4].as_py()
+    assert friday == pytest.approx((seen.tapped_at.dt.day == 7).sum(), rel=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("by_date", "mondays"), [([], 2), (["tapped_at:weekday=0,1"], 2), (["tapped_at:date!=2025-03-10"], 1)]
+)
+def test_a_date_that_where_has_emptied_counts_as_a_zero(cluster, weeks, by_date, mondays):
+    whole, _ = weeks
+    rows = whole.assign(station=whole.station.mask(is_first := whole.tapped_at.dt.day == 3, "Quiet"))
+    asked = {"where": ["station=Quiet", *by_date], "since": "2025-03-03", "until": "2025-03-16"}
+    result = elastic_cp.fit(rows, 1, modes=TAP_MODES, cluster=cluster, **asked)
+    (found,) = elastic_cp.expected(result, ["station"], per_week=True)["expected"].to_pylist()
+    assert found == pytest.approx(is_first.sum() / mondays, rel=1e-4)

@@ -18,6 +18,7 @@ from tests.client.handmade import dense_model, random_matrices, write_result
 
 LABELS = {"card": list(range(200)), "station": ["=1+1", "Bank", "Zoo"], "hour-of-week": list(range(168))}
 WEIGHTS = [900.0, 300.0]
+FILTERED = {"where": [{"name": "fare", "keeps": True, "listed": None}]}
 MEANS = {
     "poisson": lambda m: m,
     "negative-binomial:3": lambda m: 3 * m,
@@ -112,6 +113,8 @@ def test_a_label_is_no_formula_and_only_an_earlier_table_is_replaced(tmp_path):
         ({}, {"by": ["station", "Station"]}, "different modes"),
         ({}, {"out": "e.xlsx"}, "ends in .csv or .parquet"),
         ({}, {"per_week": True}, "how many whole days"),
+        ({"options": FILTERED, "weekday_counts": [2] * 7}, {"per_week": True}, "use the whole result"),
+        ({"options": FILTERED | {"until": "2025-03-30"}, "days": 14}, {"per_week": True}, "--where emptied"),
         ({}, {"since": "2025-03-03"}, "--beside"),
         ({"omitted_components": [2]}, {}, "strip left out"),
         ({"omitted_modes": ["station"]}, {}, "without the mode 'station'"),

@@ -14,6 +14,7 @@ from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.margins import later_reading, margin_of
 from elastic_cp.client.options import Location, several
+from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days, time_of
@@ -117,12 +118,12 @@ def _axes(result: ResultFolder, names: list[str]) -> list[_Axis]:
 def _for_one_week(result: ResultFolder) -> tuple[float, Scales]:
     """What the whole model is multiplied by, and what each label of its days is."""
     summary = result.summary
-    counts, days = np.array(summary.weekdays), mode_of_days(result)
-    if not counts.any() or summary.may_be_cut:
+    if not any(summary.weekdays) or summary.may_be_cut:
         raise InputError(
             f"{result.location} does not tell how many whole days it has, which --per-week needs; "
             "fit a mode of time, and name the period with --since and --until"
         )
+    counts, days = counted_weekdays(result), mode_of_days(result)
     if len(distinct := np.unique(counts[counts > 0])) == 1:
         return 1 / float(distinct[0]), {}
     time = time_of(result, days) if days and has_the_dates(result, days) else None
