@@ -1,6 +1,8 @@
 """`predict` takes the very table that was fitted."""
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.dataset
 import pytest
 
 import elastic_cp
@@ -55,6 +57,12 @@ def test_a_column_with_the_modes_name_must_agree_with_the_times(fitted):
         result.predict(frame.assign(weekday=days + 1))
     with pytest.raises(InputError, match="no column 'weekday', nor 'tapped_at'"):
         result.predict(frame.drop(columns="tapped_at"))
+
+
+def test_an_arrow_dataset_is_taken_as_fit_takes_it(fitted):
+    frame, result = fitted
+    rows = pyarrow.dataset.dataset(pa.table(frame))
+    np.testing.assert_array_equal(result.predict(rows), result.predict(frame))
 
 
 def test_a_large_factor_is_not_read_whole(fitted, monkeypatch):

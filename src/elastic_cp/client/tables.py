@@ -126,16 +126,22 @@ def _lazy_parts(data: Any) -> Iterator[pa.Table] | None:
     """None for data that is in memory already."""
     if is_a(data, "polars", "LazyFrame") and hasattr(data, "collect_batches"):
         return map(as_table, data.collect_batches(chunk_size=_ROWS_A_GROUP))
-    if is_a(data, "pyarrow.dataset", "Dataset") or is_a(data, "pyarrow.dataset", "Scanner"):
+    if _is_a_scan(data):
         return map(as_table, data.to_batches())
     if isinstance(data, pa.RecordBatchReader) or is_a(data, "duckdb", "DuckDBPyRelation"):
         return map(as_table, pa.RecordBatchReader.from_stream(data))
     return None
 
 
+def _is_a_scan(data: Any) -> bool:
+    return is_a(data, "pyarrow.dataset", "Dataset") or is_a(data, "pyarrow.dataset", "Scanner")
+
+
 def as_table(data: Any) -> pa.Table:
     if is_a(data, "polars", "LazyFrame"):
         data = data.collect()
+    elif _is_a_scan(data):
+        data = data.to_table()
     elif isinstance(data, np.ndarray):
         data = _from_numpy(data)
     elif is_a(data, "scipy.sparse", "sparray") or is_a(data, "scipy.sparse", "spmatrix"):
