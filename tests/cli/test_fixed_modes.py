@@ -97,3 +97,19 @@ def test_scores_tell_a_like_week_from_an_unlike_one(cluster, week, tmp_path):
     unlike = elastic_cp.score(week, rows.set_column(1, "station", stations), cluster=cluster)
     assert unlike.converged and unlike.fit < 0 and unlike.new_labels == {"station": 1}
     assert len(cluster.jobs()) == jobs
+
+
+def test_a_result_without_its_riders_is_scored_where_they_are_not_the_longest_mode(cluster):
+    tensor = counts(0)
+    result = elastic_cp.fit(tensor, 2, cluster=cluster, omit=["mode2"])
+    found = elastic_cp.score(result, tensor, mode="mode2", cluster=cluster)
+    assert found.fit == pytest.approx(result.fit, abs=1e-3)
+
+
+def test_the_same_taps_in_later_weeks_score_the_same(cluster):
+    random, day = np.random.default_rng(0), np.timedelta64(1, "D")
+    cards, days = random.integers(60, size=3000), np.datetime64("2024-01-01") + random.integers(9, size=3000)
+    rows = {"card": cards, "station": cards % 2 * 2 + random.integers(3, size=3000)}
+    result = elastic_cp.fit(rows | {"day": days}, 2, cluster=cluster, modes=["card", "station", "day:week"])
+    found = elastic_cp.score(result, rows | {"day": days + 28 * day}, cluster=cluster)
+    assert found.fit == pytest.approx(result.fit, abs=1e-3)

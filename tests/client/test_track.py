@@ -14,7 +14,7 @@ STILL = [0.0, 0.0, 0.5, 0.5]
 
 
 def week(folder, number, columns, is_warm=False, mode="station", **changes):
-    labels = {"card": [f"card-{number}-{card}" for card in range(30)], mode: STATIONS}
+    labels = {"card": [f"card-{number + card}" for card in range(30)], mode: STATIONS}
     matrices = [np.full((30, len(columns)), 1 / 30), np.transpose(columns)]
     origin = Origin("", f"job-{number - 1}", 2, []) if is_warm else None
     weights = [100.0 * (number + 1)] + [100.0] * (len(columns) - 1)
@@ -41,6 +41,20 @@ def test_small_steps_add_up_to_a_drift(tmp_path):
 def test_the_page_shows_no_private_label(tmp_path):
     track(moving(tmp_path, mode="home"), out=tmp_path / "t.html")
     assert "1 of 2 drifted" in (page := (tmp_path / "t.html").read_text()) and "Harbour" not in page
+
+
+def test_riders_do_not_count_where_another_mode_is_the_long_one(tmp_path):
+    table = track([week(tmp_path, number, [STILL], slice_mode=1) for number in range(2)])
+    assert table["similarity"].to_pylist() == [1, 1] and "similarity_card" not in table.column_names
+
+
+def test_a_mode_whose_labels_are_all_new_does_not_count(tmp_path):
+    def numbered(first_day):
+        labels = {"card": list(range(30)), "station": STATIONS, "day": [first_day, first_day + 1]}
+        matrices = [np.full((30, 1), 1 / 30), np.transpose([STILL]), np.full((2, 1), 0.5)]
+        return write_result(tmp_path / str(first_day), labels, matrices, [100.0])
+
+    assert track([numbered(0), numbered(2)])["similarity"].to_pylist() == [1, 1]
 
 
 def test_a_cold_fit_is_matched_and_a_warm_one_keeps_its_numbers(tmp_path):

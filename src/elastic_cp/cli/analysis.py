@@ -124,5 +124,7 @@ def track(
             for number, row in enumerate(rows)
         ),
     )
+    compared = (name.removeprefix("similarity_") for name in rows[0] if name.startswith("similarity_"))
+    say(f"the similarity is of {', '.join(compared)}")
     if not out:
         say("--out track.html draws this as a page")

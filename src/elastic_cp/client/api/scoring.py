@@ -60,7 +60,7 @@ def score(
     with objects.patience(stall_timeout):
         result = result if isinstance(result, Result) else Result(result)
         free = (result.summary.names.called(mode) or mode) if mode else mode_to_assign(result)
-        fixed = [each for number, each in enumerate(result.modes) if number != result.mode_index(free)]
+        fixed = _modes_to_hold(result, free)
         options = Options(ridge=result.summary.options.get("ridge", 0.0), fix=fixed) | options
         with passing.deleted_if_failed(cluster, on_status) as watch:
             fitted = fit(
@@ -91,3 +91,9 @@ def score(
         new_labels={each: int(is_new.sum()) for each, is_new in new.items() if is_new.any()},
         converged=summary.converged,
     )
+
+
+def _modes_to_hold(result: Result, free: str) -> list[str]:
+    """A new date takes after its weekday. Nothing speaks for a new week or month, so those are fitted too."""
+    others = [mode for number, mode in enumerate(result.modes) if number != result.mode_index(free)]
+    return [mode for mode in others if result.summary.made_from(mode)[1] not in ("week", "month")] or others

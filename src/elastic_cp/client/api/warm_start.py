@@ -102,6 +102,8 @@ def rows_of(
     refitted = is_long or long_mode not in earlier.exported_modes
     if assigned:
         long_mode, refitted = assigned, True
+    elif long_mode in (settings.fix or ()) and earlier.summary.omitted_modes:
+        long_mode, refitted = earlier.summary.omitted_modes[0], True  # Another mode takes its place.
     rows = {}
     for mode in earlier.modes:
         if not (mode == long_mode and refitted) or mode in (settings.fix or ()):

@@ -32,6 +32,12 @@ def maybe_people(result: ResultFolder) -> list[str]:
     return sorted(filter(may_be, result.modes), key=lambda mode: (not is_among(mode, _RIDERS), -sizes[mode]))
 
 
+def riders_of(result: ResultFolder) -> list[str]:
+    """Of those, the long mode and any that is called a card or a rider. The others are as likely places."""
+    long_mode = result.modes[result.summary.slice_mode]
+    return [mode for mode in maybe_people(result) if mode == long_mode or is_among(mode, _RIDERS)]
+
+
 def mode_to_assign(result: ResultFolder) -> str:
     """People, or else the longest mode that is not a time: a week has more hours than a town has stops."""
     sizes = dict(zip(result.modes, result.shape, strict=True))

@@ -2,7 +2,7 @@
 
 Rules:
 - Patterns are compared by the mean of their modes' cosines. The riders and dates, which are new in every
-  period, do not count.
+  period, do not count. Nor does a mode in which a result has none of the first's labels, as numbered days.
 - A result that was warm-started from one in the series keeps that one's numbers, however far a component has
   moved. Any other is matched with the first, one to one, the most alike pair first.
 """
@@ -16,7 +16,7 @@ from elastic_cp.client.results.first_selves import of_length_one
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import is_of_dates
-from elastic_cp.client.results.people import maybe_people
+from elastic_cp.client.results.people import riders_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.search.stability import paired
@@ -73,13 +73,19 @@ def _compared_modes(results: Sequence[ResultFolder]) -> list[str]:
                 f"{result.location} has the {result.summary.loss_name} loss, "
                 f"but {first.location} has {first.summary.loss_name}"
             )
-    riders = {first.modes[first.summary.slice_mode]}.intersection(maybe_people(first))
+    riders = riders_of(first)
     held = [mode for mode in first.modes if all(mode in result.exported_modes for result in results)]
-    if not (modes := [mode for mode in held if mode not in riders and not is_of_dates(first, mode)]):
+    lasting = [mode for mode in held if mode not in riders and not is_of_dates(first, mode)]
+    if not (modes := [mode for mode in lasting if _keeps_a_label(results, mode)]):
         raise InputError(
-            "the results share no mode but riders and dates, so their patterns cannot be compared"
+            "the results share no labels but riders and dates, so their patterns cannot be compared"
         )
     return modes
+
+
+def _keeps_a_label(results: Sequence[ResultFolder], mode: str) -> bool:
+    first = results[0].labels(mode)
+    return all((rows_among(later.labels(mode), first) != ABSENT).any() for later in results[1:])
 
 
 def _kept_numbers(result: ResultFolder, earlier: Sequence[Stage]) -> Array | None:
