@@ -100,7 +100,10 @@ def spelled(cells: pa.Array) -> pa.Array:
         with suppress(pa.ArrowInvalid):
             return pc.unique(cells.cast(pa.float64()).cast(pa.int64()))
     if is_text(cells.type) or pa.types.is_decimal(cells.type):
-        return as_read(pc.unique(cells).cast(pa.string()))
+        try:
+            return as_read(pc.unique(cells).cast(pa.string()))
+        except pa.ArrowInvalid:  # One is not UTF-8, and the reader will name its row.
+            return cells[:0]
     return cells
 
 
