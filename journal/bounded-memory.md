@@ -56,6 +56,10 @@ The old rule of one bundle for each 2 GB of a host would have let two of eight c
 |---|---|---|
 | Ample | 66.0, 67.8, 51.5 | 21.0, 21.6, 21.6 |
 | 4 GB, without trimming | 94.1, 74.9, 70.4 | 4.12, 3.98, 3.91 |
+| Ample, on a second machine | 52.8, 49.5, 57.2 | 21.6, 21.6, 21.8 |
+| 4 GB there, trimming above 0.6 of a node's memory | 85.3, 83.9, 89.5 | 2.77, 2.89, 2.76 |
+
+So the first kept to the time and once exceeded the memory, and the second kept to the memory in 1.6 times the time. No share between them has been measured at this size.
 
 On a quarter of that input, two nodes and 1,112 MB, trimming and one copy less of the labels took the peak from 1,019 to 791 MB, and the time from 73 to 77 s, in one run each.
 
