@@ -5,6 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.core.dataset_states import Pending
 from elastic_cp.protocol.core.placement import copysets
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.jobs.drains import Drains
@@ -13,7 +15,8 @@ from elastic_cp.protocol.nodes.membership import LEFT_FOR_GOOD_S, Membership
 from tests.simulation import inputs, users
 from tests.simulation.checkers import rest
 from tests.simulation.checkers.records import kept_files
-from tests.simulation.scenarios import finished, followers, play, request, scenario, training
+from tests.simulation.scenarios import finished, followers, holders, play, request, scenario, training
+from tests.simulation.stored_datasets import add, erase, held_by, names_of, on_disks, state_of
 from tests.simulation.world import World
 
 
@@ -123,3 +126,53 @@ def test_a_machine_that_has_left_is_forgotten_unless_it_may_have_input():
         assert with_input in machines and plain not in machines
 
     play(story, World(0, 5))
+
+
+async def stop_a_holder(world):
+    """Its disk stays as it is."""
+    await add(world)
+    place = next(place for place in followers(world) if held_by(place))
+    assert await users.give_notice(world, place.machine) == []
+    place.kill()
+    return place
+
+
+async def until_forgotten(world, place):
+    await users.until(world, lambda: place.id not in world.roster.members, LEFT_FOR_GOOD_S + 60)
+
+
+@pytest.mark.parametrize(("is_erased_first", "returns"), [(True, True), (False, True), (False, False)])
+def test_an_erasure_is_pending_on_a_machine_that_has_left(is_erased_first, returns):
+    async def story(world):
+        place = await stop_a_holder(world)
+        earlier = names_of(world)
+        for step in [erase(world), until_forgotten(world, place)][:: 1 if is_erased_first else -1]:
+            await step
+        await asyncio.sleep(40)
+        assert held_by(place) & earlier and (await state_of(world)).erasure == Pending((), (place.machine,))
+        if returns:
+            place.start()
+        else:
+            place.platter.become({})
+            await forget(world.control, place.machine)
+        async with asyncio.timeout(60):
+            while (await state_of(world)).erasure:
+                await asyncio.sleep(0.05)
+        assert not on_disks(world) & earlier and not world.roster.unwiped
+
+    play(story, World(0, 5))
+
+
+@scenario(machines=6)
+async def test_the_last_copies_come_back_with_a_machine_that_was_forgotten(world):
+    place = await stop_a_holder(world)
+    name = min(held_by(place) & names_of(world))
+    for other in [each for each in holders(world, name) if each is not place]:
+        other.kill()
+        other.platter.become({})
+        other.start()
+    await until_forgotten(world, place)
+    await asyncio.sleep(10)
+    assert holders(world, name) == [place] and (await state_of(world)).copies.fewest == 0
+    place.start()
+    await users.until(world, lambda: len(holders(world, name)) >= 3, 60)

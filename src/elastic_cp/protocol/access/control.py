@@ -255,7 +255,7 @@ class Control:
         """Moves work and copies off a node or a machine, or lets it have them again."""
 
         def change(roster: Roster) -> Roster:
-            nodes = _named(roster, name)
+            nodes = _named(roster.members, name)
             if not undo:
                 return replace(roster, drained=tuple(dict.fromkeys((*roster.drained, name))))
             undone = replace(
@@ -270,7 +270,8 @@ class Control:
 
     async def forget(self, name: str) -> None:
         """Removes a node or a machine that will not come back, so that nothing waits for it."""
-        gone = _named(await self.registry.roster(), name)
+        listed = await self.registry.roster()
+        gone = _named(listed.unwiped | listed.members, name)
         if any(member.id in gone for member in await self.alive()):
             raise InputError(f"{name} is running; drain it and stop it first")
 
@@ -278,7 +279,8 @@ class Control:
             members = {node: member for node, member in roster.members.items() if node not in gone}
             names = {each for member in members.values() for each in (member.id, member.machine)}
             drained = tuple(other for other in roster.drained if other in names)
-            return replace(roster, members=members, drained=drained)
+            unwiped = {node: member for node, member in roster.unwiped.items() if node not in gone}
+            return replace(roster, members=members, drained=drained, unwiped=unwiped)
 
         await self.registry.update_roster(change)
         await self.ask_leader(Nudge(None))
@@ -331,8 +333,8 @@ def _existing(job: str, record: JobRecord | None) -> JobRecord:
     return record
 
 
-def _named(roster: Roster, name: str) -> set[str]:
-    nodes = {member.id for member in roster.members.values() if name in (member.id, member.machine)}
+def _named(members: Mapping[str, Member], name: str) -> set[str]:
+    nodes = {member.id for member in members.values() if name in (member.id, member.machine)}
     if not nodes:
         raise InputError(f"the cluster has no node or machine named {name}")
     return nodes

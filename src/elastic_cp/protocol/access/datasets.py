@@ -44,6 +44,7 @@ async def keep_files(control: Control, *, undo: bool = False) -> None:
 async def _from_the_ledger(control: Control, records: list[DatasetRecord]) -> list[DatasetState]:
     (jobs, _), nodes = await control.registry.readable_jobs(), await control.nodes()
     known, alive = [node.member for node in nodes], [node.member for node in nodes if node.alive]
+    known += (await control.registry.roster()).unwiped.values()
     return [state_of(each, jobs.values(), known, alive, Copies.recorded(each, alive)) for each in records]
 
 

@@ -553,6 +553,8 @@ class Roster(msgspec.Struct, frozen=True):
     """Incarnations whose machines have been told to stop. They are drained, and their next starts are not."""
     left: tuple[str, ...] = ()
     """Those that have handed everything over. They are forgotten unless they soon start again."""
+    unwiped: dict[str, Member] = {}
+    """One node of each machine that was so forgotten, and whose disk may still have a dataset's rows."""
     slow: dict[str, float] = {}
     """By machine, its share of the usual speed. These get work only where a job cannot do without them."""
 

@@ -67,6 +67,9 @@ class Purging:
         job = self._catalog.records.get(epoch.job)
         return record.claim if job is None or job.ended else record.ended_claims
 
+    def _awaited(self) -> set[str]:
+        return {node.id for node in self._members.with_disks()}
+
     async def _purge(self, name: str) -> float:
         """Returns when to look again without a new occasion."""
         await self._let_go(name)
@@ -92,7 +95,7 @@ class Purging:
             if any(each.since <= oldest for each in new.retired):
                 new = replace(new, retired=tuple(each for each in new.retired if each.since > oldest))
             if new.purged_in < new.to_purge <= oldest:
-                new = replace(new, purged_in=new.to_purge, unpurged=tuple(sorted(self._members.nodes)))
+                new = replace(new, purged_in=new.to_purge, unpurged=tuple(sorted(self._awaited())))
             return new
 
         if change(known := self._catalog.datasets[name]) is not known:
@@ -144,7 +147,7 @@ class Purging:
         listed, littered = {node.id for node in listings}, {node.id for node in litter}
 
         def note_purged(old: DatasetRecord) -> DatasetRecord:
-            left = tuple(sorted(({*old.unpurged} - listed | littered) & members.nodes.keys()))
+            left = tuple(sorted(({*old.unpurged} - listed | littered) & self._awaited()))
             is_news = old.unpurged and old.purged_in == before.purged_in and left != old.unpurged
             return replace(old, unpurged=left) if is_news else old
 

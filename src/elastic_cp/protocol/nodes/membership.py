@@ -149,16 +149,19 @@ class Membership:
             if before.is_drained(presence.member) and not roster.is_drained(presence.member):
                 presence.joined_in = self.generation
 
-    def enrolled(self, alive: Sequence[Member], roster: Roster) -> Roster:
+    def enrolled(self, alive: Sequence[Member], roster: Roster, *, has_datasets: bool = False) -> Roster:
         """With those of these nodes that are still alive. The same object if that is no news."""
         forgotten = self._forgotten_at.keys() | (self.roster.members.keys() - roster.members.keys())
         new = [*filter(self.is_alive, alive), *filter(is_stand_in, self.known())]
         members = roster.members | {member.id: member for member in new if member.id not in forgotten}
         homes = {member.home for member in alive}
+        gone = {node: each for node, each in members.items() if self._has_left(each, roster)}
+        firsts = {each.machine: each for _, each in sorted(gone.items(), reverse=True) if has_datasets}
+        unwiped = roster.unwiped | {each.id: each for each in firsts.values()}
         members = {
             node: each
             for node, each in members.items()
-            if not (is_stand_in(each) and each.home in homes) and not self._has_left(each, roster)
+            if not (is_stand_in(each) and each.home in homes) and node not in gone
         }
         listed = {name for each in members.values() for name in (each.incarnation, each.machine)}
         running = {each.member.incarnation for each in self.nodes.values() if each.alive is not False}
@@ -168,6 +171,7 @@ class Membership:
             absent=self.absent(),
             leaving=tuple(filter(running.__contains__, roster.leaving)),
             left=tuple(filter(listed.__contains__, roster.left)),
+            unwiped={node: each for node, each in unwiped.items() if node not in members},
             slow={machine: share for machine, share in self.slow.items() if machine in listed},
         )
         return roster if enrolled == roster else enrolled
@@ -353,6 +357,10 @@ class Membership:
 
     def known(self) -> list[Member]:
         return [presence.member for presence in self.nodes.values()]
+
+    def with_disks(self) -> list[Member]:
+        """The nodes that an erasure waits for. Only the operator can know that a disk is gone."""
+        return [*self.known(), *self.roster.unwiped.values()]
 
     def absent(self) -> tuple[str, ...]:
         return tuple(node for node in sorted(self.nodes) if self.nodes[node].alive is False)
