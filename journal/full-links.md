@@ -140,6 +140,9 @@ The last keeps `test_budget.py`'s bounds on the queue, which adding it always di
 **The job's ratio** did not move with that rule: 36.7, 32.1 and 30.8 s at 5 ms, 50 ms and 1 s. Its first 4.9 s send nothing. Part of that was pyarrow importing pandas in each of 48 nodes, at 0.26 s each.
 With the import made once, before the nodes are forked, it is 3.5 s, and the job takes 32.9 s at 5 ms and 29.5 s at 50 ms: **1.74 and 1.62 times the link's need, for an aim of 1.3.** The rest is processor time of 48 nodes on four cores, and a search of 9 s.
 
+**The 16 machines again.** Two runs had 3 failed calls for the 436, and each showed as a stall of about a second. The first came 14.7 s into a shuffle, so it was probably a connection that stood still for all of `STARVED_SILENCES`; the logs do not say.
+Waiting for the budget is no standstill, since no bytes are on their way. The call then counted as a cut, and its greeting needed a new connection on a full link. A first attempt that fails on a proven path is now repeated without a report. The 16 machines were not run with that.
+
 ## Limits
 
 - On free links the transport alone is slower than at 6a687fa when processors are the limit. In four alternating runs, calls of 100 bytes took 1.05 to 1.08 s against 0.96 to 1.03.

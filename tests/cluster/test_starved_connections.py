@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from elastic_cp.cluster.network import server, slices, sockets
 from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.cluster.setup import init
 from elastic_cp.protocol.core.budget import Budget
+from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Unreachable
 from elastic_cp.protocol.core.starvation import STARVED_SILENCES
 from tests.cluster.echo import Echo
@@ -170,6 +172,29 @@ def test_a_connection_that_never_moves_again_fails_though_its_path_is_sound(peer
         with pytest.raises(Unreachable, match="unreachable: timed out"):
             await peer.call(Echo(np.arange(10_000)))
         assert (peer.address, "trial") in peer.network._lines
+
+    peer.run(scenario)
+
+
+@pytest.mark.parametrize(("is_cut", "reports"), [(False, [False, False, True]), (True, [False, True])])
+def test_on_a_sound_path_only_a_second_failure_is_reported_as_a_cut(peer, monkeypatch, is_cut, reports):
+    monkeypatch.setattr("elastic_cp.protocol.core.starvation.STARVED_SILENCES", 1.5)
+    monkeypatch.setattr(Peers, "_greet", lambda *_, urgent: asyncio.sleep(60))  # As on a full link.
+    if is_cut:
+        monkeypatch.setattr(TcpNetwork, "_try_path", lambda *_: None)
+
+    async def scenario():
+        async def call_while_starved(_, request):
+            reported.append(peers.unreachable() == (peer.address,))
+            if len(reported) < len(reports):
+                await peer.call(Act(""))
+                lose_large_packets(peer.accepted[-1]._stream.get_extra_info("socket"))
+            return await peer.call(request)
+
+        peer.network.silence_s, network, reported = SILENCE_S, SimpleNamespace(call=call_while_starved), []
+        peers = Peers(SimpleNamespace(me=SimpleNamespace(address="here:0"), network=network), None)
+        await peers.insist(peer.address, Echo(np.arange(10_000)))
+        assert reported == reports
 
     peer.run(scenario)
 

@@ -61,7 +61,9 @@ class TcpNetwork:
             line, reply = await self._attempt(address, lane, request, body)
         if reply is None:
             gone = isinstance(line.failure, ConnectionRefusedError)
-            raise Unreachable(f"{address} is unreachable: {line.failure}", gone=gone)
+            raise Unreachable(
+                f"{address} is unreachable: {line.failure}", gone=gone, was_starved=line.was_starved
+            )
         try:
             if reply.kind is Kind.REFUSAL:
                 raise Refused(*codec.loads(reply.body, tuple[str, str]))
@@ -134,6 +136,7 @@ class TcpNetwork:
             verdict = line.judge(self.silence_s)
             # A new trial is sooner than TCP's next repeat of a lost one.
             if verdict is Verdict.CUT or (lane == "trial" and line.stuck_looks > 1):
+                line.was_starved = line.standstill.is_path_sound(self.silence_s)
                 line.give_up()
             elif verdict is Verdict.DOUBTED and lane == "ordinary":
                 self._try_path(address)
@@ -174,6 +177,7 @@ class _Line(Connection):
         self.is_watched, self.stuck_looks = False, 0
         self.waiting: dict[int, asyncio.Future[Message | None]] = {}
         self.last_used = self._loop.time()
+        self.was_starved = False
         self.failure: BaseException | None = None
         self.connecting = self._loop.create_task(self._connect(host, port))
         self.connecting.add_done_callback(self._close_unused_socket)

@@ -1,6 +1,7 @@
 """Calls to other nodes, and the record of which cannot be reached, which heartbeats report as cuts.
 
 A peer counts as unreachable while a call to it is being repeated and no greeting has got through since.
+A first attempt that was starved on a sound path does not count.
 """
 
 import asyncio
@@ -118,7 +119,8 @@ class Peers:
                         raise
                     if key not in self._failing and address not in self.unreachable():
                         log.info("repeating %s: %s", type(request).__name__, error)
-                    self._failing[key] = address
+                    if greeting is not None or not error.was_starved:
+                        self._failing[key] = address
                     if error.gone and not was_gone:
                         was_gone = True
                         self.on_gone()

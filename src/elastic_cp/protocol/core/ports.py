@@ -48,10 +48,12 @@ class Request(msgspec.Struct, Generic[T], frozen=True, eq=False):
 class Unreachable(ElasticError):
     """No reply came. The request may have been handled, or may be yet."""
 
-    def __init__(self, message: str, *, gone: bool = False) -> None:
+    def __init__(self, message: str, *, gone: bool = False, was_starved: bool = False) -> None:
         super().__init__(message)
         self.gone = gone
         """The machine answered that nothing listens there."""
+        self.was_starved = was_starved
+        """Only the connection failed. Its path was sound."""
 
 
 class Refused(ElasticError):

@@ -30,11 +30,14 @@ class Standstill:
     def prove_path(self) -> None:
         self._unproven_s = 0.0
 
+    def is_path_sound(self, silence_s: float) -> bool:
+        return self._unproven_s < silence_s
+
     def judge(self, now: float, moved_s_ago: float, silence_s: float) -> Verdict:
         """`moved_s_ago` may be infinite if nothing has moved since the last look."""
         passed_s, self._looked_at = min(now - self._looked_at, 2 * LOOK_EVERY_S), now
         self._still_s = min(self._still_s + passed_s, moved_s_ago)
         self._unproven_s = min(self._unproven_s + passed_s, self._still_s)
-        if self._unproven_s >= silence_s or self._still_s >= STARVED_SILENCES * silence_s:
+        if not self.is_path_sound(silence_s) or self._still_s >= STARVED_SILENCES * silence_s:
             return Verdict.CUT
         return Verdict.DOUBTED if self._unproven_s >= DOUBTED_SHARE * silence_s else Verdict.SOUND
