@@ -65,6 +65,8 @@ async def story(world):
         people.append(seeds._operator(world, draw, expendable, stormy_s))
     if world.zones:
         people.append(seeds._zone_outage(world, faults, stormy_s))
+    if world.measures_speeds:
+        people += [seeds._slow_spell(world, stormy_s), seeds._restart_on_notice(world, stormy_s)]
     busy = asyncio.gather(*people)
     await asyncio.sleep(stormy_s * draw.uniform(1.0, 1.5))
     world.note("CALM")
