@@ -57,6 +57,8 @@ The machine's nodes enter their incarnations in the roster as leaving, which is 
 - A load that is under three quarters read leaves it at once, since it might outlast the grace.
 - It leaves the roster after 5 minutes, not at once. Programs that stop a machine and then `forget` it keep working, and a machine that only restarts keeps its place in the triples. It stops counting against the leader's majority at once.
 - A replacement of the same name was refused as a twin while the old machine handed over, and the handing over waited for that verdict. The newcomer now waits.
+- An erasure [still waits](bugs/an-erasure-ended-while-a-stopped-machine-had-the-rows.md) for its disk.
+- It [does not wait](bugs/a-waiting-job-held-up-every-stop.md) for a job that has yet to list its input.
 
 With one machine of eight stopped and replaced every 10 s, the job took 1.63 times as long, with no stall. A quarter of the machines on one notice was run only in the simulator and on loopback, and not timed.
 

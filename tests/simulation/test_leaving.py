@@ -15,7 +15,16 @@ from elastic_cp.protocol.nodes.membership import LEFT_FOR_GOOD_S, Membership
 from tests.simulation import inputs, users
 from tests.simulation.checkers import rest
 from tests.simulation.checkers.records import kept_files
-from tests.simulation.scenarios import finished, followers, holders, play, request, scenario, training
+from tests.simulation.scenarios import (
+    finished,
+    followers,
+    holders,
+    play,
+    request,
+    scenario,
+    stalled,
+    training,
+)
 from tests.simulation.stored_datasets import add, erase, held_by, names_of, on_disks, state_of
 from tests.simulation.world import World
 
@@ -45,6 +54,7 @@ async def test_three_machines_leave_a_training_job_without_a_stall(world):
 async def three_leave_a_result(world):
     job = await users.submit(world, grid=(6, 1, 1))
     await finished(world, job)
+    world.wires.delays.append(lambda flight: flight.kind in ("Copy", "Get") and 1.0)
     await reclaim_a_triple(world)
     await users.export(world, job)
 
@@ -56,9 +66,7 @@ def test_a_result_outlives_all_its_holders():
 def test_leaving_before_the_copies_are_made_is_caught(plant):
     plant(Drains, "_files_on")(lambda *_: None)
     with pytest.raises(AssertionError, match="files lost"):
-        world = World(0, 6)
-        world.wires.delays.append(lambda flight: flight.kind == "Copy" and 1.0)
-        play(three_leave_a_result, world)
+        play(three_leave_a_result, World(0, 6))
 
 
 @scenario(machines=5)
@@ -126,6 +134,19 @@ def test_a_machine_that_has_left_is_forgotten_unless_it_may_have_input():
         assert with_input in machines and plain not in machines
 
     play(story, World(0, 5))
+
+
+@scenario(machines=5)
+async def test_neither_a_waiting_job_nor_the_repairs_turn_holds_up_a_stop(world):
+    with_input, *others = followers(world)
+    world.input_holders = [[with_input.machine]] * inputs.FILE_COUNT
+    with_input.kill()
+    await stalled(world, await users.submit(world), "may hold input")
+    for place in others:
+        assert await users.give_notice(world, place.machine, 1.0) == []
+        place.kill()
+        place.start()
+    with_input.start()
 
 
 async def stop_a_holder(world):

@@ -148,6 +148,8 @@ class Drains:
         if not _may_read_input(record) or node.machine in others:
             return None
         if (places := self._inputs.get((record.id, record.run))) is None:
+            if node.incarnation in self._members.roster.leaving and record.state in ("queued", "stalled"):
+                return None  # The machine stops either way, and a listing waits for it if it may have input.
             return "may have input on it" if record.id in self._earlier else None
         needed = (
             path for machines, path in places.items() if node.machine in machines and not machines & others

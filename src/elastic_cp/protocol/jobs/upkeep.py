@@ -5,6 +5,7 @@ at those for which the answers have changed.
 """
 
 import asyncio
+import contextlib
 import functools
 import math
 from collections import Counter
@@ -83,10 +84,17 @@ class Upkeep:
 
     async def repair(self) -> None:
         """Replaces every job's lost copies, when nodes come or go, when the job ends, and now and then."""
-        members, scope = self._members, Scope()
+        members, scope, leaving = self._members, Scope(), self._members.roster.leaving
+
+        def has_notice() -> bool:
+            return members.roster.leaving != leaving
+
         try:
             while True:
-                await asyncio.sleep(REPAIR_AFTER_S)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(REPAIR_AFTER_S):
+                        await members.changed.until(has_notice)
+                leaving = members.roster.leaving
                 await self._duties.turn("looking at the drains", self._drains.look())
                 if (audit := int(members.clock / AUDIT_EVERY_S)) != self._audit:
                     await self._duties.turn("the audit", self._take_stock(audit))
