@@ -20,6 +20,8 @@ A doubted machine and three others then keep a thread busy for 0.25 s. Under 40%
 
 - At a twentieth, a node did not even answer in time, so it had no figure. A lone late machine is now tried too. That did not help in a node's first job, where it was named after 4.4 s either way.
   Probably it was importing pandas, as [on full links](full-links.md#a-second-look). This was not run again after that was mended.
+- One trial was too few. With five machines beside other programs on four cores, 2 of 38 named a sound one, for 10 and 20 s. Four bare processes there failed 3 trials of 640, and never two in a row.
+  So a machine must now fail two, which names a slow one about 0.25 s later. The times below are from before that.
 - A core that is slow by itself, and time stolen by a hypervisor, should show too. Only quotas were tried.
 
 ## What a job does about it
@@ -28,7 +30,7 @@ It treats the machine as lost, except that its input and copies can still be rea
 
 - **When.** Once staying has cost a quarter of what a move does. The cost is taken from the job's own load: the share that was read, or a quarter if the blocks are stored. Those two quarters were not tuned.
 - **A load is cut anew.** The left block must be read again anyway, and eight blocks on seven nodes would take twice as long as seven.
-- **A slow leader** stops leading, and a successor takes over at its first refused heartbeat: 0.12 s in the one run that was traced.
+- **A slow leader** stops leading, and a successor takes over at its first refused heartbeat: 0.12 s in the one run that was traced. Its jobs move at once, so that their logs say why.
 
 | One machine of eight, as a multiple of the clean 16 s | Without measuring | Now | The aim |
 |---|---|---|---|
@@ -85,6 +87,17 @@ Sites must be declared with `--zone`. The search's samples are now the larger pa
 
 With and without measuring in turn, three jobs on each of four clusters, at 38 million nonzeros: 7.0 to 8.6 s with it, and 7.4 to 8.5 s without. The exchanges explain the spread. The one cluster whose logs were kept had no trial.
 Nodes on one computer are never measured.
+
+## A second look
+
+By a model that did not write the change. On eight machines over loopback, two got SIGTERM together during an add and two during a fit of the dataset, and were then wiped. Rows and nonzeros matched DuckDB's, and the result verified, also after restarts in turn and three stops of all.
+
+| Test or script | Verdict |
+|---|---|
+| `tests/cluster/machines.py` starts machines with no grace | It keeps the older tests' abrupt stops, so none is weaker. Few tests on real machines then hand over. |
+| `test_lost_replies.py` expects no kernel timeout | That timeout was the bug. The kernel's limit is still required where the caller cannot judge. |
+| The simulator measures no speeds by default | Older stories keep their stragglers. But measuring and notices never met a dataset, so its seeds now have them. |
+| The uneven script with `--zone` | Only that option is added. Its figures hold only where sites are declared. |
 
 ## What is left, and a design for it
 

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from elastic_cp.protocol.epochs.stragglers import TRIAL_S
 from elastic_cp.protocol.jobs.messages import GetOverview
 from elastic_cp.protocol.load import shuffler
 from elastic_cp.tensor.scatter.placed import Placed
@@ -67,6 +68,22 @@ def test_a_machine_at_half_the_speed_keeps_its_work():
     async def story(world):
         slow_down(world, followers(world)[0].machine, 2)
         assert (await finished(world, await users.submit(world))).epoch == 1
+
+    play_measured(story)
+
+
+def test_a_machine_that_is_held_up_in_one_trial_keeps_its_work():
+    async def story(world):
+        job, place = await training(world, exchanges=40), followers(world)[0]
+        spend, place.mount_slowness = place.threads.spend, 5
+
+        def spend_and_recover(seconds):
+            if seconds == TRIAL_S / place.slowness:
+                place.slowness = slownesses.pop() if slownesses else 1
+            spend(seconds)
+
+        place.threads.spend, slownesses = spend_and_recover, [5]
+        assert (await finished(world, job)).epoch == 1 and not slownesses
 
     play_measured(story)
 

@@ -43,14 +43,22 @@ async def keep_measuring(view: View) -> None:
         due = [machine for machine in sorted(doubted) if members.speeds.begin_trial(machine, members.clock)]
         try:
             if due:
-                await _try(view, due)
+                await _judge(view, due)
         except asyncio.CancelledError:
             for machine in due:
                 members.speeds.cancel_trial(machine)
             raise
 
 
-async def _try(view: View, machines: list[str]) -> None:
+async def _judge(view: View, machines: list[str]) -> None:
+    """A machine must fail two trials, since another program may have had its cores during one."""
+    members, shares = view.cluster.members, await _try(view, machines)
+    if failed := sorted(speeds.judged(members.slow, shares).keys() - members.slow.keys()):
+        shares = {name: shares[name] for name in shares if name not in failed} | await _try(view, failed)
+    members.set_slow(speeds.judged(members.slow, shares))
+
+
+async def _try(view: View, machines: list[str]) -> dict[str, float]:
     """All of a machine's nodes at once, as in a job, beside those of a few others."""
     members = view.cluster.members
     groups = placement.by_machine([node for node in members.usable() if node.works])
@@ -60,8 +68,8 @@ async def _try(view: View, machines: list[str]) -> None:
     log.info("trying the speed of %s", some(machines))
     found, _ = await _speeds(view.cluster.peers, nodes, TRIAL_S, members.patience_s)
     usual = {node: found.pop(node) for node in list(found) if node.machine not in machines}
-    if len({node.machine for node in usual}) >= speeds.LEAST_MACHINES - 1:
-        members.set_slow(speeds.judged(members.slow, speeds.shares(found, usual)))
+    has_enough = len({node.machine for node in usual}) >= speeds.LEAST_MACHINES - 1
+    return speeds.shares(found, usual) if has_enough else {}
 
 
 async def _speeds(

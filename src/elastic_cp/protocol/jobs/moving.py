@@ -34,6 +34,8 @@ def why_move(view: View, slow_for_s: float) -> str | None:
     machine = min(sorted({node.machine for node in slow}), key=members.slow.__getitem__)
     lost_s = slow_for_s * (1 - members.slow[machine] * _burden(view, slow))
     cost_s = _reading_s(view) * (FETCHING_SHARE if is_stored else read)
+    if machine == view.cluster.host.me.machine:
+        cost_s = 0.0  # It gives up the lead, which ends the epoch anyway.
     return described(machine, members.slow[machine]) if lost_s >= WAITED_SHARE * cost_s else None
 
 
