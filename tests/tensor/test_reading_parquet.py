@@ -66,6 +66,15 @@ def test_bad_columns_name_the_place_and_cause(tmp_path, columns, message):
         read(write(tmp_path / "a.parquet", {"a": [1, 2], "b": [1, 2], **columns}))
 
 
+@pytest.mark.parametrize("before", [1, 70_000])
+@pytest.mark.parametrize("is_coded", [False, True])
+def test_a_string_that_is_not_utf8_is_named(tmp_path, before, is_coded):
+    stops = pa.array([b"Bonn"] * before + [b"K\xf6ln"]).view(pa.string())
+    path = write(tmp_path / "a.parquet", {"a": stops, "b": range(before + 1)}, use_dictionary=is_coded)
+    with pytest.raises(InputError, match=f"row {before + 1:,}, column 'a': the label is not UTF-8"):
+        read(path, modes=["a", "b"])
+
+
 @pytest.mark.parametrize("values", [[True, False], [Decimal("1.0"), Decimal("0.0")], ["true", "FALSE"]])
 def test_other_types_of_value(tmp_path, values):
     path = write(tmp_path / "a.parquet", {"a": [1, 2], "b": [1, 2], "seen": values})

@@ -152,7 +152,8 @@ class _Rows:
                 continue
             if len(column) > TRIAL_LABELS and is_text(column.type) and not column.null_count:
                 column = coded_if_repeated(column)  # So each check looks at a station once.
-            self._columns[name] = tidied(column, padded=name not in self._table.stored.untyped)
+            with self._column(name):
+                self._columns[name] = cells.tidy_labels(column, padded=name not in self._table.stored.untyped)
 
     def _filter(self, schema: Schema) -> Seen:
         """Every `--where` sees the same rows, so that one cannot hide another's labels."""
