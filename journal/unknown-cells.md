@@ -58,7 +58,13 @@ One process, two searchers, two masks. Without a mask the search takes 15 s.
 | Annealing divides by the exposure | 4.4 to 6.1 | 0.923, 0.922 | 0.191, 0.192 |
 
 Filling is left for the trials by least squares. With stations as slices, the days' exposure needs the slices' rows: with their lengths in their place, four masks gave 0.903 to 0.910 and errors of 0.26 to 0.38, and with the rows 0.916 to 0.921 and 0.20 to 0.22, in 18 s.
-There no search at all does as well, which I have not followed up. A sparse tensor that has lost under 5% is searched without the mask, and each row is then raised by the null model's ratio.
+A sparse tensor that has lost under 5% is searched without the mask, and each row is then raised by the null model's ratio.
+
+Hangzhou's whole file got the stations as slices, because the survey takes rows that were left out for rows that it has not seen, and so overstates a sorted mode. Its errors were 0.199 and 0.313, in 10 s.
+A better estimate would not help a city with more stations than slots. So a small table is now sliced along a mode that the mask leaves whole, even one a quarter as long. Nine masks then gave 0.184 to 0.195, in 5.3 to 7.8 s on 3 busy cores.
+
+Where there is no such mode, or the list names a dataset's long column, the slices are still masked. There a filled sample gave 0.203 to 0.210, and no search 0.183 to 0.201 in 2.5 s.
+But on twelve further tables at rank 12, no search was better by up to 0.010 of fit and once worse by 0.017, on sharp planted patterns. So the search stays.
 
 ## Only the given cells
 
@@ -72,7 +78,18 @@ No sum has a closed form, so Poisson takes the multiplicative steps, and reached
 | `gaussian`, 10,000 × 1,000 × 12 with a mean of zero, 23 cells a slice | Fit 0.56; held-out error 8.1, where the values' spread is 2 | A ridge of 0.02, 0.1 or 0.5 of the given share | Fit 0.82, 0.97, 0.88; error 1.6, 0.51, 0.96 |
 
 So the trials now take a ridge of 0.1. Training has only the user's. On ratings with a mean of 3.5 and a noise of 0.3, that took the held-out error from 0.70 to 0.43.
-It does not cure the tensor with a mean of zero, which ends at 0.73 without a ridge and at 0.81 with 0.05. So the 0.97 was partly luck, and that search is still too weak.
+That did not cure the tensor with a mean of zero, whose trials were too short and saw a third of the cells. Held-out errors on three such tensors, where 0.36 is the best that was seen:
+
+| Trials | Ridge | Error |
+|---|---|---|
+| 8 passes over 76,000 cells | 0.1 | 7.5, 5.8, 3.4 |
+| 33 passes | 0.1 | 7.0, 4.2, 3.4 |
+| 8 passes over all 224,000 | 0.1 | 1.7, 0.36, 2.1 |
+| 28 passes over all | 0.01 | 2.1, 2.2, 1.9 |
+| | 0.03 | 0.36, 0.36, 1.7 |
+| | 0.1 | 0.36, 0.36, 0.36 |
+
+The last is used. On six tensors that it was not tuned on, errors of 1.5 to 6.5 became 0.35 to 0.37. In one process the fit takes 15 to 17 s, and took 4 to 13.
 
 ## The targets
 
@@ -83,6 +100,11 @@ It does not cure the tensor with a mean of zero, which ends at 0.73 without a ri
 
 On a mask that nothing was tuned on, Hangzhou's errors were 0.184, 0.187 and 0.191 in 4.7 to 4.9 s. pyttb's were 0.185 to 0.187 in 32 to 35 s, at a slightly lower loss. Its runs came after ours, and not in turn.
 Nothing was run at full size or on separate machines.
+
+## A second reading of changed tests
+
+By a model that did not write them. `test_buckets.py` now also requires the cells that sum to 0, and is stricter. In `tests/cli/test_unknown.py`, three standard errors suit a station's total better than a flat 4%,
+and the control of "an outage is no change" at 0.96 still lies below the 0.97 that the declared fit must pass. None was weakened without need.
 
 ## Left
 

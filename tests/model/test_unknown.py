@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.model import mask as masks
 from elastic_cp.model.exchange import Verdict
@@ -13,7 +14,7 @@ from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.solvers.exposure import lost_mass, observed_shares
 from elastic_cp.model.training.replica import make_replica
 from tests.model import masked
-from tests.model.inprocess import Job
+from tests.model.inprocess import Job, Partitioned
 
 WAYS = [((1, 2), (2, 1, 1)), ((0, 1), (2, 1, 1)), ((0, 1, 2), (1, 2, 1))]
 """Masked modes and a grid: shared modes alone, private slices, and slices that blocks share."""
@@ -59,6 +60,23 @@ def test_every_loss_comes_to_the_optimum_on_the_given_cells(seed, loss):
     _, w, x = drawn(seed, loss, DENSE, ())
     job = fitted(masked.only_given(x, w, WAYS[seed % 3][1]), loss, absent="unknown")
     check(job, x, w, np.full(DENSE, x.sum() / w.sum()))
+
+
+def test_signed_patterns_with_a_mean_of_zero_are_found_in_few_cells():
+    random, shape, count = np.random.default_rng(0), (10_000, 1000, 12), 230_000
+    planted = [random.normal(size=(size, 5)) for size in shape]
+    cells = random.permutation(
+        np.unique((random.random((count, 3)) ** [1, 2, 1] * shape).astype(int), axis=0)
+    )
+
+    def model(factors):
+        return math.prod(rows[at] for rows, at in zip(factors, cells.T, strict=True)).sum(axis=1)
+
+    x = model(planted) + 0.3 * random.normal(size=len(cells))
+    tensor = Partitioned(cells[5000:], x[5000:], shape, (2, 1, 1))
+    tensor.blocks = [replace(block, only_given=True) for block in tensor.blocks]
+    job = Job(tensor, Settings(rank=5, loss="gaussian", absent="unknown"), searchers=2, entry_s=1e-8).run(200)
+    assert (model(job.factors()) - x)[:5000].std() < 0.45
 
 
 @pytest.mark.parametrize(

@@ -44,6 +44,8 @@ FLOOR = 0.05
 """Of a Poisson pattern's mean entry. Its logarithm is taken to level off below that."""
 GIVEN_RIDGE = 0.1
 """Times the share of the cells that are given. Without it a trial learns them by heart, and no pattern."""
+GIVEN_ENTRIES, GIVEN_STEPS = (100, 250_000, 1_000_000), (1,) * 20 + STEPS
+"""Signed patterns in few cells emerge late, and only in a large sample."""
 UNGAUGED = -1e200
 """Over its whole passes, the score of a stopped trial: below any gain, and the higher the further it came."""
 
@@ -59,12 +61,15 @@ class RestartingSearcher:
         is_sparse = not (problem.settings.only_given or are_listed(problem.shape, problem.totals.nnz))
         self._follows_poisson = is_sparse and problem.settings.rank > len(problem.shape)
         validation = common.block
-        entries = wanted_entries(sum(other_sizes(validation)), problem.settings.rank, *ENTRIES)
+        is_completion = problem.settings.only_given and loss_named(problem.settings.loss).signed
+        self._steps: tuple[float, ...] = GIVEN_STEPS if is_completion else STEPS
+        sizes = GIVEN_ENTRIES if is_completion else ENTRIES
+        entries = wanted_entries(sum(other_sizes(validation)), problem.settings.rank, *sizes)
         count = max(slices_holding(validation, 0, entries), SLICES_PER_COMPONENT * problem.settings.rank)
         self._block = block = run_of_slices(validation, 0, min(count, len(validation.starts) - 1))
         values, lengths = np.abs(block.values, dtype=np.float64), np.diff(block.starts)
         total = float(values.sum())
-        if problem.settings.only_given and loss_named(problem.settings.loss).signed:
+        if is_completion:
             ridge = problem.settings.ridge or GIVEN_RIDGE * problem.totals.nnz / math.prod(problem.shape)
             problem = replace(problem, settings=replace(problem.settings, ridge=ridge))
         self._problem = replace(
@@ -93,7 +98,7 @@ class RestartingSearcher:
         else:
             factors = self._first_rows(self._problem, None if trial.heat else parent, random)
         gain, factors = self._fitted(self._problem, factors, stopped, head_start)
-        if not trial.heat and -math.inf < gain <= UNGAUGED / len(STEPS):
+        if not trial.heat and -math.inf < gain <= UNGAUGED / len(self._steps):
             gain = DECLINED  # Nothing has then been shown to beat the earlier result.
         del factors[self._block.slice_mode]
         return gain, [rows / (np.linalg.norm(rows, axis=0) + np.float32(1e-30)) for rows in factors]
@@ -137,8 +142,8 @@ class RestartingSearcher:
                 raise _Stopped
 
         replica = GeneralReplica(problem, 0, self._block, self._margins, check)
-        for passes, step in enumerate(STEPS):
-            plan = Plan(step=step, momentum=MOMENTUM * (passes > 1), gauge=passes + 1 == len(STEPS))
+        for passes, step in enumerate(self._steps):
+            plan = Plan(step=step, momentum=MOMENTUM * (passes > 1), gauge=passes + 1 == len(self._steps))
             try:
                 check()
                 proposals, report = replica.train(plan, factors, bool)
