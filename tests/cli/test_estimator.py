@@ -1,4 +1,4 @@
-"""The scikit-learn estimator. ELASTIC_CP_ALL_CHECKS=1 adds the checks that take three minutes."""
+"""The scikit-learn estimator. ELASTIC_CP_ALL_CHECKS=1 runs all its checks, at rank 2, in three minutes."""
 
 import os
 
@@ -9,6 +9,7 @@ from sklearn.utils.estimator_checks import estimator_checks_generator
 
 from elastic_cp.client.api.estimator import ElasticCP
 
+ALL = os.environ.get("ELASTIC_CP_ALL_CHECKS")
 SLOW = (
     "dtype",
     "sparse_array",
@@ -23,14 +24,13 @@ SLOW = (
 CHECKS = [
     pytest.param(check, id=check.func.__name__)
     for _, check in estimator_checks_generator(ElasticCP())
-    if os.environ.get("ELASTIC_CP_ALL_CHECKS")
-    or not (check.keywords or any(word in check.func.__name__ for word in SLOW))
+    if ALL or not (check.keywords or any(word in check.func.__name__ for word in SLOW))
 ]
 
 
 @pytest.mark.parametrize("check", CHECKS)
 def test_scikit_learns_own_check(cluster, check):
-    check(ElasticCP(cluster=str(cluster.config.path)))
+    check(ElasticCP(2 if ALL else 1, cluster=str(cluster.config.path)))
 
 
 @pytest.mark.parametrize("loss", ["poisson", "gaussian"])
