@@ -21,6 +21,7 @@ DuckDB applied the confirmed changes to the files, and gave each version's rows.
 | Run | Outcome |
 |---|---|
 | 6 machines, growing to 8, for 4 minutes. Machines were killed singly, by zone and all at once, and were paused, emptied, put back with an old disk and drained. | All 54 changes and 45 fits agreed. After each change, every file was in two zones. None of 36 erased ids was in any file of the dataset, unpacked; three other ids were found in 30. |
+| The same after the fixes, with another seed, and up to 7 machines | All 58 changes and 48 fits agreed, with the same findings on zones and erased ids. No unnamed file was left. |
 | All copies but one of every file were cut, emptied or had bits flipped | Fits, `verify` and an add were right |
 | A backup of running machines, with an add and an erasure between two of them; then a restore | The version of the ledger's backup came back whole |
 | Disks with no free byte (tmpfs) | Adds, erasures and a drop within a week failed, and changed nothing. A drop of a whole week and `delete` freed room. |
@@ -34,3 +35,4 @@ DuckDB applied the confirmed changes to the files, and gave each version's rows.
 - The last copy is deleted too if it is damaged, though most of its tiles may be sound.
 - An erasure needs room for the files that it rewrites. A drop that leaves no row needs room for the notes.
 - A lost week can be dropped only with all before it.
+- An add that is unfinished when its dataset is deleted counts as coming after that. So it begins a new dataset, which knows no earlier erasure. Cancel it first.

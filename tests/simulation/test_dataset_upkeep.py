@@ -428,3 +428,27 @@ async def test_a_restored_dataset_says_so_until_the_next_erasure(world):
     await erase(world)
     assert (await state_of(world)).restored_in is None
     await users.eventually(world, rest.litter)
+
+
+@scenario()
+async def test_a_machine_that_starts_long_after_a_restore_is_not_taken_for_another_restore(world):
+    def restore(places):
+        for place in places:
+            place.kill()
+            place.platter.put(f"{record_of(world).id}/restored/mark", b"")
+            place.start()
+
+    await add(world)
+    (late := world.places[-1]).kill()
+    restore(world.places[:-1])
+    await asyncio.sleep(30)
+    await erase(world)
+    await keep_files(world.control)
+    restore([late])
+    await asyncio.sleep(30)
+    assert ((state := await state_of(world)).restored_in, state.keeps_files) == (None, True)
+    await keep_files(world.control, undo=True)
+    await asyncio.sleep(30)
+    restore(world.places)
+    await only_named_files_are_left(world, 30)
+    assert (await state_of(world)).restored_in == 2

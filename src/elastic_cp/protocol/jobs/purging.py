@@ -115,8 +115,9 @@ class Purging:
             if each is not None and not node.lacks_disk
         }
         await catalog.scan()
-        if any(f"{before.id}/{RESTORED}" in each for each in listings.values()):
-            await catalog.update_dataset(name, DatasetRecord.restored)
+        marks = {node.id: f"{before.id}/{RESTORED}" in each for node, each in listings.items()}
+        if catalog.datasets[name].with_marks(marks, members.nodes) is not catalog.datasets[name]:
+            await catalog.update_dataset(name, lambda old: old.with_marks(marks, members.nodes))
         record = catalog.datasets[name]
         saved = {node: each.get(f"{record.id}/{saved_records.FOLDER}", []) for node, each in listings.items()}
         present = set[str]()
