@@ -10,6 +10,7 @@ Status: fixed, but for what the last section lists.
 | A change is submitted behind a stalled one, such as an add whose client has given up | It stayed `queued`, so `--stall-timeout` never fired, and a schedule would hang | It is `stalled` after 3 s, as behind any other stalled job |
 | Every copy of one file is damaged | The stall did not say which days were lost, so deleting the dataset was the only evident way on | It names the file's dates. Dropping that week is enough. |
 | A drop within a week, on full disks | It failed for want of room, and did not say that a drop of whole weeks needs none | It gives that command. Dropping less by itself would break D1. |
+| A drop of whole weeks on full disks, with a day of the latest file | It rewrote the notes to remove their sample of labels, and so failed. One late row was enough. | The sample is a file of its own, which the drop only lets go |
 
 Their tests are `a_machine_that_starts_long_after_a_restore...`, `drop_a_lost_week_behind_a_stalled_add` and `drop_from_full_disks`, in the simulator.
 
@@ -33,6 +34,6 @@ DuckDB applied the confirmed changes to the files, and gave each version's rows.
 
 - A damaged copy that a fit meets is deleted at once, but counted and replaced only at the next audit, within two minutes.
 - The last copy is deleted too if it is damaged, though most of its tiles may be sound.
-- An erasure needs room for the files that it rewrites. A drop that leaves no row needs room for the notes.
+- An erasure needs room for the files that it rewrites.
 - A lost week can be dropped only with all before it.
 - An add that is unfinished when its dataset is deleted counts as coming after that. So it begins a new dataset, which knows no earlier erasure. Cancel it first.

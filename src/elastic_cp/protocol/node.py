@@ -142,7 +142,7 @@ class Roles:
             changes.FindErased: (rewriting.find_erased, ("block",)),
             changes.Rewrite: (rewriting.rewrite, ("block",)),
             changes.SaveCancelled: (rewriting.save_cancelled, ("path",)),
-            changes.SaveNotes: (rewriting.save_notes, ()),
+            changes.SaveNotes: (rewriting.save_notes, ("path",)),
             search.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),
             search.Continue: (searching.continue_from, ()),
             search.KeepTrial: (searching.keep_trial, ("file",)),

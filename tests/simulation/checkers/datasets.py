@@ -12,7 +12,7 @@ from tests.simulation.checkers.zones import shared_zone
 
 def version_files(record):
     named = [record.notes, *(file for each in record.tile_files for file in (each.file, each.cancelled))]
-    return {file.name: file.stored for file in named if file}
+    return {file.name: file.stored for file in (*named, record.sample) if file}
 
 
 def kept_files(record):

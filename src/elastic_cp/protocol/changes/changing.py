@@ -124,7 +124,7 @@ class Changing:
 
         view.writer.enter("save")
         notes = _sifted(replace(notes, added=(*notes.added, *added)), plan, counts)
-        saved_notes = await notes_of.saved_if_new(view, dataset, notes, self._stored_notes)
+        saved_notes, sample = await notes_of.saved_if_new(view, dataset, notes, self._stored_notes)
         new = replace(
             dataset,
             schema=_with_clocks(columns, dataset.schema, replies),
@@ -137,6 +137,7 @@ class Changing:
             | _former_integers(dataset.schema, columns),
             tile_files=tuple(files),
             notes=saved_notes,
+            sample=sample,
             salt=plan.salt,
             rows_by_day=writing.rows_by_day(dataset, plan, replies),
             before=before,

@@ -60,5 +60,5 @@ class SaveCancelled(Request[Stored | None], frozen=True):
 
 class SaveNotes(Request[Stored], frozen=True):
     epoch: Epoch
-    name: str
+    path: str
     packed: np.ndarray

@@ -13,6 +13,7 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.stored import Named
+from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.readers import dealt
 from elastic_cp.protocol.load.messages import HashFiles
@@ -49,18 +50,28 @@ class Notes(msgspec.Struct, frozen=True):
 async def load(view: View, dataset: DatasetRecord) -> Notes:
     if dataset.notes is None:
         return Notes()
-    await ranges.find(view, [dataset.notes])
-    return await Store(view.cluster.host, view.cluster.peers).load(ranges.locate(view, dataset.notes), Notes)
+    await ranges.find(view, files := dataset.note_files())
+    store = Store(view.cluster.host, view.cluster.peers)
+    parts = [await store.load(ranges.locate(view, file), Notes) for file in files]
+    return replace(parts[0], described=parts[-1].described)
 
 
-async def saved_if_new(view: View, dataset: DatasetRecord, notes: Notes, stored: Notes) -> Named:
-    if dataset.notes and notes == stored:  # So whole weeks can be dropped from full disks.
-        return dataset.notes
-    return await save(view, notes, dataset.claim_folder)
+async def saved_if_new(view: View, dataset: DatasetRecord, notes: Notes, stored: Notes) -> list[Named | None]:
+    """The record's `notes` and `sample`. Dropping whole weeks writes neither, and so works on full disks."""
+
+    async def saved(name: str, file: Named | None, new: Notes, old: Notes) -> Named | None:
+        return file if file and new == old else await save(view, new, f"{dataset.claim_folder}/{name}")
+
+    async def sample() -> Named | None:
+        new, old = Notes(described=notes.described), Notes(described=stored.described)
+        return await saved("sample", dataset.sample, new, old) if notes.described else None
+
+    rest = saved("notes", dataset.notes, replace(notes, described=()), replace(stored, described=()))
+    return await every([rest, sample()])
 
 
-async def save(view: View, notes: Notes, folder: str) -> Named:
-    name, packed = f"{folder}/notes", await view.cluster.host.threads.compute(lambda: packing.pack(notes))
+async def save(view: View, notes: Notes, name: str) -> Named:
+    packed = await view.cluster.host.threads.compute(lambda: packing.pack(notes))
     return Named(name, await view.call(view.workers[0], m.SaveNotes(view.epoch, name, packed)))
 
 

@@ -127,7 +127,7 @@ class Rewriting:
         return await session.save(request.path, whole) if len(whole.gaps) < request.file.tiles.rows else None
 
     async def save_notes(self, request: m.SaveNotes) -> Stored:
-        return await self._save(request.name, request.packed)
+        return await self._save(request.path, request.packed)
 
     async def _save(self, name: str, data: Array) -> Stored:
         session, opened = self._session, self._session.opened

@@ -129,6 +129,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     tile_files: tuple[TileFile, ...] = ()
     notes: Named | None = None
     """Every input file that was ever added, and the digests of the erased labels."""
+    sample: Named | None = None
+    """The part of the notes that has labels. It lies apart, so that a drop needs no room to let it go."""
     salt: bytes = b""
     rows_by_day: dict[int, int] = {}
     before: date | None = None
@@ -192,8 +194,11 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     def claimed(self, epoch: Epoch) -> "DatasetRecord":
         return replace(self, claim=self.claim + 1, claim_token=f"-{secrets.token_hex(4)}", claimed_by=epoch)
 
+    def note_files(self) -> list[Named]:
+        return [*filter(None, [self.notes, self.sample])]
+
     def current_files(self) -> list[Named]:
-        return [*filter(None, [self.notes]), *(named for each in self.tile_files for named in each.named())]
+        return [*self.note_files(), *(named for each in self.tile_files for named in each.named())]
 
     def files(self) -> dict[str, Stored]:
         """Every file that the record keeps, by name."""
@@ -223,6 +228,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
             self,
             tile_files=tuple(map(fresh_tiles, self.tile_files)),
             notes=self.notes and fresh(self.notes),
+            sample=self.sample and fresh(self.sample),
             retired=tuple(Retired(fresh(each.file), each.since) for each in self.retired),
         )
         return self if new == self else new

@@ -20,7 +20,7 @@ async def homes_by_file(record: DatasetRecord, known: Sequence[Member]) -> dict[
         by_range.append(tuple(nodes))
     if not by_range:
         return {}
-    found = {record.notes.name: by_range[0]} if record.notes else {}
+    found = {file.name: by_range[0] for file in record.note_files()}
     for number, tiles in enumerate(record.tile_files):
         own = by_range[homes.range_of(tiles.file.name, tiles.low, tiles.high, len(by_range))]
         found |= {file.name: own for file in tiles.named()}
