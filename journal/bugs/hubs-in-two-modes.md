@@ -33,4 +33,20 @@ Some right fits are then called `stopped` too. A giant card beside a hub, on a g
 The first form of that rule called ordinary small tables `stopped`: peeling used up a short mode, and its tail passed for the rest. It flagged 56 of 360 tables with uneven patterns.
 With hubs limited to half of a mode's labels it flagged 16, and 6 once the smallest hub must be 200 times the rest. Those have patterns of about one label a mode.
 
+**Steep patterns.** Independent testing (model-run) then drew tables of five shapes from Dirichlet, Zipf and log-normal columns, with 100,000 to a billion counts a pattern. The rule flagged 118 of 2,880.
+In most the rest was a few stray counts. In the others it was the tail of the giants' own patterns. No single measure told these from real hubs:
+
+| Measure | Steep patterns, at most | Real hubs, at least |
+|---|---|---|
+| The rest's entries for each of its labels | 9.3 | 2.0 |
+| The hubs' median entry over the rest's mean one | 250,000 | 3.6 |
+| The hubs' effective number of cells | 118 | 7 |
+
+So the rest must have 128 entries, and must not be a tail: one whose largest entry exceeds the hubs' median one, while that is under a tenth of their mean.
+With new seeds **1 of 4,320** is still flagged, at two billion counts in 57,600 cells. Of 720 further tables that were fitted, all converge, as at 6a687fa. One ends 0.7% lower, in a local optimum that 6a687fa finds with other seeds; no other is 0.3% lower.
+No table of three or four modes of the bike trips or the Hangzhou metro was flagged before either. With their counts cubed two were, and now none is.
+The price is 3 of 43 tables with real hubs, all 60 x 12 x 8 with very uneven hubs, which now say "converged". Their fits are within 0.02% of the planted model's, though with up to 74 times its deviance.
+
+In 20 of the 720, giants and hubs left no entry at all. The search beside them then ran on nothing, and NumPy warned. It is now skipped.
+
 **Tests.** tests/model/test_hubs_in_two_modes.py.

@@ -54,3 +54,29 @@ def test_nor_do_other_hubs_that_share_the_counts(hubs, grid):
 @pytest.mark.parametrize("mode", [0, 2])
 def test_hubs_that_together_drown_the_patterns_leave_the_fit_stopped(mode):
     assert beside([(1, 7, 1e4), (mode, 3, 1e4)])[0].verdict is Verdict.STOPPED
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+@pytest.mark.parametrize(
+    ("shape", "evenness", "rank", "counts", "seed"),
+    [
+        ((300, 8, 6, 4), 0.05, 3, 1e5, 8),
+        ((5, 4, 3), 0.05, 3, 1e5, 11),
+        ((300, 8, 6, 4), 0.05, 2, 1e7, 11),
+        ((500, 30, 24), 0.02, 2, 1e9, 4),
+        ((200, 20, 10), 0.02, 3, 1e5, 100),
+    ],
+    ids=["stray counts", "tiny", "a tail", "a long tail", "nothing beside the giants"],
+)
+def test_patterns_that_are_steep_in_every_mode_drown_nothing(shape, evenness, rank, counts, seed):
+    random = np.random.default_rng(seed)
+    means = counts * full([random.dirichlet([evenness] * size, rank).T for size in shape])
+    job, planted = fitted(random, means, rank, (2, 1, 1, 1)[: len(shape)])
+    assert job.verdict is Verdict.CONVERGED and job.fit() > 0.999 * planted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tail lies below the hubs' median entry")
+def test_nor_do_those_with_billions_of_counts_in_a_small_table():
+    random = np.random.default_rng(28)
+    means = 1e9 * full([random.dirichlet([0.2] * size, 2).T for size in (300, 8, 6, 4)])
+    assert fitted(random, means, 2, (2, 1, 1, 1))[0].verdict is Verdict.CONVERGED

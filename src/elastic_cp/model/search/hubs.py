@@ -19,10 +19,11 @@ from elastic_cp.model.solvers.drowning import Hub, beside, hubs_that_hide
 from elastic_cp.model.training.slice_rows import selected
 
 
-def hubs_in(problem: Problem, common: Sample, contrast: float) -> list[Hub]:
-    """Telling giant slices from the others may take another nat."""
+def hubs_in(problem: Problem, training: Sample, common: Sample, contrast: float) -> list[Hub]:
+    """None if they leave nothing to search. Telling giant slices from the others may take another nat."""
     unit = problem.totals.absolute / problem.totals.nnz
-    return hubs_that_hide(common.lightened().weighed(unit=unit), contrast - (common.lighter is not None))
+    hubs = hubs_that_hide(common.lightened().weighed(unit=unit), contrast - (common.lighter is not None))
+    return hubs if hubs and all(_others(each, hubs).any() for each in (training, common)) else []
 
 
 class AroundHubs:
@@ -38,11 +39,11 @@ class AroundHubs:
             pairs = zip(block.indices[entries].T, margins, strict=True)
             return [scale * (np.bincount(at, block.values[entries], len(m)) + 1e-12) for at, m in pairs]
 
-        others = self._others(common)
+        others = _others(common, hubs)
         rest = margins_at(others)
         total, nnz = float(rest[0].sum()), max(round(problem.totals.nnz * others.mean()), 1)
         problem = replace(problem, totals=replace(problem.totals, nnz=nnz, total=total, absolute=total))
-        own, shared = (replace(s, block=selected(s.block, self._others(s))) for s in (training, common))
+        own, shared = (replace(s, block=selected(s.block, _others(s, hubs))) for s in (training, common))
         self._ways: list[tuple[AnnealingSearcher, list[Array]]] = []
         """A searcher for the others, and the hubs' columns."""
         for parts in _divisions(common, hubs, rank - 1):
@@ -68,8 +69,9 @@ class AroundHubs:
             rows[hub.mode][hub.label] = 0
         return rows
 
-    def _others(self, sample: Sample) -> Array:
-        return np.asarray(beside(self._hubs, sample.block.indices) & ~_of_giants(sample))
+
+def _others(sample: Sample, hubs: list[Hub]) -> Array:
+    return np.asarray(beside(hubs, sample.block.indices) & ~_of_giants(sample))
 
 
 def _divisions(sample: Sample, hubs: list[Hub], most: int) -> list[list[Array]]:

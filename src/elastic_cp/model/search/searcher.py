@@ -59,7 +59,9 @@ def _for_loss(problem: Problem, training: Sample, validation: Sample, margins: l
     general = OvergrowingSearcher if loss_of(problem).signed else RestartingSearcher
     kind = AnnealingSearcher if searches_as_poisson(problem) else general
     searcher: Searcher = kind(problem, training, validation, margins)
-    hubs = isinstance(searcher, AnnealingSearcher) and hubs_in(problem, validation, searcher.unexplained)
+    hubs = isinstance(searcher, AnnealingSearcher) and hubs_in(
+        problem, training, validation, searcher.unexplained
+    )
     if hubs and problem.settings.rank > 1:
         searcher = _BothWays(searcher, AroundHubs(problem, training, validation, margins, hubs).rows)
     if training.lighter is not None:

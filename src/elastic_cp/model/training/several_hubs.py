@@ -20,6 +20,10 @@ from elastic_cp.model.training.slice_rows import margins_of, selected
 
 LEAST_STEP = 200
 """The smallest hub over the rest. With less, the rest is only the tail of uneven patterns."""
+LEAST_ENTRIES = 128
+"""Of the rest. Fewer are stray counts, and no patterns to lose."""
+UNEVEN = 10
+"""The mean of the hubs' entries over their median."""
 JUDGED_ENTRIES = 1 << 21
 """The leading ones, so that no copy of a large block is made."""
 
@@ -45,6 +49,17 @@ def is_drowned_by_several_modes(block: Block, margins: Sequence[Array]) -> bool:
         return False
     if min(hub.share for hub in hubs) < LEAST_STEP * rest_beside(hubs):
         return False
-    rest = selected(others, beside(hubs, others.indices))
+    is_rest = beside(hubs, others.indices)
+    rest = selected(others, is_rest)
+    if len(rest.values) < LEAST_ENTRIES or _is_tail(rest.values, others.values[~is_rest]):
+        return False
     margins = margins_of(rest)
     return not is_noise(rest, margins, float(margins[0].sum()), 0, np.ones(len(margins[0]), bool))
+
+
+def _is_tail(rest: Array, hubs: Array) -> bool:
+    """Whether the hubs' counts lie in a few cells, from which their entries fall off to the rest's size.
+
+    Patterns that are steep in every mode look so, and the rest is then a part of them.
+    """
+    return bool(np.median(hubs) < min(float(rest.max()), hubs.mean(dtype=np.float64) / UNEVEN))
