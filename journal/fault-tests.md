@@ -600,3 +600,4 @@ By a model that did not make these changes:
 - The simulator's rule of one large job at a time now allows one with priority and one without, and passes over drops and erasures. That is looser, and follows the changed promise. For jobs without priority it is as strict.
 - For a dataset's fit, the rule on `loaded` is skipped whole. Its blocks rightly have no copies, but the copies of its labels and warm start then go unchecked too.
 - The earlier changes to `tests/simulation/links.py`, `test_https.py` (8 turns, not 12) and `test_what_changed.py` weakened no assertion.
+- `three_leave_a_result` now delays `Get` as well as `Copy`, with and without its planted bug, so it is stricter. The helpers that read a dataset's notes now read its sample too.

@@ -8,6 +8,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A change waited for ever, and a late machine passed for a second restore](a-datasets-operator-was-misled.md) |  |
 | [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
 | [A dataset misread or refused files that were written otherwise than its first](later-adds-were-misread.md) |  |
@@ -42,6 +43,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A submission was refused as bad input while its own machine's nodes were starting](a-command-beside-its-machines-start-was-refused.md) |  |
 | [A coordinator built on a record that had gone back within its epoch](a-coordinator-wrote-on-a-record-that-had-gone-back.md) |  |
 | [A copy of a running local cluster joined the original](a-copy-of-a-local-cluster-joined-the-original.md) |  |
+| [A damaged Parquet footer lost rows, or aborted the process](a-damaged-footer-lost-rows-or-aborted.md) |  |
 | [A damaged page header lost its rows in silence](a-damaged-page-header-lost-its-rows.md) |  |
 | [One machine's dead data disk failed every new job](a-dead-data-disk-failed-every-job.md) |  |
 | [One dead data folder blocked reading from the others](a-dead-data-folder-blocked-the-others.md) | storage-13 |
@@ -118,6 +120,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`anomalies --cluster` waits silently and without end behind stalled jobs](a-sum-waited-behind-stalled-jobs.md) |  |
 | [A `fit` that was suspended took its own sleep for a stall, and an export gave up on the ledger after 30 s](a-suspended-client-threw-its-fit-away.md) |  |
 | [A timetable in parts that were cut by size was refused as copies](a-timetable-cut-by-size-was-refused.md) |  |
+| [A waiting job held up every stop](a-waiting-job-held-up-every-stop.md) |  |
 | [After an upgrade, a job that had not been listed took other files than its release would](a-waiting-job-took-other-files-after-an-upgrade.md) |  |
 | [A warm-started job could not be exported over a slow link](a-warm-export-failed-on-a-slow-link.md) |  |
 | [A warm export said that no component had changed, because two nodes were down](a-warm-export-said-that-nothing-changed.md) | history-6, clients-14, analyst-18 |
@@ -127,9 +130,11 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [One wrong bit in one member's database gave wrong answers, and then split the ledger](a-wrong-bit-in-one-database-split-the-ledger.md) |  |
 | [Clients and nodes logged "Fatal error on SSL protocol"](abandoned-ledger-connections-logged-fatal-errors.md) |  |
 | [After `forget` all nodes were `up` while files lacked their copies, and going by that lost a finished job](all-were-up-after-forget-while-copies-were-wanting.md) |  |
+| [`expected --per-week` divided by the wrong number of days](an-average-week-had-the-wrong-days.md) |  |
 | [An earlier copy of the data passed for the recorded disk](an-earlier-copy-passed-for-the-recorded-disk.md) |  |
 | [An etcd that confirms a write before it is on disk was accepted](an-early-etcd-confirmed-writes-too-soon.md) |  |
 | [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
+| [An erasure ended while a stopped machine had the rows](an-erasure-ended-while-a-stopped-machine-had-the-rows.md) |  |
 | [A dead disk or an unreadable folder listed as "no files"](an-error-of-the-disk-listed-as-no-files.md) | storage-1, restore-5, input-16 |
 | [A split in which no side had half of the nodes changed leaders for ever](an-even-split-changed-leaders-for-ever.md) |  |
 | [One day's counts by station failed with an `OverflowError`](an-exact-null-model-overflowed.md) |  |
@@ -161,6 +166,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`cluster down` from outside a cluster's container killed other processes](cluster-down-killed-strangers.md) |  |
 | [Commands replaced a user's files, opened a private folder, or kept the dates that were to be left out](commands-replaced-files-that-they-had-not-written.md) | clients-21, restore-11, storage-16 |
 | [Equal copies were taken for a shared folder, so an absent machine's files were left out](copies-were-taken-for-a-shared-folder.md) |  |
+| [Rows inside a declared outage were counted twice](dark-rows-counted-twice.md) |  |
 | [The dashboard showed the inputs' paths, and said "Recovered" too soon](dashboard-showed-paths.md) | pages-7 |
 | [A comment in a list of dates, and a Timestamp for `since`, were refused](dates-as-people-give-them-were-refused.md) |  |
 | [`delete` left column names in the ledger, and file names if it was interrupted or raced the listing](delete-left-names-in-the-ledger.md) | restore-14 |
@@ -172,6 +178,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A client or machine of an earlier release rewrote newer jobs without their newer fields](earlier-release-rewrote-jobs.md) | operator-7, operator-12 |
 | [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
 | [Machines with one host name were taken for one disk](equal-host-names-were-taken-for-one-disk.md) | storage-9a, storage-9b, operator-6a |
+| [`erase` kept a rider's label, and lost the first selves](erase-kept-a-label-and-lost-the-first-selves.md) |  |
 | [The manual let an operator go from an early etcd 3.5 to 3.6](etcd-3-6-needs-a-late-3-5.md) |  |
 | [A host whose `etcd/` was a mount point never joined the ledger anew](etcd-on-its-own-disk-never-joined-anew.md) |  |
 | [A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice](faint-tables-beyond-poisson.md) | fits-12 |
@@ -220,6 +227,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`negative-binomial` reported a wrong loss on large counts](negative-binomial-loss-cancelled.md) | clients-17 |
 | [`assign` and `anomalies` added up a new column of prices](new-column-of-prices-added-up.md) |  |
 | [With a mode of dates, the same taps a week later moved 35% between components](new-dates-spoke-for-no-pattern.md) |  |
+| [In `track` and `score`, labels that are new in every period counted against the patterns](new-labels-counted-against-the-patterns.md) |  |
 | [Next week's `8:00` was not the result's `08:00`](next-weeks-clock-times-were-new-labels.md) |  |
 | [No stall showed when the nodes were cut off from the ledger and the client was not](no-stall-showed-when-only-the-nodes-lost-the-ledger.md) |  |
 | [No stall showed while the ledger had no majority](no-stall-showed-without-the-ledgers-majority.md) |  |
@@ -237,6 +245,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Only one of the limits on memory was seen](only-one-limit-on-memory-was-seen.md) |  |
 | [Ordinary files were refused with a wrong cause](ordinary-files-refused.md) | input-13 |
 | [Four misreadings of Parquet's footers and Arrow's errors](parquet-footers-went-unheeded.md) |  |
+| [DuckDB's Parquet of version 2 was called damaged](parquet-of-version-2-called-damaged.md) |  |
 | [`poisson-log` failed as diverging on ordinary sparse counts, and gave no result](poisson-log-kept-diverging.md) | fits-11 |
 | [`poisson-log` ended 30% short on some tensors](poisson-log-rested-at-a-poor-optimum.md) | fits-13 |
 | [`predict` did not read labels as `fit` had](predict-missed-labels.md) | clients-10 |
