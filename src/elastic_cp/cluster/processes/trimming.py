@@ -10,7 +10,7 @@ from pathlib import Path
 
 from elastic_cp import resources
 
-TRIMMED_SHARE = 0.6
+TRIMMED_SHARE = 0.85
 """Of the node's memory. The rest is for what it takes between two looks."""
 BUSY_S, IDLE_S = 0.05, 1.0
 _SIZES = Path("/proc/self/statm")
