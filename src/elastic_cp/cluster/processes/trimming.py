@@ -4,11 +4,11 @@ Freed pages are kept since fresh ones cost more than most work on them, but they
 """
 
 import asyncio
-import os
 from collections.abc import Callable
 from pathlib import Path
 
 from elastic_cp import resources
+from elastic_cp.cluster.processes.own_memory import resident_bytes
 
 TRIMMED_SHARE = 0.85
 """Of the node's memory. The rest is for what it takes between two looks."""
@@ -20,11 +20,6 @@ async def keep_within(memory_bytes: int, is_needed: Callable[[], bool]) -> None:
     while _SIZES.exists():
         await asyncio.sleep(IDLE_S)
         while is_needed():
-            if _own_bytes() > TRIMMED_SHARE * memory_bytes:
+            if resident_bytes() > TRIMMED_SHARE * memory_bytes:
                 await asyncio.to_thread(resources.trim_heap)
             await asyncio.sleep(BUSY_S)
-
-
-def _own_bytes() -> int:
-    _, resident, shared, *_ = map(int, _SIZES.read_bytes().split())
-    return (resident - shared) * os.sysconf("SC_PAGE_SIZE")
