@@ -10,7 +10,8 @@ import pytest
 
 import elastic_cp
 from elastic_cp import resources
-from elastic_cp.cluster import local
+from elastic_cp.cluster import local, machine
+from elastic_cp.cluster.setup import init
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.errors import InputError
 from elastic_cp.model.paging.paged import paged
@@ -50,6 +51,15 @@ def test_little_memory_starts_fewer_nodes():
     assert 4 * resources.node_bytes(4, 10**9) + resources.LAUNCHER_BYTES == 10**9
 
 
+@pytest.mark.parametrize(("nodes", "works"), [(None, [True, False]), (2, [True, True])])
+def test_a_node_that_the_memory_leaves_out_still_serves_its_files(tmp_path, nodes, works):
+    (tmp_path / "nodes/1/files/job").mkdir(parents=True)
+    config = init(tmp_path / "cluster.json", [address := "127.0.0.1"], [])
+    options = machine.MachineOptions(nodes=nodes, memory="600MB")
+    plans = machine._plan_nodes(config, tmp_path, options, address, address, None)
+    assert [plan.works for plan in plans] == works
+
+
 def test_a_fit_whose_rows_do_not_fit_finds_the_patterns_and_a_smaller_memory_is_refused(tmp_path):
     random, cards = np.random.default_rng(0), np.repeat(np.arange(1_500_000), 2)
     kinds = {name: (cards % 16 * 4 + random.integers(0, 4, len(cards))) for name in ("stop", "line")}
@@ -58,7 +68,7 @@ def test_a_fit_whose_rows_do_not_fit_finds_the_patterns_and_a_smaller_memory_is_
     result = elastic_cp.fit(data, 16, memory="650MB", **options)
     assert result.converged and len(list((result.path / "factors/card").iterdir())) > 2
     assert result.weights == pytest.approx([len(cards) / 16] * 16, rel=1e-3)
-    elastic_cp.verify(result, data)
+    assert elastic_cp.verify(result, data).agrees
     with pytest.raises(InputError, match=r"it needs \d+ MB of memory on .*, which has 150 MB"):
         elastic_cp.fit(data, 16, memory="300MB", **options)
 
