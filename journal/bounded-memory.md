@@ -58,8 +58,12 @@ The old rule of one bundle for each 2 GB of a host would have let two of eight c
 | 4 GB, without trimming | 94.1, 74.9, 70.4 | 4.12, 3.98, 3.91 |
 | Ample, on a second machine | 52.8, 49.5, 57.2 | 21.6, 21.6, 21.8 |
 | 4 GB there, trimming above 0.6 of a node's memory | 85.3, 83.9, 89.5 | 2.77, 2.89, 2.76 |
+| Ample, on a third machine, whose other cores were busy | 61.5, 63.0, 61.0 | 21.9, 22.0, 21.8 |
+| 4 GB there, trimming above 0.85 | 90.9, 87.2, 84.4 | 3.02, 3.03, 3.06 |
 
-So the first kept to the time and once exceeded the memory, and the second kept to the memory in 1.6 times the time. No share between them has been measured at this size.
+So the first kept to the time and once exceeded the memory, and the second kept to the memory in 1.6 times the time.
+**The third met both, and is kept:** 1.48, 1.38 and 1.38 times the time, with the same fit of 0.30868. It was run by a model that did not write the change.
+The shares were measured on different machines, so the time that 0.85 itself gains is not known, and the margin is thin. Of the 26 s more, reading takes 9, training 6 and the labels 5.
 
 On a quarter of that input, two nodes and 1,112 MB, trimming and one copy less of the labels took the peak from 1,019 to 791 MB, and the time from 73 to 77 s, in one run each.
 
@@ -68,8 +72,28 @@ The estimate now counts the tiles' dictionaries and a key's bytes. By calculatio
 On four nodes with 1,850 MB together and 187 million taps, their peak was 1,497 MB in an add, 1,496 in a fit of the dataset, 1,607 in `assign`, and 1,363 in a fit that lost a node.
 600 further seeds of the simulator's random faults broke no promise with everything spilled.
 
+## Independent testing
+
+It was model-run, with one run each. On 13 million taps and one node, every fit spilled and verified, and its fit was the ample one's to 12 digits. Peaks include the libraries' pages.
+
+| Case | Given, MB | Peak, MB |
+|---|---|---|
+| `--key transaction`; `--unknown`; two ranks; a warm start | 470 | 387; 379; 431; 451 |
+| `gaussian` | 700 | 488 |
+| `csv.gz` | 470 | **506** |
+| A cash card with two fifths of the taps | 470 | **550** |
+| `ulimit -v` | 1,690 | 476 |
+
+On four nodes with 2 GB, 51 million rows of `csv.gz` took 1,332 MB. There 100 million taps with a cash card gave a fit of 0.38318, against 0.38301 with ample memory, so the result is not always the same.
+
+A disk was filled in the reading, the saving of blocks and the training. Each time the job stalled and said why, went on when there was room, verified, and left the disk empty.
+Two machines of four nodes were filled by `6a687fa`, and started again with memory for one node each. The other six served their files: a finished result was exported unchanged, and a running job converged and verified.
+
+**Second reading.** `tests/tensor/test_keys.py` and `tests/simulation/counting.py` lost no assertion to paging. The real fit in `tests/cluster/test_spills.py` ignored what `verify` answered, and now asserts it.
+
 ## What is left
 
+- [One giant card's rows](bugs/a-giant-slice-exceeds-the-memory.md) are sorted in memory.
 - The long mode's labels and margins stay in memory, so very many cards are still refused. The peak is where a block's labels are joined.
 - A sampled score's guides hold five copies of the private rows. Faint tables, a mask on the long mode, and the other losses' momentum after a failure hold some too, which the estimate does not know.
 - Every node searches, with 250 MB, or 850 under least squares. Fewer searchers would let more nodes train.
