@@ -74,3 +74,8 @@ A flagged component becomes its own first self, or it would be flagged for ever.
 
 Every call is a job, so there is one solver. `transform` under Poisson uses `assign`, whose rows do not depend on the other samples, as scikit-learn's check of subsets demands to 1e-7.
 With the default loss it passes all of scikit-learn 1.9's checks, but for that of the array API, which skips itself. They take three minutes, so CI leaves out the slowest. They were not run for other losses.
+
+## A second reading of changed tests
+
+By a model that did not write them. In `test_track.py` the weeks' cards now overlap, which is stricter, since they can no longer be left out as new labels.
+The estimator's quick checks at rank 1 are weaker, since one column has no order. That saves CI time, and the tests of the numbers and the full set keep rank 2, so it stands.

@@ -9,6 +9,17 @@ Its error is the mean relative one over the hidden cells that are not zero.
 For Poisson, `w·m − x·log m`. That is `w·f(x/w, m)`, which also gives the exact likelihood under `negative-binomial` and `poisson-log`, so every loss takes that form.
 Binary data cannot, since `x/w` is above 1 and the loss then has no floor. `w·f(x, m)` would only discount the cell, and leave the odds too low. So zeros weigh `w` and ones weigh 1.
 
+Under `huber` this form fills in sparse counts too low. A count of 1 becomes `1/w`, but pulls no harder than `δ`, while all the zeros pull as before.
+A tester (model-run) minimised the same loss with dense L-BFGS in SciPy: 400 x 20 x 24 Poisson counts, rank 2, `δ` = 1, four stations at a weight of 5/8, one seed.
+
+| Cells with counts | Those stations' total over that in the fit of the complete data | The same in SciPy |
+|---|---|---|
+| 5% | 0.763 | 0.754 |
+| 21% | 0.879 | 0.880 |
+| 78% | 0.987 | 0.987 |
+
+So it is the loss and not the solver, and the manual says so. A threshold of `δ/w` might lessen it, but needs a threshold for each cell, and was not tried.
+
 ## Where the mask lives
 
 The options keep the list unfolded, since a dataset's fits have other windows and modes. 120,685 outages take about 250 kB of `result.json`.
@@ -105,6 +116,7 @@ Nothing was run at full size or on separate machines.
 
 By a model that did not write them. `test_buckets.py` now also requires the cells that sum to 0, and is stricter. In `tests/cli/test_unknown.py`, three standard errors suit a station's total better than a flat 4%,
 and the control of "an outage is no change" at 0.96 still lies below the 0.97 that the declared fit must pass. None was weakened without need.
+Another such model read `test_a_row_is_dark_if_all_the_time_that_it_may_stand_for_is`. It now draws seconds and minutes beside quarters and hours, and still demands the exact rows, so it is stricter.
 
 ## Left
 

@@ -6,7 +6,6 @@ Found by independent testing (model-run), against counts in pandas. Four weeks o
 
 **Cause.** It divided by the result's `dates`. Those lack a date that a filter has emptied, and have a dark one, for which a mode of dates has no row.
 
-**Fix.** In a named period an emptied date counts as a zero, unless a filter on its date, week or month left it out. In an unnamed one it cannot be told from a missing file, so the command asks for the period. A mode of dates counts only its labels.
-Putting the emptied dates into `dates` would serve stripped results too, but would change what every comparison of periods reads, so it was not tried.
+**Fix.** A mode of dates does not count a dark one. At first `expected` reckoned the emptied dates by itself, which left the comparisons of periods wrong. [Now `dates` has them](emptied-dates-did-not-count.md).
 
 **Tests.** `test_a_date_that_where_has_emptied_counts_as_a_zero`, `test_a_mode_of_dates_has_no_row_for_a_dark_one_so_that_does_not_count`.

@@ -88,6 +88,12 @@ def test_a_long_mode_is_never_read_whole(tmp_path, monkeypatch, loss):
     np.testing.assert_allclose(table["expected"], means.sum(axis=2).ravel(), 1e-4, 1e-6)
 
 
+def test_a_filtered_result_needs_no_dates_for_an_average_week(tmp_path):
+    result, model = made(tmp_path, options=FILTERED, weekday_counts=[2] * 7, dated_by="hour-of-week")
+    found = expected(result, ["station"], per_week=True)["expected"]
+    np.testing.assert_allclose(found, model.sum(axis=(0, 2)) / 2, rtol=1e-5)
+
+
 def test_other_input_stands_beside_it(tmp_path):
     rows = {"card": [1, 2, 3, 4], "station": ["Zoo", "Zoo", "New", "Bank"], "hour-of-week": [3, 4, 5, 30]}
     with pytest.warns(UserWarning, match="leaves out 7 at labels of station"):
@@ -113,8 +119,6 @@ def test_a_label_is_no_formula_and_only_an_earlier_table_is_replaced(tmp_path):
         ({}, {"by": ["station", "Station"]}, "different modes"),
         ({}, {"out": "e.xlsx"}, "ends in .csv or .parquet"),
         ({}, {"per_week": True}, "how many whole days"),
-        ({"options": FILTERED, "weekday_counts": [2] * 7}, {"per_week": True}, "use the whole result"),
-        ({"options": FILTERED | {"until": "2025-03-30"}, "days": 14}, {"per_week": True}, "--where emptied"),
         ({}, {"since": "2025-03-03"}, "--beside"),
         ({"omitted_components": [2]}, {}, "strip left out"),
         ({"omitted_modes": ["station"]}, {}, "without the mode 'station'"),

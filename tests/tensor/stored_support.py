@@ -20,6 +20,7 @@ from elastic_cp.protocol.load.opener import OpenWindow, open_block
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.parts import GetParts, Parts, span_of_index
+from elastic_cp.protocol.windows.progress import GetShareDone
 from elastic_cp.protocol.windows.versions import readable, tile_files, window_of
 from elastic_cp.resources import thread_pool
 from elastic_cp.tensor.blocks.builder import BlockBuilder
@@ -153,6 +154,8 @@ class HeldDataset:
         return Stored(packing.checksum(data), len(data), (ME.id,))
 
     async def call(self, _, request):
+        if isinstance(request, GetShareDone):  # It is asked only of a step that takes over a second.
+            return 0.0
         return await (self._handlers | {GetParts: self._parts.get})[type(request)](_sent(request))
 
     insist = call

@@ -89,7 +89,7 @@ class Margin(msgspec.Struct, eq=False):
     def add_batches(self, batches: Iterable[Batch]) -> None:
         """The batches' first modes are the margin's."""
         for batch in batches:
-            self.seen |= Seen(matched=batch.seen.matched, days=batch.seen.days)
+            self.seen |= msgspec.structs.replace(batch.seen, numerals=frozenset())
             if not len(batch.values):
                 continue
             self.days = joined_hours(self.days + hours_of_batch(batch))

@@ -4,6 +4,7 @@ Rules:
 - `--since` and `--until` name the period's ends, and every date with rows between them is a day.
 - At an end that is not named, a thin date may be a holiday or stray rows, and a date that lacks its first or
   last hours may be cut. Nothing in the rows tells, so such a date is partial: it counts as neither 0 nor 1.
+- A date whose rows `--where` has all left out is a day too, unless it lies beyond an end that is not named.
 - A last date that ends at the hour at which the first began, whole weeks later, is one day with it.
 """
 
@@ -30,7 +31,7 @@ from elastic_cp.tensor.calendar import (
     weekday_of,
 )
 from elastic_cp.tensor.closed_dates import absent_days, require_dates
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Seen
 
 QUIET = 0.05
 """Of the busiest weekday. A weekday with less may have only stray rows, so it does not mark an end."""
@@ -48,24 +49,29 @@ class Period(NamedTuple):
     weekday_hours: WeekdayHours = ()
 
 
-def checked_period(days: DayHours, options: InputOptions, unknown: Iterable[int] = ()) -> Period:
+def checked_period(
+    days: DayHours, options: InputOptions, unknown: Iterable[int] = (), seen: Seen = NOTHING_SEEN
+) -> Period:
     """Of a whole input, which is refused if it lacks a date other than those that are `unknown`.
 
     The factors are at full exposure, so such a date is one of their days if its weekday has any rows.
     """
-    dark = set(unknown).difference(dict(days), map(day_of, options.closed or ()))
+    dark = set(unknown).difference(dict(days), seen.served_days, map(day_of, options.closed or ()))
     options = replace(options, closed=(*(options.closed or ()), *map(date_of, dark))) if dark else options
-    require_dates(days, replace(options, unknown=None))
-    period, weekdays = period_of(days, options), {weekday_of(day) for day, _ in days}
+    require_dates(days, replace(options.closed_by_filters(seen), unknown=None))
+    period, weekdays = period_of(days, options, seen), {weekday_of(day) for day, _ in days}
     return period._replace(
         days=tuple(sorted([*period.days, *(d for d in dark if weekday_of(d) in weekdays)]))
     )
 
 
-def period_of(days: DayHours, options: InputOptions) -> Period:
+def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) -> Period:
     if not days:
         return Period()
-    slight = (days[-1][0],) if ends_make_one_day(days) else ()
+    counted = tuple(sorted({*dict(days), *_chosen(days, options, seen)}))
+    options = options.closed_by_filters(seen)
+    ends_have_rows = (counted[0], counted[-1]) == (days[0][0], days[-1][0])
+    slight = (days[-1][0],) if ends_have_rows and ends_make_one_day(days) else ()
     dates = dict(joined_hours((days[0][0] if day in slight else day, own) for day, own in days))
     usual = [_usual([own.amount for own in _on(dates, [weekday])]) for weekday in range(DAYS_A_WEEK)]
     thin = {day for day, own in dates.items() if own.amount < THIN * usual[weekday_of(day)]}
@@ -89,7 +95,7 @@ def period_of(days: DayHours, options: InputOptions) -> Period:
             lacking[weekday] = cut
     common = (_in_all(own) if (own := _on(whole, [weekday])) else 0 for weekday in range(DAYS_A_WEEK))
     hours = tuple(zip(common, lacking, strict=True))
-    return Period(tuple(day for day, _ in days), slight, tuple(sorted(partial)), hours)
+    return Period(counted, slight, tuple(sorted(partial)), hours)
 
 
 def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:
@@ -98,6 +104,15 @@ def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:
     return [
         day for day, (_, lacking) in enumerate(own) if (lacking & usual[day]).bit_count() >= LEAST_HOURS_CUT
     ]
+
+
+def _chosen(days: DayHours, options: InputOptions, seen: Seen) -> list[int]:
+    first = day_of(options.since) if options.since else days[0][0]
+    last = day_of(options.until) if options.until else days[-1][0]
+    open_days = (seen.served_days & seen.touched_days).difference(
+        seen.skipped_days, map(day_of, options.closed or ())
+    )
+    return [day for day in open_days if first <= day <= last]
 
 
 def _on(dates: dict[int, Day], weekdays: Iterable[int]) -> list[Day]:

@@ -198,8 +198,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
 
     def closed_by_filters(self, seen: "Seen") -> "InputOptions":
         """A date whose rows `--where` has all left out is not missing."""
-        closed = {*(self.closed or ()), *map(date_of, seen.days)}
-        return msgspec.structs.replace(self, closed=tuple(sorted(closed))) if seen.days else self
+        closed = {*(self.closed or ()), *map(date_of, seen.served_days)}
+        return msgspec.structs.replace(self, closed=tuple(sorted(closed))) if seen.served_days else self
 
     def unused_lists(self, seen: "Seen") -> list[str]:
         return [name for name, _ in self.leave_out if name not in seen.lists]
@@ -381,6 +381,15 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """Days that are not missing, as those that had rows before `--where` chose among them."""
     dark_rows: int = 0
     """Those left out because `--unknown` says that nothing was observed there."""
+    touched_days: frozenset[int] = frozenset()
+    """Those that had rows at any hour before `--where` chose among them."""
+    skipped_days: frozenset[int] = frozenset()
+    """Those of them that a filter leaves out by their date."""
+
+    @property
+    def served_days(self) -> frozenset[int]:
+        """A night alone does not count, since the file of the day before may have it, unless all are so."""
+        return self.days or self.touched_days
 
     def __or__(self, other: "Seen") -> "Seen":
         either = Seen(*(getattr(self, name) | getattr(other, name) for name in self.__struct_fields__))

@@ -20,7 +20,7 @@ from elastic_cp.tensor import calendar
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, WORKDAYS
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.period import period_of
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.source import InputOptions, Seen
 
 LEAST_GAP = 0.2
 NEGLIGIBLE = 1e-7
@@ -44,7 +44,7 @@ class Timeline:
     closed: tuple[int, ...] = ()
 
     @staticmethod
-    def of(hours: Margin, options: InputOptions, unit: float) -> "Timeline":
+    def of(hours: Margin, options: InputOptions, unit: float, seen: Seen) -> "Timeline":
         days: dict[int, Array] = {}
         for hour, count in sorted(zip(hours.labels[0].to_list(), (hours.sums / unit).tolist(), strict=True)):
             if count:
@@ -52,9 +52,10 @@ class Timeline:
         dates = (
             (day - _SHIFT, calendar.Day(_bits(own), round(own.sum()), own.sum())) for day, own in days.items()
         )
-        period, closed = period_of(tuple(dates), options), map(calendar.day_of, options.closed or ())
+        period, closed = period_of(tuple(dates), options, seen), map(calendar.day_of, options.closed or ())
         near = [day for day in closed if period.days[0] - DAYS_A_WEEK < day < period.days[-1] + DAYS_A_WEEK]
         kinds = period.partial_days, period.slight_days, near
+        days = {day + _SHIFT: days.get(day + _SHIFT, np.zeros(HOURS_A_DAY)) for day in period.days}
         return Timeline(days, *(tuple(day + _SHIFT for day in each) for each in kinds))
 
     @staticmethod
@@ -106,7 +107,7 @@ def partial_days(timeline: Timeline, usual: Array, *, at_edges: bool) -> dict[in
     for weekday, own in enumerate(timeline.by_weekday()):
         for day, hours in own.items():
             edges = [at_edges and neighbour not in timeline.days for neighbour in (day - 1, day + 1)]
-            if gap := _gap(hours, usual[weekday], *edges):
+            if hours.any() and (gap := _gap(hours, usual[weekday], *edges)):
                 found[weekday] = f"{_written(day) if len(own) > 1 else DAY_NAMES[weekday]} {gap}"
     return found
 

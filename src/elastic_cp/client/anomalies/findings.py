@@ -22,7 +22,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
 from elastic_cp.tensor.margins import Margin
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions
 
 
 class CellsLeftOut(UserWarning):
@@ -56,8 +56,9 @@ def findings(
 
     def count(own: Margin, options: InputOptions) -> Period:
         """`--since` and `--until` may be of another column than the days are."""
-        is_named = clock is not None and has_the_dates(results[0], clock.days)
-        return counted(own, axes, options if is_named else InputOptions(), unit)
+        if clock is None or not has_the_dates(results[0], clock.days):
+            own, options = msgspec.structs.replace(own, seen=NOTHING_SEEN), InputOptions()
+        return counted(own, axes, options, unit)
 
     now, models, earlier = count(margin, options), list[Period](), list[Period]()
     for summed, result in zip(inputs, results, strict=True):

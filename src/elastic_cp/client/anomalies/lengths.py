@@ -16,7 +16,7 @@ from elastic_cp.tensor.source import InputOptions
 
 def length_ratio(margin: Margin, options: InputOptions, result: ResultFolder) -> float:
     """1 if a length is not known. With partial days, the possible ratio that is nearest the totals'."""
-    summary, period = result.summary, period_of(margin.days, options)
+    summary, period = result.summary, period_of(margin.days, options, margin.seen)
     now = np.array(weekday_bounds(period.days, period.slight_days, period.partial_days))
     before = np.array(summary.weekday_bounds or [(count, count) for count in summary.weekdays])
     if not (now.size and before.size and dates_tell_length(result)):

@@ -79,7 +79,7 @@ def cells_of(margin: Margin, axes: Sequence[Axis], clock: Clock | None) -> Array
 
 def counted(margin: Margin, axes: Sequence[Axis], options: InputOptions, unit: float) -> Period:
     """Timelines are in the `unit`, and cells are not."""
-    timeline = Timeline.of(margin.hours, options, unit) if margin.hours else None
+    timeline = Timeline.of(margin.hours, options, unit, margin.seen) if margin.hours else None
     weekdays = timeline.counts() if timeline else np.zeros(DAYS_A_WEEK)
     return Period(cells_of(margin, axes, margin.clock), timeline, weekdays)
 

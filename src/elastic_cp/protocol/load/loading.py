@@ -77,7 +77,7 @@ async def load(view: View, inputs: Inputs) -> None:
     days = joined_hours(day for tally in tallies for day in tally.hours)
     tensor = Loaded(inputs.schema, problem, sharding, dictionaries, layer_sizes, list(dict(days)))
     masked = await masking(view, tensor, unsent.seen.dark_rows)
-    period = checked_period(days, spec.options.closed_by_filters(unsent.seen), masked.named_days)
+    period = checked_period(days, spec.options, masked.named_days, unsent.seen)
     equals = Equals.total([tally.equals for tally in tallies])
     if not inputs.dataset:  # Its rows were judged when they were added.
         await judging.refuse_repeats(view, inputs, equals)

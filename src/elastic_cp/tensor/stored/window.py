@@ -228,16 +228,11 @@ class Window:
         cells = as_arrow(labels.values * QUARTER_S) if mode.time_part else labels.to_arrow()
         is_kept, seen = selection.kept(mode, cells, question.schema, options)
         dated = question.schema.dated_mode or question.stored.dated_mode
-        blocks_cannot_tell = options.where or not question.schema.dated_mode
-        if (
-            blocks_cannot_tell
-            and options.since
-            and options.until
-            and dated
-            and dated.source.lower() == name.lower()
-        ):
-            seconds = labels.values * QUARTER_S + mode.whole_days * DAY_S // 2
-            seen |= Seen(days=selection.served_days(seconds[selection.within_period(seconds, options)]))
+        blocks_cannot_tell = options.where or (
+            options.since and options.until and not question.schema.dated_mode
+        )
+        if blocks_cannot_tell and dated and dated.source.lower() == name.lower():
+            seen |= selection.days_seen(labels.values * QUARTER_S, mode, question.schema, options)
         self.seen |= seen
         return is_kept
 

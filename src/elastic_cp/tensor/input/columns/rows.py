@@ -160,22 +160,44 @@ class _Rows:
         options, dated = self._options, schema.dated_mode
         timed = (mode for mode, own in zip(schema.filters, options.where, strict=True) if own.time_part)
         self._drop_incomplete([name for mode in timed for name in mode.sources], None)
-        is_named = options.since and options.until and self._count
-        times = self._times(replace(dated, time_part="date")) if dated and is_named else np.empty(0, np.int64)
-        seen, is_kept = Seen(days=selection.served_days(times)), np.ones(self._count, np.bool_)
+        seen, is_kept = self._days_seen(dated, schema) if dated else Seen(), np.ones(self._count, np.bool_)
         for number, mode in enumerate(schema.filters):
             own = self._passing(number, mode)
             seen, is_kept = seen | own.seen, is_kept & own.is_kept
+            if dated and mode.source == dated.source and not mode.time_part:  # As with 20250311.
+                due = self._apart(dated, own.is_kept)._days_seen(dated, schema).touched_days
+                seen |= Seen(skipped_days=seen.touched_days - due)
         used = {schema.value, *(name for mode in (*schema.modes, *schema.key) for name in mode.sources)}
         self._columns = {name: column for name, column in self._columns.items() if name in used}
         self._keep(is_kept)
         return seen
 
-    def _passing(self, number: int, mode: Mode) -> selection.Selected:
-        """An empty cell has none of the labels. The column is read apart, since it may be the value too."""
+    def _days_seen(self, dated: Mode, schema: Schema) -> Seen:
+        """A flawed time is refused later, and only if its row is kept."""
+        if not self._count:
+            return Seen()
+        empty = cells.missing_cells(self._columns[dated.source], self._options, nan_is_empty=True)
+        if empty is None and dated.clock_column:
+            empty = cells.missing_cells(self._columns[dated.clock_column], self._options, nan_is_empty=True)
+        if empty is not None and empty.any():
+            return self._apart(dated, ~empty)._days_seen(dated, schema)
+        try:
+            times = self._times(replace(dated, time_part="date"))
+        except InputError:
+            return Seen()
+        return selection.days_seen(times, dated, schema, self._options)
+
+    def _apart(self, mode: Mode, is_kept: np.ndarray | None = None) -> "_Rows":
         apart = copy.copy(self)
         apart._columns = {name: self._columns[name] for name in mode.sources}
         apart._known_labels, apart._seconds = {}, {}
+        if is_kept is not None:
+            apart._keep(is_kept)
+        return apart
+
+    def _passing(self, number: int, mode: Mode) -> selection.Selected:
+        """An empty cell has none of the labels. The column is read apart, since it may be the value too."""
+        apart = self._apart(mode)
         apart._tidy([mode])
         column = apart._columns[mode.source]
         empty = cells.missing_cells(column, self._options, nan_is_empty=True)

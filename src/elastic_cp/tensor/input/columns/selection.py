@@ -19,6 +19,7 @@ from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.spellings import TWO_SPELLINGS, fractions_in
 
 _FIRST_ROWS = 4096
+_OF_WHOLE_DAYS = ("date", "weekday", "week", "month")
 
 
 class Selected(NamedTuple):
@@ -67,11 +68,27 @@ def within_period(seconds: np.ndarray, options: InputOptions) -> np.ndarray:
     return np.asarray((seconds >= first * DAY_S) & (seconds < (last + 1) * DAY_S))
 
 
-def served_days(seconds: np.ndarray) -> frozenset[int]:
-    """For `Seen.days`. A night alone does not count, since the file of the day before may have it."""
+def days_seen(seconds: np.ndarray, column: Mode, schema: Schema, options: InputOptions) -> Seen:
+    """What the times of the dated `column` show before `--where` chooses among their rows."""
     hours = as_numpy(pc.unique(as_arrow(seconds // HOUR_S)))
-    days, hours = np.divmod(hours, DAY_S // HOUR_S)
-    return frozenset(days[hours >= MORNING].tolist())
+    days, hours = np.divmod(hours[within_period(hours * HOUR_S, options)], DAY_S // HOUR_S)
+    chosen = np.unique(days)
+
+    def labels_of(mode: Mode) -> pa.Array | None:
+        applies = mode.time_part in _OF_WHOLE_DAYS and mode.source.lower() == column.source.lower()
+        return time_labels(chosen * DAY_S, str(mode.time_part)) if applies and len(chosen) else None
+
+    for number, own in enumerate(schema.filters):
+        if (labels := labels_of(own)) is not None:
+            chosen = chosen[passing(number, own, labels, options).is_kept]
+    for name, hashes in options.leave_out:
+        if (mode := schema.mode_called(name)) and (labels := labels_of(mode)) is not None:
+            chosen = chosen[~listed("--leave-out", mode, hashes, labels, options)]
+    return Seen(
+        days=frozenset(days[(hours >= MORNING) | column.whole_days].tolist()),
+        touched_days=frozenset(days.tolist()),
+        skipped_days=frozenset(np.setdiff1d(days, chosen).tolist()),
+    )
 
 
 def passing(number: int, mode: Mode, labels: pa.Array, options: InputOptions) -> Selected:
