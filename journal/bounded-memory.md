@@ -64,6 +64,7 @@ The old rule of one bundle for each 2 GB of a host would have let two of eight c
 So the first kept to the time and once exceeded the memory, and the second kept to the memory in 1.6 times the time.
 **The third met both, and is kept:** 1.48, 1.38 and 1.38 times the time, with the same fit of 0.30868. It was run by a model that did not write the change.
 The shares were measured on different machines, so the time that 0.85 itself gains is not known, and the margin is thin. Of the 26 s more, reading takes 9, training 6 and the labels 5.
+A fourth bounded run, unpaired, and begun beside a small fit on the same cores, took 93.0 s and 3.01 GB, which is 1.51 times the ample median. A warm start from it took 89.2 s and 3.02 GB.
 
 On a quarter of that input, two nodes and 1,112 MB, trimming and one copy less of the labels took the peak from 1,019 to 791 MB, and the time from 73 to 77 s, in one run each.
 
