@@ -81,3 +81,10 @@ It may be more for a large warm fit, which has no search. To be safe it needs:
 - The sums for `anomalies` carry no name. Each takes a turn of its own, and their processor time, like that of exports and of packing files, is in nobody's account.
 - A new leader forgets whose turn it was. Each submitter's order survives.
 - A thread's priority shares neither the network nor the disks, and only Linux has it.
+
+## Independent testing
+
+A model that did not write the change ran a warm fit of 37 million nonzeros with priority on three local nodes. It ended in 7 s, while another submitter's large fit ran and a third waited.
+The leader was then killed with 14 jobs of four submitters running or queued, and all converged.
+
+As second reader: the simulator's rule on large jobs in `checkers/records.py` is looser, as the promise is. It counts only jobs that name inputs. The status line in `test_service.py` is still compared whole.

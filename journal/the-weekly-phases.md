@@ -66,6 +66,25 @@ With few riders a station, the last two rows, even differences add as much noise
 
 On A the fit is 0.362375, against 0.362376 with a real pass. From that result, 200 plain passes of the product's kernel gained 0.04% overall, 0.11% on the worst 512th by activity, and 0.08% on the quietest tenth.
 
+### An independent audit
+
+A model that did not write the change fitted warm weeks through the command: 490,000 riders, 100 stations, rank 16, and about 18 million nonzeros in each of two blocks. All said "converged", and `verify` agreed with each.
+These are the gains of 200 more passes of the kernel of `benchmarks/audit.py`, in percent. The limits are 1 overall and 25 on a group. For `--fix` and the mask, the passes held the stations or filled in the dark cells.
+
+| Week | Estimated passes | Overall | Worst 512th | Quietest tenth |
+|---|---|---|---|---|
+| `stand-in`, the third in a row with estimates | 2 | 0.022 | 1.25 | -0.02 |
+| One station shut for two days | 2 | 0.022 | 1.25 | -0.02 |
+| `--fix station` | 2 | 0.021 | 0.35 | 0.00 |
+| A worker killed after the first estimate | 1, then real ones | 0.012 | 0.90 | -0.02 |
+| 3% of station-hours declared unknown | 0 | 0.022 | 1.55 | -0.03 |
+| `lines`, with `closed-station` | 0 | 0.021 | 0.25 | 0.03 |
+| `lines`, with `new-fare` | 0 | 0.003 | 0.06 | 0.01 |
+
+Ordinary weeks of `lines` and `neighbourhoods` took no estimated pass at this size, so they paid for the anchor and gained nothing from it.
+
+As second reader, that model found no assertion weakened in `test_hubs_in_two_modes.py`, which is stricter, or in `test_formats.py`, `test_limits.py` and `test_hurrying.py`.
+
 ## What did not pay
 
 | Tried | Result |
