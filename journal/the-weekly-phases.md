@@ -83,6 +83,10 @@ These are the gains of 200 more passes of the kernel of `benchmarks/audit.py`, i
 
 Ordinary weeks of `lines` and `neighbourhoods` took no estimated pass at this size, so they paid for the anchor and gained nothing from it.
 
+Once false hubs no longer spoiled its start, the test of an estimate's gain failed: 14 millionths against a real pass's 45. Its measure was at fault.
+A refit stops early, so a real pass was credited with about 30 millionths for visiting the riders once more, which the poor start's gain of 200 had hidden.
+With the riders' rows solved to the end, or refitted from even rows as the test now does, the estimate gains 1.00 to 1.02 of a real pass on five seeds.
+
 As second reader, that model found no assertion weakened in `test_hubs_in_two_modes.py`, which is stricter, or in `test_formats.py`, `test_limits.py` and `test_hurrying.py`.
 
 ## What did not pay

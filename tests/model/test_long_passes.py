@@ -1,5 +1,7 @@
 """Where passes are long, a fit looks before its last refit, and that refit scores."""
 
+import copy
+
 import numpy as np
 import pytest
 
@@ -82,6 +84,13 @@ def test_the_last_refit_gives_the_score_of_its_own_rows_and_of_no_others(long_pa
             assert replica.score(other) == fresh.score(other)
 
 
+def fit_of_shared_rows(job):
+    """The slices start from even rows, since a refit stops early and would show their earlier visits."""
+    even = copy.copy(job)
+    even.center = [[rows * 0 + rows.mean(axis=1, keepdims=True) for rows in job.center[0]], *job.center[1:]]
+    return even.fit(refit=True)
+
+
 def test_estimated_passes_gain_what_real_ones_do(long_passes, monkeypatch):
     random, jobs = np.random.default_rng(0), []
     means = 200_000 * full([random.dirichlet([0.3] * size, 6).T for size in (30_000, 12, 10)])
@@ -92,11 +101,12 @@ def test_estimated_passes_gain_what_real_ones_do(long_passes, monkeypatch):
         monkeypatch.setattr(controller, "MOST_ESTIMATES", most)
         jobs.append(job := Job(this, Settings(rank=5), earlier, entry_s=1e-5, searchers=0))
         job.step(), job.step()
-        before = job.fit(refit=True)
+        before = fit_of_shared_rows(job)
         assert job.controller.plan.estimated == bool(most)
         job.step()
-    estimated, real = (job.fit(refit=True) - before for job in jobs)
+    estimated, real = (fit_of_shared_rows(job) - before for job in jobs)
     assert estimated > estimating.WORTH * real > 0
+    assert estimated == pytest.approx(real, rel=0.1)
     assert jobs[1].passes - jobs[0].passes == pytest.approx(1 - estimating.SAMPLED_PART, abs=0.02)
 
 
