@@ -601,3 +601,5 @@ By a model that did not make these changes:
 - For a dataset's fit, the rule on `loaded` is skipped whole. Its blocks rightly have no copies, but the copies of its labels and warm start then go unchecked too.
 - The earlier changes to `tests/simulation/links.py`, `test_https.py` (8 turns, not 12) and `test_what_changed.py` weakened no assertion.
 - `three_leave_a_result` now delays `Get` as well as `Copy`, with and without its planted bug, so it is stricter. The helpers that read a dataset's notes now read its sample too.
+- `test_estimated_passes_gain_what_real_ones_do` got a new measure after it had failed. It is stricter on the shared rows, which are what an estimate moves. It no longer demands that an estimate make up for a real pass's visit to the riders' rows, and by the old measure it gains only 0.3 to 0.5 as much. The audits of warm weeks cover that.
+- Two cases of `test_expected.py` went with the refusals that they tested. Tests of the right answers replace them.

@@ -9,6 +9,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | Bug | Cases |
 |---|---|
 | [A change waited for ever, and a late machine passed for a second restore](a-datasets-operator-was-misled.md) |  |
+| [One giant card takes a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
 | [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
 | [A dataset misread or refused files that were written otherwise than its first](later-adds-were-misread.md) |  |
@@ -176,6 +177,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`cluster down` left the nodes running after a backup was copied into their folder](down-left-nodes-whose-locks-were-overwritten.md) |  |
 | [Each try on full disks restarted the clock of `--stall-timeout`](each-try-restarted-the-stall-timeout.md) | history-7 |
 | [A client or machine of an earlier release rewrote newer jobs without their newer fields](earlier-release-rewrote-jobs.md) | operator-7, operator-12 |
+| [A date that `--where` had emptied did not count as a day](emptied-dates-did-not-count.md) |  |
 | [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
 | [Machines with one host name were taken for one disk](equal-host-names-were-taken-for-one-disk.md) | storage-9a, storage-9b, operator-6a |
 | [`erase` kept a rider's label, and lost the first selves](erase-kept-a-label-and-lost-the-first-selves.md) |  |
