@@ -5,15 +5,18 @@ large and yet one is spare. So the model less a component is fitted to the model
 squares. Its new columns are mixtures of the old ones, so this needs only each mode's Gram matrix.
 """
 
+import ctypes
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
+from elastic_cp import libraries
 from elastic_cp.model.block import Array
 from elastic_cp.model.solvers.arithmetic import all_but_each
 
 MOST_HEIRS = 7
+"""One less than `MEMBERS` in native/sparing/sparing.c."""
 MOST_SWEEPS = 30
 SETTLED = 1e-3
 """The sweeps end when no price falls by this part of the mean component's squares."""
@@ -37,7 +40,7 @@ def mixtures_down_to(grams: Sequence[Array], rank: int) -> list[Array]:
     """For each mode, the columns of a model of that rank in terms of the old ones."""
     mixed = np.array([np.eye(len(gram)) for gram in grams])
     while (excess := mixed.shape[2] - rank) > 0:
-        _, members, mixtures = cheapest(list(_turned(mixed) @ np.array(grams) @ mixed), excess)
+        _, members, mixtures = cheapest(list(mixed.mT @ np.array(grams) @ mixed), excess)
         for place, (spared, *heirs) in enumerate(members.tolist()):
             mixed[:, :, heirs] = mixed[:, :, (spared, *heirs)] @ mixtures[:, place]
         mixed = np.delete(mixed, members[:, 0], axis=2)
@@ -72,23 +75,14 @@ def _hand_over(grams: Sequence[Array], likeness: Array) -> Handovers:
     alike = np.take_along_axis(likeness, members, axis=1) >= ALIKE
     old = np.array([gram[members[:, :, None], members[:, None, :]] for gram in grams])
     old *= alike[:, :, None] & alike[:, None, :] | np.eye(heirs + 1, dtype=bool)
-    mixtures = np.zeros((*old.shape[:3], heirs)) + np.eye(heirs + 1)[:, 1:]
-    across, new = old[..., 1:].copy(), old[..., 1:, 1:].copy()
+    old = np.pad(old, [(0, 0)] * 2 + [(0, MOST_HEIRS - heirs)] * 2)
+    mixtures, kept = np.zeros(old.shape) + np.eye(MOST_HEIRS + 1, k=1), np.empty(len(members))
     whole, prices = old.prod(axis=0).sum(axis=(1, 2)), np.full(len(members), np.inf)
     tolerance = SETTLED * np.prod([np.diag(gram) for gram in grams], axis=0).mean()
+    library, damping = libraries.load("model", "sparing"), ctypes.c_double(DAMPING)
     for _ in range(MOST_SWEEPS):
-        for mode, mixture in enumerate(mixtures):
-            target, hessian = (np.delete(part, mode, axis=0).prod(axis=0) for part in (across, new))
-            damped = hessian + np.eye(heirs) * (DAMPING * hessian + 1e-300)
-            mixture += _turned(np.linalg.solve(damped, _turned(target - mixture @ hessian)))
-            across[mode] = old[mode] @ mixture
-            new[mode] = _turned(mixture) @ across[mode]
-        before = prices
-        prices = whole - 2 * across.prod(axis=0).sum(axis=(1, 2)) + new.prod(axis=0).sum(axis=(1, 2))
+        libraries.call(library, "sweep_heirs", len(grams), len(members), heirs, damping, old, mixtures, kept)
+        before, prices = prices, whole - kept
         if (before - prices <= tolerance).all():
             break
-    return Handovers(prices, members, mixtures)
-
-
-def _turned(matrices: Array) -> Array:
-    return matrices.transpose(0, 2, 1)
+    return Handovers(prices, members, mixtures[..., :heirs, : heirs + 1].mT)
