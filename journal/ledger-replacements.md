@@ -1,0 +1,51 @@
+# Replacing a ledger host by one with another name
+
+Status: built as `experiments/replace_ledger_host.patch`, and not in the product. Its own tests pass, but `tests/cluster` has not had a whole run on its last form.
+An earlier form passed 485 of 486 tests, of that folder and a few others. The failure was mended, and an import cycle was then broken by moving code.
+
+A new name took [new keys and a stop of all machines](bugs/ledger-hosts-with-new-names-or-addresses.md). Two things tied the cluster to its first hosts: the certificate names them, and every copy of the cluster file lists them.
+The options below were reasoned, and only the chosen ones built.
+
+## The certificate
+
+| Option | |
+|---|---|
+| Keep the authority's key | Existing clusters have none. |
+| Add a second authority at each replacement | The members would have to restart to trust it, which stops a ledger that has already lost one host of three. |
+| **Each host signs its own name with the cluster's private key** | Chosen, for etcd's peer port alone. Whoever has that key could already act as any member. Nothing is handed out, and existing keys serve. |
+
+We had taken the discarded key for a reason that this could not be done. But only etcd's members check each other's names, and they need not use the clients' authority.
+
+## The list of hosts
+
+| Option | |
+|---|---|
+| The command changes etcd's members, and visits each machine | Each interruption leaves another state, and machines that are off miss it. |
+| Read the hosts from etcd's list of members | A resumption leaves one member, and two lists cannot be ordered. |
+| **A list of replacements that only grows, under one key** | Chosen. The command is one swap, and a longer list can be believed from anybody. |
+
+The cluster file keeps the first hosts and gains the list, so the records of disks and owners stay valid. A machine reads the key every 5 s, without a write: about 100 reads a second for 512 machines (extrapolated).
+Nodes and clients look only when a member fails them. Ledger hosts also learn from each other's reports, which needs no majority.
+The first version wrote only the cluster file, which the manual's own service unit may not write. So there is a second place, in the data directory.
+
+## Never two ledgers
+
+A host [votes when all hosts answer](ledger-members.md#the-rule-now). Let D replace C. If A and B still took C for a host after a power cut, they would start without D, which may have the newest log. So:
+
+- D joins only when every host that serves has D on its disk. Those are a majority, so one old disk cannot undo it.
+- Reports count only between hosts that know of the same replacements. A returning C learns from the first that it reaches, and stops.
+- D removes C's seat and joins as a learner, by the code that already replaced a wiped member. It reads the list after the seats, so it never removes a later newcomer as unknown.
+
+## Measured
+
+Real etcd 3.4.23 on loopback, on a busy machine, one run each. Under a client that wrote throughout with the first cluster file, all three hosts were replaced, and then a former one was taken back on its old disk.
+None of 119 writes was lost or repeated, and the longest gap between two was 1.5 s. A replacement took 5.8 to 9.0 s with the new host's start, and 20.6 s when the old host was paused, since a read that goes to it waits for 10 s.
+Two dead hosts of five were replaced by two commands at once.
+
+## Limits
+
+- A running host leaves before the new one joins, as with a replacement under the same name. Until then a ledger of three survives no further fault, and C's log counts as lost. For the same reason a single host cannot be replaced.
+- If all hosts lose power in the seconds between the swap and their hearing of it, they still wait for C. `status` says so, and `cluster resume` and the repeated command went on without a loss.
+- The two models of restarts do not include replacements. Nothing here was run on etcd 3.5 or later.
+
+`tests/cluster/test_ledger_replacement.py` covers a running and a dead host under writes and a job, a killed command, the old host's return, and a host that cannot record the change.
