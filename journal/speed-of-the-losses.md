@@ -98,6 +98,8 @@ But the suite has no rank that could tell, whole `gaussian` fits were no faster,
 
 `python -m benchmarks.suite gaussian huber poisson-log logit` has no wrong fit in 66, before or after, with the same exchanges. Its ranks end at 16.
 
+Afterwards the command converged under `gaussian` at rank 128, on the smaller tensor and 2 vCPUs, in 31.1 and 30.9 s. Of those the save took 17.0 and 14.8. Why a save can be so slow was not looked into; the disk was shared.
+
 ## A design for the rest
 
 None of this is built or measured. It is in order of expected gain.
