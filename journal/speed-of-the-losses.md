@@ -98,7 +98,9 @@ But the suite has no rank that could tell, whole `gaussian` fits were no faster,
 
 `python -m benchmarks.suite gaussian huber poisson-log logit` has no wrong fit in 66, before or after, with the same exchanges. Its ranks end at 16.
 
-Afterwards the command converged under `gaussian` at rank 128, on the smaller tensor and 2 vCPUs, in 31.1 and 30.9 s. Of those the save took 17.0 and 14.8. Why a save can be so slow was not looked into; the disk was shared.
+Afterwards the command converged under `gaussian` at rank 128, on the smaller tensor and 2 vCPUs, in 31.1 and 30.9 s. Of those the save took 17.0 and 14.8.
+The first guess was the disk. But py-spy puts 312 of the 517 samples in `model/` in the predictive fit, whose `gain_afresh` searches and trains anew in one thread.
+The profiles above leave that out. **It is the largest gap of that fit,** so before the steps below, try starting those fits beside the search, or ending them at a looser tolerance.
 
 ## A design for the rest
 
