@@ -71,7 +71,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [files-that-share-rows](files-that-share-rows.md) | Finding one file's rows in another, and what that costs | Superseded by counting-once |
 | [counting-once](counting-once.md) | Keys, and the refusal of repeats without one | Stands |
 | [tiles](tiles.md) | The path of a row through lanes and tiles | Stands |
-| [raw-taps-on-one-machine](raw-taps-on-one-machine.md) | Every run of the new loader beside `6a687fa` and DuckDB | Stands; three targets are missed |
+| [raw-taps-on-one-machine](raw-taps-on-one-machine.md) | Every run of the new loader and the weekly refresh, beside `6a687fa` and DuckDB | Stands; four targets are missed |
 | [raw-taps-on-16-machines](raw-taps-on-16-machines.md) | The raw fit on free and full links, and where its time goes | the-refresh-on-16-machines has later runs |
 | [misread-input](misread-input.md) | When to read, to ask and to refuse | Stands; continued by one-reader |
 | [reading-input](reading-input.md) | Cutting CSV into pieces, and the readers' speed | Stands |
@@ -109,6 +109,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [ledger-replacements](ledger-replacements.md) | Replacing a ledger host by one with another name | Only in `experiments/` |
 | [ledger-lines](ledger-lines.md) | Telling ledgers and their resumptions apart without a clock | Stands |
 | [large-ledger-values](large-ledger-values.md) | A record that grows with the cluster | Stands |
 | [ledger-members](ledger-members.md) | Founding the ledger, old disks, and why witnesses went | Stands |
