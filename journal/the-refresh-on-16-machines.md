@@ -48,3 +48,7 @@ The gains are estimates.
 | Commands | Each takes 1 to 1.4 s beyond its job | One command that adds, drops and fits |
 
 A mistake: five fits first ran without `--cluster`, on the client's machine alone, and cost five minutes of the cluster. The rehearsal had not used that line of the script.
+
+## After a fix
+
+A connection that is closed as starved, though its path was proven, no longer counts as a cut. Does that end the stalls? They were never seen on one machine.
