@@ -38,6 +38,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [speed-of-the-losses](speed-of-the-losses.md) | Every loss beside Poisson, profiles, and a design for one solver a family | Stands; the design is not built |
 | [sampling-the-zeros](sampling-the-zeros.md) | Where absent cells are drawn for the reported loss | Stands |
 | [every-loss](every-loss.md) | Every loss on the one route | Stands |
 | [general-losses](general-losses.md) | Native loops that know no loss; sampling the zeros | Stands; every-loss replaced its exploring and stopping |

@@ -52,3 +52,14 @@ A mistake: five fits first ran without `--cluster`, on the client's machine alon
 ## After a fix
 
 A connection that is closed as starved, though its path was proven, no longer counts as a cut. Does that end the stalls? They were never seen on one machine.
+
+**It does not.** Commit e8e2e089 made three capped fits in a row, each in one epoch and with the exact total. Nineteen calls were repeated in all.
+
+| Seconds | Shuffle | Stalls | Ratio to the busiest link's need |
+|---|---|---|---|
+| 116.0 | 58.3 | 4 | 1.89 |
+| 117.1, with a key | 56.9 | 1 | 1.73 |
+| 111.0 | 58.5 | 1 | 1.82 |
+
+These were other VMs, of which some lacked AVX-512. Whether the longer shuffle is theirs or the code's is not known, since the earlier commit was not run beside it.
+The next attempt should sample the state of the connections that stand still, before any further fix.
