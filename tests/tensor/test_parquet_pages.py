@@ -166,24 +166,25 @@ def test_a_flipped_bit_in_the_footer_loses_no_rows_and_aborts_nothing(tmp_path, 
 
 @pytest.mark.parametrize("by_arrow", [False, True])
 @pytest.mark.parametrize(
-    "card",
+    ("card", "codec"),
     [
-        "'c' || if(i < 2048, i % 5, i)",
-        pytest.param(
-            "(hash(i) >> 32)::uinteger",
-            marks=pytest.mark.xfail(strict=True, raises=InputError, reason="Arrow cannot read these deltas"),
-        ),
+        ("'c' || if(i < 2048, i % 5, i)", "snappy"),
+        *(("(hash(i) >> 32)::uinteger", codec) for codec in ("snappy", "uncompressed", "brotli", "lz4")),
+        ("((hash(i) >> 32)::bigint - 2147483648)::integer", "zstd"),
+        ("(hash(if(i between 2048 and 4095, i % 5, i)) >> 32)::uinteger", "zstd"),
+        ("if(i % 7 = 0, null, hash(i) >> 32)::uinteger", "gzip"),
     ],
 )
-def test_duckdbs_second_version_is_read(tmp_path, by_arrow, card):
+@pytest.mark.parametrize("names", [["card"], ["stop", "card", "i"]])
+def test_duckdbs_second_version_is_read(tmp_path, by_arrow, card, codec, names):
     duckdb, path = pytest.importorskip("duckdb"), tmp_path / "a.parquet"
-    query = f"select {card} as card from range(6000) rows(i)"
-    duckdb.sql(f"copy ({query}) to '{path}' (parquet_version v2, row_group_size 2048)")
-    cards = [card for (card,) in duckdb.sql(query).fetchall()]
+    query = f"select {card} as card, 's' || i % 9 as stop, i::integer as i from range(6000) rows(i)"
+    duckdb.sql(f"copy ({query}) to '{path}' (parquet_version v2, row_group_size 2048, compression {codec})")
     table = parquet.ParquetTable(str(path), InputOptions.for_new_job({}))
     table.pieces = 1
-    chunks = table.chunks(0, ["card"], small=by_arrow)
-    assert [card for own in chunks for card in own.columns["card"].to_pylist()] == cards
+    chunks = list(table.chunks(0, names, small=by_arrow))
+    columns = [[cell for own in chunks for cell in own.columns[name].to_pylist()] for name in names]
+    assert list(zip(*columns, strict=True)) == duckdb.sql(query).select(*names).fetchall()
 
 
 def test_batches_are_let_go_without_the_collector_of_cycles(tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_text, plain_text
 from elastic_cp.tensor.input import lakes
-from elastic_cp.tensor.input.formats import damage
+from elastic_cp.tensor.input.formats import damage, parquet_deltas
 from elastic_cp.tensor.input.formats.lines import open_stored
 from elastic_cp.tensor.input.formats.parquet_chunks import Described, described
 from elastic_cp.tensor.input.formats.parquet_pages import ChunkReader, Declined, is_simple
@@ -39,6 +39,7 @@ _CODED_BYTES_A_ROW = 4
 """A text column that takes less than this is stored as codes, and is cheapest to read as codes."""
 _NEVER_CODED = frozenset({"DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"})
 """Writers of Parquet's version 2 fall back on these, which Arrow cannot read as codes."""
+_OTHER_ROWS = "its pages do not have the rows that its footer counts"
 
 
 class ParquetTable(Table):
@@ -126,7 +127,7 @@ class ParquetTable(Table):
                 yield Chunk(dict(zip(names, columns, strict=True)), partial(_place, start))
                 start += len(columns[0])
             if start != sum(map(self._rows_in, range(groups.stop))):  # Arrow skips pages of unknown kinds.
-                raise pa.ArrowInvalid("its pages do not have the rows that its footer counts")
+                raise pa.ArrowInvalid(_OTHER_ROWS)
 
     def _by_pages(
         self,
@@ -185,9 +186,28 @@ class ParquetTable(Table):
             page_checksum_verification=True,
             coerce_int96_timestamp_unit=self._int96_unit,
         )
-        stored = [self._stored_names[name] for name in names]
-        for batch in file.iter_batches(size, list(groups), stored, use_threads=False):
-            yield [self._column(batch, name) for name in names]
+        narrow = [name for name in names if self.types[name] in (pa.int32(), pa.uint32())]
+        chunks = self._described(groups, narrow) if parquet_deltas.may_be_wide(self._footer) else {}
+        has_deltas = any(parquet_deltas.are_deltas(chunk) for own in chunks.values() for chunk in own)
+        for at, some in enumerate([[group] for group in groups] if has_deltas else [list(groups)]):
+            wide = {
+                name: self._wide_deltas(stream, name, own[at], self._rows_in(groups[at]))
+                for name, own in chunks.items()
+                if parquet_deltas.are_deltas(own[at])
+            }
+            stored = [self._stored_names[name] for name in names if name not in wide]
+            for batch in file.iter_batches(size, some, stored, use_threads=False):
+                rows = batch.num_rows
+                yield [wide[name][:rows] if name in wide else self._column(batch, name) for name in names]
+                wide = {name: column[rows:] for name, column in wide.items()}
+
+    def _wide_deltas(
+        self, stream: pa.NativeFile, name: str, chunk: pq.ColumnChunkMetaData, rows: int
+    ) -> pa.Array:
+        column = self._footer.schema.column(self._leaves[self._stored_names[name]])
+        if len(values := parquet_deltas.read_wide(stream, column, chunk)) != rows:
+            raise pa.ArrowInvalid(_OTHER_ROWS)
+        return values.view(self.types[name])
 
     def _groups(self, piece: int) -> range:
         total = self._footer.num_row_groups
