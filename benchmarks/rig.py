@@ -1,28 +1,28 @@
 """Local clusters with slow links, slow workers or slow nodes, and fits that are traced on them.
 
 The product has no hook for any of this. Run as a script, this file is the nodes' entry point, and wraps the
-ordinary node. Slow links need Linux, iproute2 and the right to make network namespaces (root, or
-`unshare -r`). They have no route out: every address belongs to a namespace made here.
+ordinary node. `links.py` says what slow links, and counting bytes, need.
 """
 
 import contextlib
-import ctypes
 import dataclasses
 import hashlib
-import ipaddress
 import json
 import os
 import signal
-import subprocess
 import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
 import numpy as np
+
+sys.path.append(str(Path(__file__).parent))
+
+import links
 
 from elastic_cp.cluster import local
 from elastic_cp.cluster.processes import node_process, parent
@@ -31,8 +31,6 @@ from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.search import searching
 
-HUB = ipaddress.ip_address("172.29.0.1")
-CLONE_NEWNET = 0x40000000
 TICK_S = 0.002
 """How often capped nodes are paused or woken."""
 NEAR_THE_END = 1e-3
@@ -43,49 +41,61 @@ class Rig:
     nodes: int
     mbit_s: int | None = None
     """Each node's link, in each direction."""
+    sites: tuple[int, float] | None = None
+    """Mbit/s and the round trip in ms of a link behind which every other node lies, in a zone of its own."""
+    counted: bool = False
+    """Whether bytes are counted, as they always are on slow links. Each node is then a host of its own."""
     slowdown: float = 1
     """Every worker's training and scoring take at least this many times their CPU time."""
     slow_tenth: float = 1
-    """A further factor for every tenth worker."""
+    """A further factor for every tenth worker, or else for the last."""
     cores: tuple[float, ...] = ()
     """The part of a core that each node's whole process may use."""
     same_start: bool = False
     """Only the first job with a tensor and a seed searches. Later ones train from what it has found."""
 
+    @property
+    def has_network(self) -> bool:
+        return bool(self.mbit_s or self.sites or self.counted)
+
     @contextlib.contextmanager
     def running(self, scratch: Path | None = None) -> Iterator["Running"]:
         from elastic_cp import Cluster
 
-        if self.mbit_s:
-            _become_hub()
+        if self.has_network:
+            links.become_hub()
         with contextlib.ExitStack() as stack:
+            far = stack.enter_context(links.far_site(*self.sites)) if self.sites else 0
             notes = stack.enter_context(tempfile.TemporaryDirectory(dir=scratch))
-            entry = (os.path.abspath(__file__), json.dumps(dataclasses.asdict(self)), notes)
+            entry = (os.path.abspath(__file__), json.dumps(dataclasses.asdict(self)), notes, str(far))
             folder = stack.enter_context(local.temporary(self.nodes, scratch, entry=entry))
             cluster = stack.enter_context(Cluster(folder))
             cluster.wait_for_nodes()
             if self.cores:
                 pids = {node.id: node.pid for node in cluster.nodes()}
                 stack.enter_context(_capped({pids[f"node-{n}"]: part for n, part in enumerate(self.cores)}))
-            yield Running(cluster, Path(notes))
+            yield Running(cluster, Path(notes), lambda: links.traffic(far) if self.has_network else (0, 0, 0))
 
 
 class Running:
-    def __init__(self, cluster, notes: Path) -> None:
-        self._cluster, self._gauges = cluster, notes / "gauges"
+    def __init__(self, cluster, notes: Path, traffic: Callable[[], tuple[int, int, int]]) -> None:
+        self.cluster, self._traffic = cluster, traffic
+        self._gauges, self.trace = notes / "gauges", notes / "trace.json"
 
     def fit(self, data: Path, out: Path, rank: int = 32, **options) -> dict:
         """Runs one job, from its submission to its export."""
         self._gauges.write_text("")
         began = time.monotonic()
-        job = self._cluster.submit(data, rank, **options)
-        summary = job.finish(out, overwrite=True).summary
-        ended = time.monotonic()
+        with self._watching_traffic() as counts:
+            job = self.cluster.submit(data, rank, **options)
+            summary = job.finish(out, overwrite=True).summary
+            ended = time.monotonic()
+        megabytes = self._megabytes(job, np.array(counts))
         job.delete()
         phases = summary.phase_seconds
         gauges = np.array([line.split() for line in self._gauges.read_text().splitlines()], float)
         near_at = gauges[np.argmax(gauges[:, 1] >= (1 - NEAR_THE_END) * gauges[-1, 1]), 0]
-        return {
+        return megabytes | {
             "converged": summary.converged,
             "fit": summary.fit,
             "exchanges": summary.global_exchanges,
@@ -93,6 +103,7 @@ class Running:
             "seconds": ended - began,
             "load_s": summary.seconds["load"],
             "search_s": phases.get("search", 0.0),
+            "train_s": phases["train"],
             "after_search_s": phases["train"] + phases.get("save", 0.0),
             "tail": (ended - near_at) / (ended - began),
             "idle_tail": (gauges[-1, 0] - near_at) / (ended - began),
@@ -101,6 +112,35 @@ class Running:
             "changed": summary.changed_components,
             "events": [e.text for e in summary.events if e.kind == "failure" or "going back" in e.text],
         }
+
+    @contextlib.contextmanager
+    def _watching_traffic(self) -> Iterator[list[tuple[float, ...]]]:
+        counts, done = [(time.time(), *self._traffic())], threading.Event()
+
+        def watch() -> None:
+            while not done.wait(0.02):
+                counts.append((time.time(), *self._traffic()))
+
+        watcher = threading.Thread(target=watch)
+        watcher.start()
+        try:
+            yield counts
+        finally:
+            done.set()
+            watcher.join()
+
+    def _megabytes(self, job, counts: np.ndarray) -> dict[str, float]:
+        """By phase: of all packets, and of those between the sites in the busier direction."""
+        job.trace(self.trace)
+        found, submitted_at = {}, job.status().submitted_at
+        for bar in json.loads(self.trace.read_text())["traceEvents"]:
+            if bar["ph"] == "X" and bar["pid"] == 1 and bar["name"] in ("search", "train", "save"):
+                ends = submitted_at + np.array([bar["ts"], bar["ts"] + bar["dur"]]) / 1e6
+                total, *across = (np.ptp(np.interp(ends, counts[:, 0], each)) for each in counts.T[1:])
+                for kind, size in {"mb": total, "thin_mb": max(across)}.items():
+                    key = f"{bar['name']}_{kind}"
+                    found[key] = found.get(key, 0.0) + float(size) / 1e6
+        return {key: size for key, size in found.items() if size}
 
 
 @contextlib.contextmanager
@@ -132,47 +172,6 @@ def _capped(cores: dict[int, float]) -> Iterator[None]:
     finally:
         done.set()
         governor.join()
-
-
-def _enter_new_network() -> None:
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET):
-        raise OSError(ctypes.get_errno(), "cannot make a network namespace; run as root or under unshare -r")
-
-
-def _shell(*commands: str) -> None:
-    subprocess.run(["sh", "-ec", "\n".join(commands)], check=True, stdin=subprocess.DEVNULL)
-
-
-def _become_hub() -> None:
-    """Moves this thread, for good, into a new namespace that routes between the nodes' namespaces."""
-    _enter_new_network()
-    _shell("ip link set lo up", f"ip address add {HUB}/32 dev lo", "echo 1 > /proc/sys/net/ipv4/ip_forward")
-
-
-def _join_hub(number: int, mbit_s: int) -> str:
-    """Moves this process behind a link of its own, limited at both ends. Returns its address."""
-    address, port = HUB + 1 + number, f"node{number}"
-    in_hub = f"nsenter --net=/proc/{os.getppid()}/ns/net"
-
-    def limit(device: str) -> list[str]:
-        return [
-            f"tc qdisc add dev {device} root handle 1: htb default 1",
-            f"tc class add dev {device} parent 1: classid 1:1 htb rate {mbit_s}mbit quantum 60000",
-        ]
-
-    _enter_new_network()
-    _shell(
-        f"ip link add name uplink type veth peer name {port} netns {os.getppid()}",
-        f"ip address add {address} peer {HUB} dev uplink",
-        "ip link set lo up",
-        "ip link set uplink up",
-        f"{in_hub} ip link set {port} up",
-        f"{in_hub} ip route add {address} dev {port} src {HUB}",
-        f"ip route add {HUB - 1}/16 via {HUB}",
-        *limit("uplink"),
-        *(f"{in_hub} {command}" for command in limit(port)),
-    )
-    return str(address)
 
 
 class SlowReplica:
@@ -221,10 +220,10 @@ def _noting_gauges(path: Path) -> type[Controller]:
     return Noting
 
 
-def _serve(rig: Rig, notes: Path) -> None:
+def _serve(rig: Rig, notes: Path, far_pid: int) -> None:
     def make_replica(problem, index, block, margins):
         replica = GENERALIZED_CP.make_replica(problem, index, block, margins)
-        slowdown = rig.slowdown * (rig.slow_tenth if index % 10 == 9 else 1)
+        slowdown = rig.slowdown * (rig.slow_tenth if index % 10 == min(9, problem.blocks - 1) else 1)
         return replica if slowdown == 1 else SlowReplica(replica, slowdown)
 
     def start_of(problem) -> Path:
@@ -248,19 +247,23 @@ def _serve(rig: Rig, notes: Path) -> None:
         initial_rows=initial_rows,
         make_controller=_noting_gauges(notes / "gauges"),
     )
-    if rig.mbit_s:
+    if rig.mbit_s or rig.sites:
         run = node_process.run
 
         def run_behind_link(config, plan, *args, **options):
-            address = _join_hub(int(plan.id.removeprefix("node-")), rig.mbit_s)
+            number = int(plan.id.removeprefix("node-"))
+            if rig.mbit_s:
+                address = links.join_hub(number, rig.mbit_s)
+            else:
+                address = links.join_site(far_pid) if number % 2 else str(links.HUB)
+                plan = msgspec.structs.replace(plan, zone="far" if number % 2 else "near")
             run(config, msgspec.structs.replace(plan, listen=address, advertise=address), *args, **options)
 
         node_process.run = run_behind_link
 
     def make_node(host):
-        if (
-            rig.mbit_s or rig.cores
-        ):  # As on real machines: more owners and searchers, and blocks are copied in the background.
+        # As on real machines: more owners and searchers, and blocks are copied in the background.
+        if rig.has_network or rig.cores:
             host = dataclasses.replace(host, me=msgspec.structs.replace(host.me, host=host.me.machine))
         return Node(host, numerics)
 
@@ -268,4 +271,4 @@ def _serve(rig: Rig, notes: Path) -> None:
 
 
 if __name__ == "__main__":
-    _serve(Rig(**json.loads(sys.argv[1])), Path(sys.argv[2]))
+    _serve(Rig(**json.loads(sys.argv[1])), Path(sys.argv[2]), int(sys.argv[3]))
