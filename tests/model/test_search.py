@@ -90,6 +90,8 @@ def test_searchers_share_one_sample_and_have_their_own_to_train_on(monkeypatch):
         assert (cut.block, cut.part / 8) == (block, pytest.approx(100 / len(values)))
     for cuts in (samples.validation_cuts(problem, True), samples.training_cuts(problem, False, 2)):
         assert sum(cut.part for cut in cuts) / 8 == pytest.approx(100 / len(values)) and len(cuts) == 8
+    monkeypatch.setattr(samples, "TRAINING", (0, 3 * len(values) // 8, len(values)))
+    assert [cut.block for cut in samples.training_cuts(problem, True, 5, far=[0, 2, 4, 6])] == [1, 5, 7]
 
 
 @pytest.mark.parametrize(("loss", "alike"), [("poisson", True), ("gaussian", False)])

@@ -24,7 +24,10 @@ def crossings(zones, nodes_a_machine, method="sync"):
 
     def note(seen):
         ends = (seen.place, seen.detail.caller.place) if seen.what == "request" else ()
-        crossed[seen.name] += len({world.zones.get(end.machine) or end.machine for end in ends}) == 2
+        if len({world.zones.get(end.machine) or end.machine for end in ends}) == 2:
+            crossed[seen.name] += 1
+            if seen.name == "GetPackedExcerpt" and (cut := seen.detail.request.cut).for_all:
+                crossed.update(["cuts for all", cut] + ["distinct cuts for all"] * (cut not in crossed))
 
     async def story(world):
         world.places[-1].slowness = 1.3
@@ -56,3 +59,8 @@ def test_a_zones_sum_that_drops_or_doubles_an_exchange_is_caught(plant, wrong):
 
     with pytest.raises(Violation, match="P2"):
         crossings("ababab", 1)
+
+
+def test_a_blocks_excerpt_crosses_once_for_all_searchers():
+    crossed = crossings("ababab", 1)
+    assert crossed["cuts for all"] == crossed["distinct cuts for all"] >= 6

@@ -6,7 +6,7 @@ Giants that would drown the rest count for less than they should, or else come w
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -114,13 +114,14 @@ def are_alike(blocks: Sequence[Totals], hashed: bool, problem: Problem) -> bool:
     return hashed and bool((sizes.max(axis=0) <= ALIKE * sizes.mean(axis=0)).all())
 
 
-def training_cuts(problem: Problem, alike: bool, block: int) -> tuple[Cut, ...]:
-    """From the searcher's own block and those after it, if they can stand for the tensor."""
-    sizes = TRAINING if searches_as_poisson(problem) else SIGNED_TRAINING
-    layers, part = problem.grid[problem.slice_mode], _part(problem, *sizes)
+def training_cuts(problem: Problem, alike: bool, block: int, far: Iterable[int] = ()) -> tuple[Cut, ...]:
+    """From the searcher's own block and those after it, if they can stand for the tensor. `far` ones last."""
+    mode, sizes = problem.slice_mode, TRAINING if searches_as_poisson(problem) else SIGNED_TRAINING
+    layers, part = problem.grid[mode], _part(problem, *sizes)
     # Not much is gained by fetching a part of one more block, and a whole one costs nothing to cut.
     count = max(1, round(part * layers)) if alike else layers
-    chosen = [(_layer(problem, block, problem.slice_mode) + each) % layers for each in range(count)]
+    own, avoided = _layer(problem, block, mode), {_layer(problem, each, mode) for each in far}
+    chosen = sorted(range(layers), key=lambda layer: (layer in avoided, (layer - own) % layers))[:count]
     part *= layers / count
     return _cuts(problem, chosen, part if part < 0.75 else 1.0, 1 + block * alike, for_all=not alike)
 

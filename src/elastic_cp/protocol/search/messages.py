@@ -30,6 +30,8 @@ class SearchSetting(msgspec.Struct, frozen=True, kw_only=True):
     """By block."""
     distant: frozenset[int]
     """The blocks on other hosts."""
+    relays: dict[int, str] = {}
+    """By block in another zone, the node in this one through which its excerpts for all searchers come."""
 
 
 class RunTrial(Request[float], frozen=True):
@@ -93,3 +95,5 @@ class GetPackedExcerpt(Request[np.ndarray], frozen=True):
     epoch: Epoch
     problem: Problem
     cut: Cut
+    source: str | None = None
+    """The block's address, if this goes to a relay, which asks there once."""

@@ -6,6 +6,7 @@ from it in the same way.
 """
 
 import asyncio
+import itertools
 import math
 from collections.abc import Awaitable, Sequence
 from typing import TypeVar
@@ -185,7 +186,8 @@ async def _generation(
             await blocks_back.wait()
         parent = (warm.rows if warm else None) if trial.parent is None else found.models[trial.parent]
         located = view.inventory.locate(parent, 0) if parent else None
-        own = samples.training_cuts(layout.problem, layout.alike, block)
+        far = [each for each, node in enumerate(view.blocks) if node.zone != view.blocks[block].zone]
+        own = samples.training_cuts(layout.problem, layout.alike, block, far)
         setting = _setting(view, layout, block, own, samples.validation_cuts(layout.problem, layout.alike))
         request = m.RunTrial(
             view.epoch, standings.generations, trial, located, setting, _time_left_s(view, layout)
@@ -236,6 +238,11 @@ def _setting(
     validation: tuple[samples.Cut, ...],
 ) -> m.SearchSetting:
     sources = {cut.block: view.blocks[cut.block] for cut in (*training, *validation)}
+    zone = view.blocks[block].zone
+    far = sorted(
+        {cut.block for cut in (*training, *validation) if cut.for_all and sources[cut.block].zone != zone}
+    )
+    near = (node.address for node in view.blocks if node.zone == zone)
     return m.SearchSetting(
         problem=layout.problem,
         schema=layout.schema,
@@ -246,6 +253,7 @@ def _setting(
         validation=validation,
         addresses={source: node.address for source, node in sources.items()},
         distant=frozenset(source for source, node in sources.items() if node.host != view.blocks[block].host),
+        relays=dict(zip(far, itertools.cycle(near))),
     )
 
 
