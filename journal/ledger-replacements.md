@@ -1,8 +1,5 @@
 # Replacing a ledger host by one with another name
 
-Status: built as `experiments/replace_ledger_host.patch`, and not in the product. Its own tests pass, but `tests/cluster` has not had a whole run on its last form.
-An earlier form passed 485 of 486 tests, of that folder and a few others. The failure was mended, and an import cycle was then broken by moving code.
-
 A new name took [new keys and a stop of all machines](bugs/ledger-hosts-with-new-names-or-addresses.md). Two things tied the cluster to its first hosts: the certificate names them, and every copy of the cluster file lists them.
 The options below were reasoned, and only the chosen ones built.
 

@@ -9,8 +9,6 @@ Cases: later finds
 The disk's [stamp](../disk-ids.md) now names its host and machine, and the member waits while another name leads there. The machine's name matters: a copy of a neighbour's disk must still join as the host that it is on.
 Every machine also keeps looking, so one without a stamp starts over when the names are right.
 
-**A new name.** etcd checks the name of each member that it calls, and the keys name the first hosts. Such a host is now refused with the steps: new keys, and a stop of all machines. As it joins, it removes the seat of the host that the file no longer names.
+**A new name.** etcd checks the name of each member that it calls, and the keys name the first hosts. At first such a host was refused, with steps that stopped all machines. Now [`cluster replace`](../ledger-replacements.md) brings it in while jobs run.
 
-**Not built:** a replacement while jobs run. The authority's key is never stored, so no certificate can be signed for the new name. Every machine and client would first have to trust a second authority, and learn the hosts from the ledger.
-
-**Test.** `tests/cluster/test_ledger_names.py`.
+**Test.** `tests/cluster/test_ledger_names.py` and `tests/cluster/test_ledger_replacement.py`.

@@ -12,7 +12,7 @@ from elastic_cp.version import __version__
 if TYPE_CHECKING:
     from elastic_cp.client.anomalies.days import DaysLeftOut
     from elastic_cp.client.anomalies.findings import Anomaly, CellsLeftOut
-    from elastic_cp.client.api.administering import declare_folders, init_cluster
+    from elastic_cp.client.api.administering import declare_folders, init_cluster, replace_ledger_host
     from elastic_cp.client.api.anomalies import anomalies
     from elastic_cp.client.api.assigning import assign
     from elastic_cp.client.api.cluster import Cluster
@@ -55,6 +55,7 @@ _HOMES = {
     "anomalies": "client.api.anomalies",
     "declare_folders": "client.api.administering",
     "init_cluster": "client.api.administering",
+    "replace_ledger_host": "client.api.administering",
     "erase": "client.api.erasing",
     "Score": "client.api.scoring",
     "expected": "client.api.expecting",
@@ -98,6 +99,7 @@ __all__ = [
     "generate_raw",
     "init_cluster",
     "inspect",
+    "replace_ledger_host",
     "save_keys",
     "save_part",
     "score",

@@ -7,6 +7,7 @@ import pytest
 
 from elastic_cp.cluster import belonging
 from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.ledger.replacements import Replacement
 from elastic_cp.cluster.setup import init
 from elastic_cp.errors import InputError
 from tests.cluster.machines import Machine, Machines, loopback_subnet
@@ -122,3 +123,12 @@ def test_new_keys_on_the_same_hosts_are_refused_only_with_another_ledger(tmp_pat
         else:
             assert worker.process.poll() == 2 and "belongs to another cluster" in worker.log()
             assert contents(worker.data_dir) == before
+
+
+def test_new_keys_are_taken_after_every_first_ledger_host_was_replaced(tmp_path):
+    first, data_dir = cluster(tmp_path, "first", ["a:1", "b:1", "c:1"]), with_a_job(tmp_path / "m")
+    first.learn(tuple(Replacement(f"{old}:1", f"{new}:1") for old, new in ("ad", "be", "cf")))
+    belonging.note_as_own(first, data_dir)
+    belonging.require_own(cluster(tmp_path, "rekeyed", first.ledger_hosts), data_dir)
+    with pytest.raises(InputError, match="belongs to another cluster"):
+        belonging.require_own(cluster(tmp_path, "other", first.file.ledger_hosts), data_dir)

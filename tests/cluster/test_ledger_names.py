@@ -1,12 +1,14 @@
 """Ledger hosts whose names or addresses change, and what a host needs before its member starts."""
 
 import shutil
+import ssl
 
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.cluster.ledger import founding, prerequisites
+from elastic_cp.cluster.ledger import founding, peer_certificates, prerequisites
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, Program, ledger_hosts_of
+from elastic_cp.cluster.network.tls import Tls
 from elastic_cp.cluster.setup import init
 from elastic_cp.cluster.storage import disk_ids
 from elastic_cp.errors import InputError
@@ -54,7 +56,7 @@ def test_a_host_does_not_keep_the_stale_name_of_its_new_address(tmp_path, monkey
         machine.kill()
 
 
-def test_a_host_with_a_new_name_is_refused_and_joins_by_the_printed_steps(tmp_path):
+def test_a_host_with_a_new_name_joins_when_all_start_with_a_new_file_and_keys(tmp_path):
     cluster = Machines(tmp_path, count=4, nodes=0)
     new = cluster.pop()
     with cluster:
@@ -63,9 +65,7 @@ def test_a_host_with_a_new_name_is_refused_and_joins_by_the_printed_steps(tmp_pa
         cluster[2] = new
         fresh = init(tmp_path / "new/cluster.json", [machine.address for machine in cluster], ())
         shutil.copy(fresh.path, cluster.path)
-        new.start_by_command(cluster.path)
-        assert new.process.wait(60) == 2 and "repeat `elastic-cp cluster init`" in new.log()
-        new.kill()
+        new.log_path.touch()
         shutil.copytree(fresh.keys.folder, cluster.config.keys.folder, dirs_exist_ok=True)
         cluster.config = fresh
         start(*cluster, until="this member serves")
@@ -79,8 +79,16 @@ def etcd_of(folder, release, host="alpha"):
 
 
 @pytest.mark.parametrize("host", ["Alpha.Example", "10.0.0.1:9000", "[FD00:0:0::01]"])
-def test_every_spelling_of_a_host_is_found_in_its_own_keys(tmp_path, host):
-    assert prerequisites.require(etcd_of(tmp_path, (3, 4, 23), host), 3) is None
+def test_every_spelling_of_a_host_is_found_in_its_own_certificate(tmp_path, host):
+    etcd, authority, certificate = etcd_of(tmp_path, (3, 4, 23), host), tmp_path / "a", tmp_path / "c"
+    peer_certificates.write(etcd.keys, etcd.host.hostname, authority, certificate)
+    (served := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(certificate, etcd.keys.private_key)
+    caller = Tls(ssl.create_default_context(cafile=authority), is_caller=True, host=etcd.host.hostname)
+    server = Tls(served, is_caller=False)
+    caller.decrypt(b"")
+    server.decrypt(caller.output())
+    caller.decrypt(server.output())
+    assert caller.is_established
 
 
 @pytest.mark.parametrize("last", ["3.4.23", "3.5.9", "3.5.25"])
@@ -90,6 +98,6 @@ def test_etcd_3_6_is_refused_until_a_late_3_5_has_served(tmp_path, last):
     (etcd.folder / "member/wal/0.wal").touch()
     founding.store(etcd.folder, replace(founding.fresh(is_blank=False), served_with=f"{last} 0"))
     with pytest.raises(InputError, match=r"3\.5\.26"):
-        prerequisites.require(etcd, 3)
+        prerequisites.require(etcd)
     founding.store(etcd.folder, replace(founding.fresh(is_blank=False), served_with="3.5.26 0"))
-    prerequisites.require(etcd, 3)
+    prerequisites.require(etcd)

@@ -65,7 +65,9 @@ def _with_machines(folders: list[str] | None, on: list[str] | None) -> dict[Path
 @app.command()
 def up(
     folder: Folder,
-    nodes: Annotated[int | None, Option(help="Default: as before, or one a core.")] = None,
+    nodes: Annotated[
+        int | None, Option(help="Default: as before, or one a core, as far as memory goes.")
+    ] = None,
     memory: Memory = None,
 ) -> None:
     """Start a local cluster, or its dead nodes, and return when it is ready. Its jobs resume."""
@@ -191,10 +193,26 @@ def resume(
     answer("the ledger has resumed")
 
 
+@app.command()
+def replace(
+    old: Annotated[str, Argument(metavar="OLD", help="A ledger host, running or gone.")],
+    new: Annotated[str, Argument(metavar="NEW[:PORT]", help="The host that takes its place.")],
+    cluster: p.ClusterPath,
+    timeout: Annotated[float, Option(min=0, metavar="SECONDS", help="For the new host to serve.")] = 600,
+) -> None:
+    """Replace a ledger host by one with another name, while jobs run."""
+
+    def announce() -> None:
+        answer(f"Waiting for {new}. If it is new, start `elastic-cp node` there with {cluster} as it is now.")
+
+    elastic_cp.replace_ledger_host(cluster, old, new, timeout=timeout, on_recorded=announce)
+    answer(f"{new} keeps the ledger in place of {old}")
+
+
 def node(
     cluster: p.ClusterPath,
     data_dir: Annotated[Path, Option(help="Where this machine's nodes keep their files.")],
-    nodes: Annotated[int | None, Option(help="Default: one a core.")] = None,
+    nodes: Annotated[int | None, Option(help="Default: one a core, as far as memory goes.")] = None,
     memory: Memory = None,
     machine: Annotated[str | None, Option(help="What fails together. Default: the host name.")] = None,
     zone: Annotated[str | None, Option(help="What fails together above the machine, such as a rack.")] = None,

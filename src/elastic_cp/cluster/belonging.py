@@ -42,7 +42,7 @@ class Owner(msgspec.Struct, frozen=True):
 
 def require_own(config: ClusterConfig, data_dir: Path) -> None:
     noted = _with_other_keys(config, data_dir)
-    if noted and not set(noted.ledger_hosts) & set(config.file.ledger_hosts):
+    if noted and not set(noted.ledger_hosts) & set(config.ledger_hosts):
         raise _refusal(data_dir, f"its ledger on {', '.join(noted.ledger_hosts)}")
 
 
@@ -75,7 +75,7 @@ async def note_ledger(config: ClusterConfig, data_dir: Path) -> None:
 async def _ledger_id(config: ClusterConfig) -> int:
     assert config.caller_tls is not None
     async with contextlib.AsyncExitStack() as stack:
-        ledger = EtcdLedger(config.file.ledger_hosts, config.caller_tls)
+        ledger = EtcdLedger(config.ledger_hosts, config.caller_tls)
         stack.push_async_callback(ledger.close)
         while True:
             with contextlib.suppress(LedgerUnavailable):
@@ -107,7 +107,7 @@ def _write(data_dir: Path, owner: Owner) -> None:
 
 def _owner(config: ClusterConfig, ledger: int = 0) -> Owner:
     keys = hmac.digest(config.secret, b"owner", "sha256").hex()[:32]
-    return Owner(FORMAT, config.file.ledger_hosts, keys, ledger)
+    return Owner(FORMAT, tuple(config.ledger_hosts), keys, ledger)
 
 
 def _noted(data_dir: Path) -> Owner | None:

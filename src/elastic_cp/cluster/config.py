@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from elastic_cp.cluster.ledger.replacements import Replacement
 from elastic_cp.cluster.storage import files, json_files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.folders import DataFolder, Declaration
@@ -33,7 +34,9 @@ class ClusterFile(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
     id: str = ""
     """Drawn by `cluster init`, whose ledger is founded once. Files of format 1 have none."""
     ledger_hosts: tuple[str, ...] = ()
-    """`host:port` of each etcd member. A local cluster has none."""
+    """`host:port` of each etcd member, as `cluster init` was told. A local cluster has none."""
+    replacements: tuple[Replacement, ...] = ()
+    """Those since, from the first."""
     data_folders: tuple[str, ...] = ()
     """The prefixes of objects, and the folders of format 1, which did not say whether they are shared."""
     folders: tuple[DataFolder, ...] = ()
@@ -42,6 +45,12 @@ class ClusterFile(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
     """The first of the consecutive ports on which a machine's nodes listen."""
     local_nodes: int = 0
     local_memory: int | None = None
+
+    def hosts_after(self, replacements: tuple[Replacement, ...]) -> tuple[str, ...]:
+        hosts = self.ledger_hosts
+        for each in replacements:
+            hosts = tuple(each.new if host == each.old else host for host in hosts)
+        return hosts
 
     def declaration(self) -> Declaration:
         """Of the folders on disks."""
@@ -52,6 +61,18 @@ class ClusterFile(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
 
     def write(self, path: Path) -> None:
         files.write_durably(path, json_files.encode(self))
+
+    def rewrite(self, path: Path) -> None:
+        """Keeps the file's mode and owner, since nodes and other clients may run as other users."""
+        before = (path := path.resolve()).stat()
+        draft = files.write_temporary(path.parent, json_files.encode(self))
+        try:
+            draft.chmod(before.st_mode)
+            os.chown(draft, before.st_uid if os.geteuid() == 0 else -1, before.st_gid)
+            draft.replace(path)
+        finally:
+            draft.unlink(missing_ok=True)
+        files.sync(path.parent)
 
 
 @dataclass(frozen=True)
@@ -86,6 +107,12 @@ class ClusterConfig:
         self.path = path
         """The cluster file, also for a local cluster."""
         self.file = file
+        self.replacements = file.replacements
+        """All that this process has heard of, which the file may not have yet."""
+        self.ledger_hosts = list(file.hosts_after(file.replacements))
+        """It changes in place, so that open ledgers follow."""
+        self.copy: Path | None = None
+        """Where a machine records replacements if it cannot write the cluster file."""
         self.secret = secret
         self.keys = Keys.beside(path)
         self.is_local = not file.ledger_hosts
@@ -104,6 +131,36 @@ class ClusterConfig:
         except OSError as error:
             raise InputError(f"there is no cluster at {path}: {error.strerror}") from error
         return cls(path, file, _read_key(Keys.beside(path)))
+
+    def use_copy(self, path: Path | str) -> None:
+        self.copy = Path(path)
+        for replacements in self.recorded():
+            self.learn(replacements)
+        self.file = msgspec.structs.replace(self.file, replacements=self.replacements)
+
+    def read_again(self, path: Path) -> ClusterFile:
+        found = json_files.read(path, ClusterFile, FORMAT, "is not a cluster file")
+        if (found.id, found.ledger_hosts) != (self.file.id, self.file.ledger_hosts):
+            raise InputError(f"{path} now comes from another `cluster init`")
+        return found
+
+    def recorded(self) -> list[tuple[Replacement, ...]]:
+        """What the cluster file and its copy say now, as far as they can be read."""
+        found = []
+        for path in filter(None, [self.path, self.copy]):
+            with contextlib.suppress(OSError, InputError):
+                found.append(self.read_again(path).replacements)
+        return found
+
+    def replacements_key(self) -> str:
+        """A file from another `cluster init` lists its hosts afresh, so earlier replacements do not apply."""
+        return f"ledger-hosts/{self.file.id or ','.join(self.file.ledger_hosts)}"
+
+    def learn(self, replacements: tuple[Replacement, ...]) -> None:
+        """Takes them if they continue those that are known."""
+        if replacements[: len(self.replacements)] == self.replacements:
+            self.replacements = replacements
+            self.ledger_hosts[:] = self.file.hosts_after(replacements)
 
     @functools.cached_property
     def key(self) -> bytes:
@@ -136,9 +193,9 @@ class ClusterConfig:
             from elastic_cp.cluster.ledger.sqlite_ledger import SqliteLedger
 
             return SqliteLedger(self.sqlite_path)
-        from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
+        from elastic_cp.cluster.ledger.following import FollowingLedger
 
-        return EtcdLedger(self.file.ledger_hosts, self.caller_tls)
+        return FollowingLedger(self, self.caller_tls)
 
     def _tls(self, side: int) -> ssl.SSLContext:
         context = ssl.SSLContext(side)

@@ -91,10 +91,7 @@ def rewrite_file(config: ClusterConfig, said: Declaration, prefixes: Sequence[st
         file, format=FORMAT, data_folders=tuple(others), folders=declared.folders, markers=declared.markers
     )
     try:
-        before = config.path.stat()
-        file.write(path := config.path.resolve())
-        path.chmod(before.st_mode)  # Nodes and other clients may run as other users.
-        os.chown(path, before.st_uid if os.geteuid() == 0 else -1, before.st_gid)
+        file.rewrite(config.path)
     except OSError as error:
         raise InputError(f"cannot write {config.path}: {error.strerror}") from error
 

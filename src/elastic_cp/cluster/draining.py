@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger.etcd_process import ledger_hosts_of
-from elastic_cp.cluster.ledger.fellows import ASK_S, ask_reports
+from elastic_cp.cluster.ledger.fellows import ASK_S, current_reports
 from elastic_cp.cluster.ledger.lines import current
 from elastic_cp.cluster.ledger.operating import member_serves
 from elastic_cp.cluster.network import addresses, sockets
@@ -30,8 +30,10 @@ async def with_ledger(
         return list(nodes)
     hosts, patience_s = ledger_hosts_of(config), ASK_S + 2 * slowness_s
     reports, serving = await both(
-        ask_reports(network, hosts), every(member_serves(config, host, patience_s) for host in hosts)
+        current_reports(config, network), every(member_serves(config, host, patience_s) for host in hosts)
     )
+    if hosts != ledger_hosts_of(config):
+        return await with_ledger(config, network, nodes, slowness_s)
     holding = current(reports, len(hosts)).items()
     voters = {name for name, each in holding if each.votes and not each.flaw and not each.standing.is_learner}
     voters &= {host.hostname for host, serves in zip(hosts, serving, strict=True) if serves}

@@ -1,6 +1,7 @@
 """What a real machine runs: one node a core, and an etcd member if the machine is a ledger host.
 
 The data folder holds `lock`, `nodes/<slot>/` and, on a ledger host, `etcd/`.
+If the cluster file cannot be written, replacements of ledger hosts go into `ledger-hosts.json`.
 A slot beyond the count of nodes still runs if it holds files, but takes no work.
 A machine starts over if it finds out late which ledger host it is, or if its data comes to lie on another
 disk. If only the nodes' data does, only they start over. One without room to start waits.
@@ -21,7 +22,7 @@ from elastic_cp import resources
 from elastic_cp.cluster import belonging, stopping
 from elastic_cp.cluster.config import DEFAULT_GRACE_S, ClusterConfig
 from elastic_cp.cluster.data_disks import DataDisks
-from elastic_cp.cluster.ledger import prerequisites
+from elastic_cp.cluster.ledger import host_list, prerequisites
 from elastic_cp.cluster.ledger.etcd_member import EtcdMember
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost, find_program, ledger_hosts_of
 from elastic_cp.cluster.network import addresses
@@ -72,6 +73,7 @@ def run_machine(config: ClusterConfig, data_dir: Path, options: MachineOptions |
     if config.is_local:
         raise InputError(f"{config.path} is a local cluster; start it with `elastic-cp cluster up`")
     data_dir = Path(data_dir).absolute()
+    config.use_copy(data_dir / "ledger-hosts.json")
     asyncio.run(_until_stopped(config, data_dir, options))
 
 
@@ -79,8 +81,11 @@ async def _until_stopped(config: ClusterConfig, data_dir: Path, options: Machine
     async def keep_serving() -> None:
         for start in itertools.count():
             await _serve(config, data_dir, options, is_first=not start)
+            with contextlib.suppress(InputError):  # `keep_file_current` reports it.
+                await host_list.record(config)
 
-    await _until_one_ends(stopping.until_stopped(config, data_dir, options.grace_s), keep_serving())
+    stopped = stopping.until_stopped(config, data_dir, options.grace_s)
+    await _until_one_ends(stopped, keep_serving(), host_list.keep_file_current(config))
 
 
 async def _until_one_ends(*work: Coroutine[Any, Any, object]) -> None:
@@ -127,12 +132,13 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
     node_disks, nodes = look_at_nodes()
     unknown = [name for name in hosts if name not in known]
     if ledger_host is None and not (nodes or unknown or is_misnamed):
-        raise InputError("this machine is not a ledger host, so it needs at least one node")
+        since = f"; the ledger hosts are now {', '.join(hosts)}" if config.replacements else ""
+        raise InputError(f"this machine is not a ledger host, so it needs at least one node{since}")
     etcd = None
     if ledger_host is not None:
         program, also = find_program(options.etcd or "etcd"), addresses.aliases(ledger_host.hostname, listen)
         etcd = EtcdProcess(program, ledger_host, listen, data_dir / "etcd", config.keys, also)
-        prerequisites.require(etcd, len(hosts))
+        prerequisites.require(etcd)
     elif unknown:
         log.warning("cannot find %s; if that is this machine, its member starts later", ", ".join(unknown))
     elif (data_dir / "etcd").exists() and not is_misnamed:
@@ -153,7 +159,13 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
         await belonging.require_own_ledger(config, data_dir)
         belonging.note_as_own(config, data_dir, is_ledger_host=etcd is not None)
         folders = await asyncio.to_thread(NodeDisks, records, nodes)
-        plan = Plan(cluster_file=str(config.path), nodes=folders.plans, ends_with_launcher=True, restart=True)
+        plan = Plan(
+            cluster_file=str(config.path),
+            cluster_copy=str(config.copy),
+            nodes=folders.plans,
+            ends_with_launcher=True,
+            restart=True,
+        )
         must_start = is_first and not any(each.lacks_disk for each in plan.nodes)
         keeping = [_keep_nodes(plan, options.entry, must_start=must_start)] if nodes else []
         try:
@@ -181,22 +193,26 @@ async def _until_another_host(
     config: ClusterConfig, data_dir: Path, options: MachineOptions, current: LedgerHost | None
 ) -> None:
     """After a power cut names may resolve late, and after a change of addresses they may be stale."""
-    hosts = [host.hostname for host in ledger_hosts_of(config)]
 
-    def look() -> tuple[bool, bool]:
+    def look(hosts: list[str]) -> tuple[bool, bool]:
         known, found = addresses.resolve_those_known(hosts), None
         with contextlib.suppress(InputError):
             _, found = _find_place(config, options, known)
         is_another = found not in (None, current) and not _is_misnamed(config, data_dir, options, found)
         return is_another, len(known) == len(hosts) and not os.path.exists(data_dir / "etcd")
 
-    while True:
+    unlikely: list[LedgerHost] = []
+    for turn in itertools.count():
         await asyncio.sleep(LOOK_EVERY_S)
-        is_another, is_unlikely = await asyncio.to_thread(look)
-        if is_another:
+        hosts = ledger_hosts_of(config)
+        if current and current not in hosts:
+            log.warning("%s has been replaced as a ledger host, so its member stops", current.hostname)
             return
-        if is_unlikely:
-            await asyncio.sleep(10 * LOOK_EVERY_S)
+        if hosts != unlikely or turn % 10 == 0:
+            is_another, is_unlikely = await asyncio.to_thread(look, [host.hostname for host in hosts])
+            if is_another:
+                return
+            unlikely = hosts if is_unlikely else []
 
 
 def _is_misnamed(

@@ -57,7 +57,7 @@ def init(
     All machines see the same `data_folders`. `local_folders` gives the machines that each have their own.
     """
     path = Path(path).absolute()
-    members = [_parse_ledger_host(text) for text in ledger_hosts]
+    members = [parse_ledger_host(text) for text in ledger_hosts]
     hosts = [host for host, _ in members]
     if len(hosts) not in (1, 3, 5) or len(set(hosts)) != len(hosts):
         raise InputError(f"the ledger needs 1, 3 or 5 different hosts, not: {', '.join(hosts) or 'none'}")
@@ -90,7 +90,7 @@ def init(
     return ClusterConfig.load(path)
 
 
-def _parse_ledger_host(text: str) -> tuple[str, int]:
+def parse_ledger_host(text: str) -> tuple[str, int]:
     has_port = ":" in text and not text.endswith("]")
     host, port = sockets.split_address(text if has_port else f"{text}:{DEFAULT_LEDGER_PORT}")
     is_ipv6 = text.startswith("[") and isinstance(_subject_name(host), x509.IPAddress)
@@ -110,8 +110,26 @@ def _write_certificates(keys: Keys, ledger_hosts: Sequence[str]) -> None:
     """The authority signs one certificate, for the whole cluster, and its own key is never stored."""
     authority_key = ec.generate_private_key(ec.SECP256R1())
     key = ec.generate_private_key(ec.SECP256R1())
-    authority_name = _name(f"elastic-cp authority {secrets.token_hex(8)}")
+    issuer = f"elastic-cp authority {secrets.token_hex(8)}"
     now = datetime.datetime.now(datetime.UTC)
+    authority, certificate = certificates(issuer, authority_key, key, ledger_hosts, now)
+    private_key = key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    files.write_durably(keys.authority, authority)
+    files.write_durably(keys.certificate, certificate)
+    files.write_durably(keys.private_key, private_key)
+
+
+def certificates(
+    issuer: str,
+    authority_key: ec.EllipticCurvePrivateKey,
+    key: ec.EllipticCurvePrivateKey,
+    ledger_hosts: Sequence[str],
+    now: datetime.datetime,
+) -> tuple[bytes, bytes]:
+    """The authority's own, and the one that it signs for `key`."""
+    authority_name = _name(issuer)
 
     # Strict verifiers, such as Python's since 3.13, require the key identifiers and the authority's usage.
     def sign(name: x509.Name, holder: ec.EllipticCurvePrivateKey, *extensions: x509.ExtensionType) -> bytes:
@@ -143,12 +161,7 @@ def _write_certificates(keys: Keys, ledger_hosts: Sequence[str]) -> None:
         # Callers of etcd and of the dashboard may check the name.
         x509.SubjectAlternativeName([_subject_name(host) for host in ledger_hosts]),
     )
-    private_key = key.private_bytes(
-        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
-    files.write_durably(keys.authority, authority)
-    files.write_durably(keys.certificate, certificate)
-    files.write_durably(keys.private_key, private_key)
+    return authority, certificate
 
 
 def _name(organization: str) -> x509.Name:

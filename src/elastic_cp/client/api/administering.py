@@ -1,16 +1,43 @@
-"""Setting up a cluster of real machines, and changing its data folders."""
+"""Setting up a cluster of real machines, and changing its data folders and ledger hosts."""
 
-from collections.abc import Sequence
+import asyncio
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
+from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.cluster import declaring
+from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.ledger import replacing
 from elastic_cp.cluster.setup import init as init_cluster
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.folders import Declaration
 
-__all__ = ["declare_folders", "init_cluster"]
+__all__ = ["declare_folders", "init_cluster", "replace_ledger_host"]
+
+
+def replace_ledger_host(
+    cluster: Path | str,
+    old: str,
+    new: str,
+    *,
+    timeout: float = 600.0,
+    on_recorded: Callable[[], object] | None = None,
+) -> None:
+    """Gives the place of the ledger host `old` to `new`, a `host` or `host:port`, and waits until it serves.
+
+    The cluster file is rewritten, and then `on_recorded` is called. After `timeout` seconds of waiting
+    it raises ElasticError, but the replacement stands. Repeating the call only waits again.
+    """
+    config, bridge = ClusterConfig.load(cluster), Bridge()
+    try:
+        host = bridge.run(replacing.replace_host(config, old, new))
+        if on_recorded:
+            on_recorded()
+        bridge.run(replacing.until_serving(config, host, timeout))
+    finally:
+        bridge.close(partial(asyncio.sleep, 0))
 
 
 def declare_folders(

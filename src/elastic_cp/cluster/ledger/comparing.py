@@ -48,7 +48,7 @@ async def is_outvoted(
     own_address: str, fellows: Fellows, names: Iterable[str], *, with_values: bool
 ) -> bool | None:
     """Whether most hosts agree on the contents, and this running member has others. None: cannot tell now."""
-    addresses = [own_address, *(fellows.hosts[name].client_address for name in names)]
+    addresses = [own_address, *(fellows.host(name).client_address for name in names)]
     if 2 * (len(addresses) - 1) <= len(fellows.hosts):
         return None
     async with contextlib.AsyncExitStack() as stack:

@@ -32,6 +32,11 @@ class EtcdLedger:
             return await self.read(key)  # The member's database is damaged.
         return entries.get(_stored(key))
 
+    async def peek_at(self, member: int, key: str) -> Entry | None:
+        """One member's own copy, which may lag. It needs no majority."""
+        answer = await self.gateway.post_to(member, "kv/range", {"key": _stored(key), "serializable": True})
+        return Page.of(answer).entries.get(_stored(key))
+
     async def scan(self, prefix: str) -> dict[str, Entry]:
         return await self._pages(prefix, PAGE_VALUES, {})
 

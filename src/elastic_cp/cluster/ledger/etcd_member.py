@@ -21,7 +21,16 @@ from typing import Any
 import msgspec
 
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.ledger import comparing, etcd_log, founding, lines, resuming, succession, vetting
+from elastic_cp.cluster.ledger import (
+    comparing,
+    etcd_log,
+    founding,
+    lines,
+    replacements,
+    resuming,
+    succession,
+    vetting,
+)
 from elastic_cp.cluster.ledger.etcd_database import Writes
 from elastic_cp.cluster.ledger.etcd_ledger import PROBE_S
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost
@@ -317,6 +326,15 @@ class EtcdMember:
                 self._folder.amend(founding=marks, is_blank=False)
                 return hosts, hashlib.sha256("".join(marks).encode()).hexdigest()
             if serving := await self._fellows.serving(reports):
+                # After a restart they would not wait for this host, though it may have the newest log.
+                me = self._etcd.host.client_address
+                if unaware := [name for name, each in serving.items() if me not in each.hosts_on_file]:
+                    self._complain(
+                        f"waiting until the cluster files of {', '.join(unaware)} name this host; run"
+                        " `elastic-cp cluster replace`, or see their logs"
+                    )
+                    await asyncio.sleep(LOOK_EVERY_S)
+                    continue
                 with contextlib.suppress(LedgerUnavailable):
                     if await vetting.is_safe_to_join(self._fellows, serving):
                         return await self._join(serving, reports), None
@@ -401,7 +419,7 @@ class EtcdMember:
     async def _join(self, serving: Reports, reports: Reports) -> list[LedgerHost]:
         """A new identity has cast no votes and acknowledged nothing, so it has nothing to forget."""
         log.warning("this machine has no ledger data; joining the ledger as a new member")
-        hosts, (generation, resumptions) = self._fellows.hosts, lines.any_of(serving).standing.line
+        generation, resumptions = lines.any_of(serving).standing.line
         # Now, since the only host that has heard of a life may be away by the time that this member votes.
         ledger = lines.any_of(serving).ledger
         heard = [r.standing.lives_seen.get(self._me, ()) for r in reports.values() if r.ledger == ledger]
@@ -413,10 +431,14 @@ class EtcdMember:
             resumptions=resumptions,
             lives=tuple(sorted(set(self._folder.standing.lives).union(self._folder.disk.lives, *heard))),
         )
-        mine, present = self._etcd.host.peer_url, {hosts[name].peer_url for name in reports}
-        named = {host.peer_url for host in hosts.values()}
+        mine, present = self._etcd.host.peer_url, {self._fellows.host(name).peer_url for name in reports}
         async with self._fellows.ledger(serving) as others:
             listing, _ = await others.gateway.post("cluster/member/list", {})
+            # After the listing, so that no seat in it comes from a replacement that is unknown here.
+            self._config.learn(replacements.decode(await others.read(self._config.replacements_key())))
+            hosts = self._fellows.hosts
+            if mine not in (named := {host.peer_url for host in hosts.values()}):
+                raise LedgerUnavailable("this host has been replaced")
             for member in listing["members"]:
                 (url,) = member["peerURLs"]
                 # etcd takes one learner at a time. A host that the file no longer names has been replaced.
@@ -455,6 +477,8 @@ class EtcdMember:
             is_resuming=self._is_resuming,
             release=self._etcd.program.release[:2],
             zone=self._zone,
+            replacements=self._config.replacements,
+            hosts_on_file=self._config.file.hosts_after(self._config.file.replacements),
         )
 
     async def _reports(self, among: Reports | None = None) -> dict[str, Report]:

@@ -90,7 +90,7 @@ class LedgerHost:
 
 
 def ledger_hosts_of(config: ClusterConfig) -> list[LedgerHost]:
-    addresses = map(sockets.split_address, config.file.ledger_hosts)
+    addresses = map(sockets.split_address, config.ledger_hosts)
     return [LedgerHost(f"ledger-{number}", *address) for number, address in enumerate(addresses)]
 
 
@@ -114,6 +114,10 @@ class EtcdProcess:
         names = " ".join(self._flags((), None)).encode()
         return f"{'.'.join(map(str, self.program.release))} {zlib.crc32(names):08x}"
 
+    @property
+    def _peer_files(self) -> tuple[Path, Path]:
+        return self.folder / "peer-authority.pem", self.folder / "peer-certificate.pem"
+
     def check_ports(self) -> None:
         """Raises OSError if one is taken, which must not be mistaken for damaged data."""
         for address in self.addresses:
@@ -135,6 +139,10 @@ class EtcdProcess:
         return await self._run(self._flags([self.host], None) | private)
 
     async def _run(self, flags: dict[str, object]) -> int:
+        # Imported here so that clients do not pay for the library that signs.
+        from elastic_cp.cluster.ledger import peer_certificates
+
+        peer_certificates.write(self.keys, self.host.hostname, *self._peer_files)
         process = await asyncio.create_subprocess_exec(
             self.program.path,
             *(f"--{name}={value}" for name, value in flags.items()),
@@ -160,6 +168,8 @@ class EtcdProcess:
             "trusted-ca-file": self.keys.authority,
             "client-cert-auth": "true",
         }
+        peer_authority, peer_certificate = self._peer_files
+        peer_tls = tls | {"cert-file": peer_certificate, "trusted-ca-file": peer_authority}
         experimental = "experimental-" if self.program.release < (3, 6) else ""
         return {
             "name": self.host.member_name,
@@ -172,7 +182,7 @@ class EtcdProcess:
             "initial-cluster-state": "new" if founding_token else "existing",
             "initial-cluster-token": founding_token or "unused",
             **tls,
-            **{f"peer-{name}": value for name, value in tls.items()},
+            **{f"peer-{name}": value for name, value in peer_tls.items()},
             # A host may call from another address than its certificate names.
             f"{experimental}peer-skip-client-san-verification": "true",
             "pre-vote": "true",  # A member that returns must not depose the leader.

@@ -63,6 +63,16 @@ async def ask_reports(network: Network, hosts: Sequence[LedgerHost]) -> dict[str
     return {host.hostname: report for host, report in zip(hosts, answers, strict=True) if report}
 
 
+async def current_reports(config: ClusterConfig, network: Network) -> dict[str, Report]:
+    """Of today's hosts, for a client whose cluster file may name earlier ones."""
+    while True:
+        reports = await ask_reports(network, hosts := ledger_hosts_of(config))
+        for each in reports.values():
+            config.learn(each.replacements)
+        if hosts == ledger_hosts_of(config):
+            return reports
+
+
 class Fellows:
     """The ledger hosts, as one of them sees them."""
 
@@ -70,17 +80,34 @@ class Fellows:
         self._config = config
         self._network = network
         self.me = me.hostname
-        self.hosts = {host.hostname: host for host in ledger_hosts_of(config)}
-        self.others = [host for host in self.hosts.values() if host != me]
+        self._ever_asked = self.hosts
+
+    @property
+    def hosts(self) -> dict[str, LedgerHost]:
+        return {host.hostname: host for host in ledger_hosts_of(self._config)}
+
+    @property
+    def others(self) -> list[LedgerHost]:
+        return [host for name, host in self.hosts.items() if name != self.me]
+
+    def host(self, name: str) -> LedgerHost:
+        """Also one that has been replaced since it reported."""
+        return (self._ever_asked | self.hosts)[name]
 
     async def reports(self, among: Container[str]) -> dict[str, Report]:
-        return await ask_reports(self._network, [host for host in self.others if host.hostname in among])
+        """A host that has yet to hear of a replacement counts as silent. A replaced one hears nobody."""
+        self._ever_asked |= self.hosts
+        found = await ask_reports(self._network, [host for host in self.others if host.hostname in among])
+        for each in found.values():
+            self._config.learn(each.replacements)
+        hosts, known = self.hosts.keys(), self._config.replacements
+        return {n: r for n, r in found.items() if r.replacements == known and {n, self.me} <= hosts}
 
     async def order(self, name: str, order: Resume | Halt) -> bool:
         return bool(await self.ask(name, order))
 
     async def ask(self, name: str, request: Request[T]) -> T | None:
-        return await ask(self._network, self.hosts[name].gate_address, request, PATIENCE_S)
+        return await ask(self._network, self.host(name).gate_address, request, PATIENCE_S)
 
     async def serving(self, reports: Reports) -> dict[str, Report] | None:
         """The other hosts that vote in a line which commits now."""
@@ -99,7 +126,7 @@ class Fellows:
         return await first_found(map(probe, groups))
 
     def ledger(self, names: Iterable[str]) -> contextlib.AbstractAsyncContextManager[EtcdLedger]:
-        return self.ledger_at([self.hosts[name].client_address for name in names])
+        return self.ledger_at([self.host(name).client_address for name in names])
 
     @contextlib.asynccontextmanager
     async def ledger_at(self, addresses: Sequence[str]) -> AsyncIterator[EtcdLedger]:

@@ -6,7 +6,7 @@ The gateway leaves out fields that have their default value, and writes 64-bit i
 import asyncio
 import random
 import ssl
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -50,6 +50,8 @@ class Gateway:
         self._preferred = random.randrange(len(addresses))
         self._witness = self._preferred
         self._took_s = 0.0
+        self.on_silence: Callable[[], None] = lambda: None
+        """Called when a member fails, or is late."""
 
     def __len__(self) -> int:
         return len(self._addresses)
@@ -92,11 +94,14 @@ class Gateway:
                     attempts[asyncio.ensure_future(posting)] = member, now()
                 wait_s = min(max(HEDGE_AFTER_S, 2 * self._took_s), LATEST_HEDGE_S) if turns else None
                 done, _ = await asyncio.wait(attempts, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+                if not done:
+                    self.on_silence()
                 for attempt in [each for each in attempts if each in done]:
                     member, began = attempts.pop(attempt)
                     try:
                         answer = attempt.result()
                     except _FAILURES as error:
+                        self.on_silence()
                         in_doubt |= not isinstance(error, NotSent)
                         failures[member] = f"{self._addresses[member]}: {_cause(error)}"
                     else:
@@ -119,6 +124,7 @@ class Gateway:
         try:
             return await self._post_once(address, path, msgspec.json.encode(request))
         except _FAILURES as error:
+            self.on_silence()
             raise LedgerUnavailable(f"the ledger is unavailable ({address}: {_cause(error)})") from None
 
     async def close(self) -> None:

@@ -23,6 +23,7 @@ import msgspec
 
 from elastic_cp.cluster.ledger.etcd_log import Position
 from elastic_cp.cluster.ledger.founding import Line, Standing
+from elastic_cp.cluster.ledger.replacements import Replacement
 
 
 class Flaw(enum.Enum):
@@ -63,6 +64,10 @@ class Report(msgspec.Struct, frozen=True):
     release: tuple[int, ...] = ()
     """The major and minor number of its etcd."""
     zone: str = ""
+    replacements: tuple[Replacement, ...] = ()
+    """Those of ledger hosts that it has heard of."""
+    hosts_on_file: tuple[str, ...] = ()
+    """The ledger hosts that it would wait for after a restart."""
 
 
 Reports = Mapping[str, Report]

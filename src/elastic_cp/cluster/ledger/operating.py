@@ -12,7 +12,14 @@ from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.ledger import lines, resuming
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger, serves
 from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
-from elastic_cp.cluster.ledger.fellows import ASK_S, PATIENCE_S, AskReports, Resume, ask_reports
+from elastic_cp.cluster.ledger.fellows import (
+    ASK_S,
+    PATIENCE_S,
+    AskReports,
+    Resume,
+    ask_reports,
+    current_reports,
+)
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.peers import ask
@@ -27,8 +34,8 @@ UNAIDED_S = 10.0
 
 async def why_waiting(config: ClusterConfig, network: Network) -> list[str]:
     """A line for each ledger host, and what to do. Nothing if none answers."""
+    reports, _ = await _current_survey(config, network)
     hosts = ledger_hosts_of(config)
-    reports, _ = await _survey(network, hosts)
     if not reports:
         return []
     said = {name: _state(each, "ready") for name, each in reports.items()}
@@ -40,20 +47,31 @@ async def members_out(config: ClusterConfig, network: Network) -> list[str]:
     """A line for each ledger host that does not serve, which nothing else shows while the others do."""
     hosts = ledger_hosts_of(config)
     reports, (serving, following) = await both(
-        ask_reports(network, hosts),
+        current_reports(config, network),
         both(
             every(member_serves(config, each) for each in hosts),
             every(_follows(config, each) for each in hosts),
         ),
     )
+    if hosts != ledger_hosts_of(config):
+        return await members_out(config, network)
     said = {name: _state(each, "its etcd does not answer") for name, each in reports.items()}
-    return [
+    out = [
         f"ledger host {host.hostname} is slow: it has a leader, but committed nothing within {ASK_S:.0f} s"
         if follows
         else f"ledger host {host.hostname} does not serve: {said.get(host.hostname, 'no answer')}"
         for host, is_serving, follows in zip(hosts, serving, following, strict=True)
         if not is_serving
-    ] + ledger_notes((each.zone for each in reports.values()), len(hosts))
+    ]
+    return out + ledger_notes((each.zone for each in reports.values()), len(hosts)) + _outdated(config)
+
+
+def _outdated(config: ClusterConfig) -> list[str]:
+    if config.replacements == config.file.replacements or config.replacements in config.recorded():
+        return []
+    return [
+        f"{config.path} names a ledger host that was replaced; copy the file that `cluster replace` wrote"
+    ]
 
 
 def _state(report: Report, otherwise: str) -> str:
@@ -168,7 +186,7 @@ async def _until_serving(config: ClusterConfig, lose_history: bool) -> bool:
     hosts, began, has_ordered = ledger_hosts_of(config), now(), False
     async with connect(config) as (network, ledger):
         while now() < began + PATIENCE_S:
-            is_serving, (reports, reached) = await both(serves(ledger), _survey(network, hosts))
+            is_serving, (reports, reached) = await both(serves(ledger), _current_survey(config, network))
             if is_serving:
                 if not has_ordered or _have_joined(reports, len(hosts)):
                     return has_ordered
@@ -200,6 +218,19 @@ def _have_joined(reports: Reports, hosts: int) -> bool:
     return bool(members) and all(
         name in members and each.votes and not each.standing.is_learner for name, each in expected.items()
     )
+
+
+async def _current_survey(
+    config: ClusterConfig, network: Network
+) -> tuple[dict[str, Report], list[LedgerHost]]:
+    """Of today's hosts, though the cluster file or some of the hosts may still name earlier ones."""
+    while True:
+        reports, reached = await _survey(network, hosts := ledger_hosts_of(config))
+        for report in reports.values():
+            config.learn(report.replacements)
+        if hosts == ledger_hosts_of(config):
+            names = {host.hostname for host in hosts}
+            return {name: each for name, each in reports.items() if name in names}, reached
 
 
 async def _survey(

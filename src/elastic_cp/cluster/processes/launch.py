@@ -40,6 +40,8 @@ class NodePlan(msgspec.Struct, frozen=True, kw_only=True):
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
     cluster_file: str
+    cluster_copy: str | None = None
+    """As `ClusterConfig.copy`."""
     nodes: list[NodePlan]
     ends_with_launcher: bool = False
     """However the launcher ends."""

@@ -46,6 +46,8 @@ def main(make_node: MakeNode | None = None) -> None:
     plan = _read_plan()  # Only now, since a parent may be started before there is one.
     try:
         config = ClusterConfig.load(plan.cluster_file)
+        if plan.cluster_copy:
+            config.use_copy(plan.cluster_copy)
         _prepare(config)
         _Parent(plan, config, make_node).run()
     except Exception as error:

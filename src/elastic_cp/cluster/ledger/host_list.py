@@ -1,0 +1,57 @@
+"""Keeps the ledger hosts in a cluster file up to date."""
+
+import asyncio
+import contextlib
+import logging
+
+import msgspec
+
+from elastic_cp.cluster.config import FORMAT, ClusterConfig
+from elastic_cp.cluster.ledger.following import ASK_EVERY_S
+from elastic_cp.cluster.ledger.replacements import Replacement, decode
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.core.ports import LedgerUnavailable
+
+log = logging.getLogger(__name__)
+
+
+async def keep_file_current(config: ClusterConfig) -> None:
+    """So that a machine finds the ledger at its next start, however many hosts are replaced until then."""
+    complaint = ""
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((ledger := config.open_ledger()).close)
+        while True:
+            with contextlib.suppress(LedgerUnavailable):
+                config.learn(decode(await ledger.peek(config.replacements_key())))
+            try:
+                await record(config)
+            except InputError as error:
+                if complaint != str(error):
+                    log.warning("%s", complaint := str(error))
+            await asyncio.sleep(ASK_EVERY_S)
+
+
+async def record(config: ClusterConfig) -> None:
+    """Returns once the cluster file, or its copy, has all replacements that this process knew of."""
+    if (known := config.replacements) == config.file.replacements:
+        return
+    try:
+        await asyncio.to_thread(_write, config, known)
+    except OSError as error:
+        raise InputError(
+            f"the ledger hosts are now {', '.join(config.ledger_hosts)}, but {config.path} cannot be"
+            f" rewritten ({error.strerror}); put a cluster file that has the replacement in its place"
+        ) from error
+    config.file = msgspec.structs.replace(config.file, replacements=known)
+
+
+def _write(config: ClusterConfig, known: tuple[Replacement, ...]) -> None:
+    if any(each[: len(known)] == known for each in config.recorded()):
+        return
+    changes = {"format": FORMAT, "replacements": known}
+    try:
+        msgspec.structs.replace(config.read_again(config.path), **changes).rewrite(config.path)
+    except (OSError, InputError):
+        if config.copy is None:
+            raise
+        msgspec.structs.replace(config.file, **changes).write(config.copy)

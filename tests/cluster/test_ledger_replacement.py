@@ -1,0 +1,135 @@
+"""Ledger hosts give way to hosts with other names. Each machine has its own copy of the cluster file."""
+
+import shutil
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from elastic_cp import Cluster, generate, replace_ledger_host
+from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.ledger.replacements import Replacement, decode, encode
+from elastic_cp.cluster.setup import init
+from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.core.ports import Entry
+from tests.cluster.machines import Machines
+from tests.cluster.test_ledger_disks import kill, start
+from tests.cluster.test_machines import count_up
+from tests.cluster.waiting import eventually
+from tests.upgrade.test_clusters import assert_same
+
+
+def copy_of_file(machines, name):
+    (path := machines.path.parent / f"{name}-etc/cluster.json").parent.mkdir()
+    shutil.copy(machines.path, path)
+    shutil.copytree(machines.config.keys.folder, path.with_suffix(".keys"))
+    return path
+
+
+def own_files(machines):
+    for machine in machines:
+        machine._config = ClusterConfig.load(copy_of_file(machines, machine.name))
+    return {machine: machine._config.path for machine in machines}
+
+
+def hosts_in(path):
+    return [each.rpartition(":")[0] for each in ClusterConfig.load(path).ledger_hosts]
+
+
+def test_a_running_and_a_dead_host_are_replaced_under_writes_and_a_job(tmp_path):
+    def keep_counting():
+        count = 0
+        while not over.wait(0.1):
+            count += 1
+            assert count_up(machines) == count
+        return count
+
+    generate(taps := tmp_path / "data/taps", 300, 20, kind="neighbourhoods")
+    staying, running, dead, worker, spare = machines = Machines(
+        tmp_path, 5, nodes=0, data_folders=[taps.parent]
+    )
+    files, over = own_files(machines), threading.Event()
+    running.nodes = worker.nodes = 1
+    operator, analyst = copy_of_file(machines, "operator"), copy_of_file(machines, "analyst")
+    operator.chmod(0o644)
+    machines.remove(spare)
+    with machines, Cluster(analyst) as cluster, ThreadPoolExecutor() as pool:
+        counting = pool.submit(keep_counting)
+        try:
+            job = cluster.submit(taps, 2)
+            words = ["cluster", "replace", running.address, worker.address, "--cluster", operator]
+            command = [sys.executable, "-m", "elastic_cp", *words]
+            with subprocess.Popen(command, stdout=subprocess.PIPE) as interrupted:
+                assert b"Waiting for" in interrupted.stdout.readline()
+                interrupted.kill()
+            subprocess.run(command, check=True)
+            eventually(lambda: "has been replaced" in running.log())
+
+            dead.kill()
+            with pytest.raises(ElasticError, match=f"first start or replace {dead.address}$"):
+                replace_ledger_host(operator, staying.address, spare.address)
+            machines.append(spare)
+            replace_ledger_host(files[spare], dead.address, spare.address, on_recorded=spare.start)
+            result = job.finish(tmp_path / "before")
+        finally:
+            over.set()
+        count = counting.result()
+
+        # The old host returns, with its old file, while only a host that it knows is up.
+        kill(*machines)
+        staying.start()
+        dead.log_path.unlink()
+        dead.start_by_command(files[dead])
+        assert dead.process.wait(60) == 2 and "this member serves" not in dead.log()
+        for machine in (running, worker, spare):
+            machine.start()
+        with Cluster(analyst) as late:
+            assert_same(late.job(job.id).finish(tmp_path / "after"), result)
+            assert any("was replaced; copy the file" in note for note in late.overview()[1])
+        assert count_up(machines) == count + 1
+        staying.kill()  # With a seat left for a former host, two would be no majority.
+        assert count_up(machines) == count + 2
+        hosts = [staying.address, worker.address, spare.address]
+        eventually(lambda: all(hosts_in(path) == hosts for path in files.values()))
+    assert operator.stat().st_mode & 0o777 == 0o644
+
+
+def test_the_new_host_waits_until_those_that_serve_have_it_on_file(tmp_path):
+    first, second, old, new = machines = Machines(tmp_path, 4, nodes=0)
+    files = own_files(machines)
+    machines.remove(new)
+    with machines:
+        count_up(machines)
+        machines.append(new)
+        files[second].rename(aside := tmp_path / "aside")
+        (copy := second.data_dir / "ledger-hosts.json").mkdir()
+        with pytest.raises(ElasticError, match="does not serve yet: no answer"):
+            replace_ledger_host(files[new], old.address, new.address, timeout=0)
+        new.start()
+        eventually(lambda: f"the cluster files of {second.address} name" in new.log())
+        assert "joining" not in new.log()
+        copy.rmdir()
+        replace_ledger_host(machines.path, old.address, new.address)
+        kill(*machines)
+        aside.rename(files[second])
+        start(second, until=f"no answer from {first.address}, {new.address}")
+        start(first, new, until="this member serves")
+        first.kill()
+        assert count_up(machines) == 2
+        with pytest.raises(InputError, match="is not a ledger host; they are"):
+            replace_ledger_host(machines.path, old.address, second.address)
+        with pytest.raises(InputError, match="is a ledger host already"):
+            replace_ledger_host(machines.path, first.address, second.address)
+
+
+def test_only_a_whole_list_that_continues_the_known_one_is_believed(tmp_path):
+    config = init(tmp_path / "cluster.json", ["a:1", "b:1", "c:1"])
+    one, two = Replacement("a:1", "d:1"), Replacement("b:1", "e:1")
+    value = encode((one, two))
+    for told in [(one,), (), (two, one), decode(Entry(value.replace(b"e:1", b"f:1"), 1))]:
+        config.learn(told)
+        assert config.ledger_hosts == ["d:1", "b:1", "c:1"]
+    config.learn(decode(Entry(value, 1)))
+    assert config.ledger_hosts == ["d:1", "e:1", "c:1"]
