@@ -31,7 +31,7 @@ class ThreadPools:
         self._shares = CoreShares(time.monotonic)
         self._party: Party | None = None
 
-    def of(self, party: Party) -> "ThreadPools":
+    def of(self, party: Party, job: str = "") -> "ThreadPools":
         own = copy.copy(self)
         own._party = party
         return own
