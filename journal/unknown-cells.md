@@ -77,6 +77,22 @@ A better estimate would not help a city with more stations than slots. So a smal
 Where there is no such mode, or the list names a dataset's long column, the slices are still masked. There a filled sample gave 0.203 to 0.210, and no search 0.183 to 0.201 in 2.5 s.
 But on twelve further tables at rank 12, no search was better by up to 0.010 of fit and once worse by 0.017, on sharp planted patterns. So the search stays.
 
+### Slices with gaps, mended
+
+The search had the fault that training had had. Its running average weighs the latest slices most, and so has their gaps, but it was divided by the exposure of all slices.
+It was also softened before that division, which raised what a component had on its own dark days. Now each mini-batch gets the expected counts of its own slices' gaps (`search/gaps.py`), and nothing is divided.
+
+| Hangzhou, stations as slices | Fit | Error | Search, s |
+|---|---|---|---|
+| Station-days hidden, four masks: dividing | 0.914 to 0.920 | 0.199 to 0.254 | 21 to 22 |
+| Filling each mini-batch | 0.917 to 0.923 | 0.190 to 0.195 | 14 to 15 |
+| The same masks with slots as slices, which have no gaps | 0.919 to 0.923 | 0.188 to 0.191 | 6 to 8 |
+| Filling, eight further masks | 0.918 to 0.921 | 0.184 to 0.191 | 14 to 15 |
+| Station-slots hidden, two masks: dividing | 0.910, 0.919 | 0.264, 0.227 | |
+| Filling | 0.919, 0.921 | 0.206, 0.209 | 15 |
+
+Four sparse tensors of 3,000 masked slices got the same fits both ways. Where slices have no gaps of their own, annealing still divides.
+
 ## Only the given cells
 
 No sum has a closed form, so Poisson takes the multiplicative steps, and reached the planted loss on 8 seeds of 8 without a search. The others needed more:

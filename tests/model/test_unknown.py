@@ -111,6 +111,18 @@ def test_a_few_slices_do_not_teach_the_other_modes_their_gaps():
     assert job.fit() > plain.fit() - 0.002
 
 
+@pytest.mark.parametrize("seed", [0, 3])
+def test_a_search_is_as_good_where_the_slices_have_gaps(seed):
+    random, shape = np.random.default_rng(seed), (60, 20, 50)
+    x = random.poisson(masked.planted(random, shape, 20, 60, 3))
+    w = masked.weights(random, shape, (0, 1), 0.4, 0)
+    with_gaps, whole = (
+        Job(masked.with_mask(x * w, w, (0, 1), (1, 1, 1), mode), Settings(rank=12), searchers=2, entry_s=1e-8)
+        for mode in (0, 2)
+    )
+    assert with_gaps.fit(refit=True) > whole.fit(refit=True) - 0.002
+
+
 @pytest.mark.parametrize("loss", ["huber", "negative-binomial", "beta", "bernoulli-odds", "poisson-log"])
 def test_sampled_zeros_count_by_their_weights(monkeypatch, loss):
     monkeypatch.setattr(zeros, "EXACT_TENSOR_CELLS", 0)

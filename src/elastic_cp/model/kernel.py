@@ -26,7 +26,6 @@ _LONG_RUN = 8
 """Entries. The end of a run is a branch that cannot be predicted, so short runs cost more than they save."""
 _ENTRIES_A_MASKED_CELL = 4
 """Annealing looks at the mask again after so many, which cost several times as much as the look."""
-_FEW_BATCHES = 8
 ROW_FLOOR = 1e-5
 """A replica's entries are at least this part of their column's mean."""
 
@@ -189,7 +188,6 @@ class Kernel:
         self._rank, self.unit = rank, unit
         self._mask, self._slice_mode, self._starts = block.mask, block.slice_mode, block.starts
         self._unexposed = 0
-        self._annealed_slices: Array | None = None
         self._arrays: dict[str, Array] = {}
         self._state = _State(
             wide_indices=block.indices.itemsize == 4,
@@ -300,12 +298,11 @@ class Kernel:
             out[:] = shares
 
     def _shares_of(self, shared: Sequence[Array], modes: Sequence[int] = ()) -> list[Array]:
-        """Observed, in these modes or all. The slices' lengths may stand in for their rows."""
+        """Observed, in these modes or all. The slices' lengths stand in for their rows."""
         mask, own = self._mask, self._slice_mode
         assert mask
-        if (rows := self._annealed_slices) is None:
-            lengths = np.diff(self._starts) if own in mask.modes else np.zeros(0)
-            rows = np.repeat(lengths.astype(np.float32)[:, None], self._rank, axis=1)
+        lengths = np.diff(self._starts) if own in mask.modes else np.zeros(0)
+        rows = np.repeat(lengths.astype(np.float32)[:, None], self._rank, axis=1)
         return observed_shares(mask, [*shared[:own], rows, *shared[own:]], modes or range(len(shared) + 1))
 
     def _follow_mask(self) -> None:
@@ -344,17 +341,14 @@ class Kernel:
         state.annealing, state.powers, state.smoothing = True, tuple(powers), tuple(smoothing)
         _library().poisson_end_batch(state)
         if self._mask:
-            # Among few slices a component has few, and with them their gaps. Those are cheap to fit.
-            if self._slice_mode in self._mask.modes and entries <= _FEW_BATCHES * state.batch:
-                self._annealed_slices = np.ones((state.slices, self._rank), np.float32)
-                self._attach(slice_counts=self._annealed_slices)
-            for _ in self._mask.modes:
-                if self._annealed_slices is not None:
-                    self.expose_slices_to(self.replica())
-                    self.gauge(state.slices)
-                self._follow_mask()
-                _library().poisson_end_batch(state)
-            self.expose_slices_to(self.replica())
+            self._begin_to_follow_mask()
+
+    def _begin_to_follow_mask(self) -> None:
+        assert self._mask
+        for _ in self._mask.modes:
+            self._follow_mask()
+            _library().poisson_end_batch(self._state)
+        self.expose_slices_to(self.replica())
 
     def set_steps(self, *, batch: int, memory: float, anchor: float = 0.0) -> None:
         """`memory` is the running average's time constant in passes. The spring holds an entry of `anchor`
@@ -383,6 +377,9 @@ class Kernel:
             if self._unexposed > _ENTRIES_A_MASKED_CELL * (len(self._mask.cells) + self._first_row[-1]):
                 self._follow_mask()
             self._unexposed += entries
+        return self._visit(entries)
+
+    def _visit(self, entries: int) -> int:
         return int(_library().poisson_advance(self._state, entries))
 
     def refit(self, entries: int, drop_negligible: bool) -> int:

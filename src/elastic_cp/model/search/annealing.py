@@ -18,6 +18,7 @@ from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.agglomeration import COMPARED_ROWS, merged_down
 from elastic_cp.model.search.alternating import AlternatingSearcher
+from elastic_cp.model.search.gaps import GapFillingKernel
 from elastic_cp.model.search.grouping import Grouping
 from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample
 from elastic_cp.model.search.tournament import Trial
@@ -152,7 +153,8 @@ class _Oven:
         return max(1.0, min(wanted, MOST_MEMORY, entries))
 
     def kernel(self, sample: Block, counts: list[Array], heat: float, memory: float) -> Kernel:
-        kernel = Kernel(sample, counts[0].shape[1], threads=self._threads)
+        has_gaps = sample.mask and sample.slice_mode in sample.mask.modes
+        kernel = (GapFillingKernel if has_gaps else Kernel)(sample, counts[0].shape[1], threads=self._threads)
         kernel.forget_slices()
         kernel.set_inner(INNER._replace(tolerance=INNER.tolerance * self.precision), self._ridge)
         # Two mini-batches make a memory.
