@@ -25,7 +25,7 @@ zstd on the columns was not tried again: a prototype had gained a sixth fewer by
 and read other weeks for rows that were moved. So a file can have a list of its cancelled rows, which a later merge applies.
 
 **A row keeps the number of its input file.** The last row of a key counts by the file's name, also across adds. The order of the adds would have been simpler, and wrong when an old day is filled in later.
-Rows that were left out are kept as void for the same reason. Once a day is dropped its keys are gone, so a file with an earlier name that is added after that can bring back a row which a dropped one had superseded.
+Rows that were left out are kept as void for the same reason. Once a day is dropped its keys are gone, so the files that had them are [read again](bugs/a-dropped-row-superseded-nothing.md) beside one with an earlier name.
 
 **An add reads old keys only where it must.** A file's index has each key column's least and greatest. Where keys rise with time, only corrections fall inside those ranges, and only their files are read.
 Random keys, such as UUIDs, make every add read all stored keys.

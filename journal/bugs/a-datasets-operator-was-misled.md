@@ -1,6 +1,6 @@
 # A change waited for ever, and a late machine passed for a second restore
 
-Status: fixed, but for what the last section lists.
+Status: fixed, but for what the last section lists. Damage to every copy has [its own entry](the-last-copies-were-deleted.md).
 
 **Found by** independent testing (model-run), before datasets were released. No run broke D1 to D4.
 
@@ -32,8 +32,6 @@ DuckDB applied the confirmed changes to the files, and gave each version's rows.
 
 ## What remains
 
-- A damaged copy that a fit meets is deleted at once, but counted and replaced only at the next audit, within two minutes.
-- The last copy is deleted too if it is damaged, though most of its tiles may be sound.
+- A damaged copy that a fit gets round is counted and replaced only at the next audit, within two minutes.
 - An erasure needs room for the files that it rewrites.
-- A lost week can be dropped only with all before it.
 - An add that is unfinished when its dataset is deleted counts as coming after that. So it begins a new dataset, which knows no earlier erasure. Cancel it first.

@@ -23,10 +23,15 @@ class File:
     """When it went with its disk, or in a power loss."""
     deleted: bool = False
     damaged: bool = False
+    damaged_at: int = -1
     unreadable: bool = False
 
     def content(self):
-        return self.data[:-1] + bytes([self.data[-1] ^ 1]) if self.damaged else self.data
+        if not self.damaged:
+            return self.data
+        data = bytearray(self.data)
+        data[self.damaged_at] ^= 1
+        return bytes(data)
 
 
 class Platter:

@@ -120,6 +120,30 @@ async def drop_a_lost_week_behind_a_stalled_add(world, taps):
     await finished(world, await taps.add(list(taps.feed.files)))
 
 
+async def damage_every_copy_in_another_place(world, taps):
+    await finished(world, await taps.add(list(taps.feed.files)[:4]))
+    await asyncio.sleep(10)
+    for name in names_of(world):
+        for at, file in enumerate(world.written[name]):
+            file.damaged, file.damaged_at = True, -1 - at
+    await finished(world, await taps.fit(), 100)
+    await finished(world, await taps.add(list(taps.feed.files)), 100)
+
+
+async def damage_every_copy_in_one_place_for_a_while(world, taps):
+    await asyncio.sleep(10)
+    copies = world.written[(lost := taps.record.tile_files[0]).file.name]
+    for file in copies:
+        file.damaged = True
+    job = await taps.fit()
+    await asyncio.sleep(150)
+    assert f"dataset unload NAME --week {lost.monday}" in world.records[job].reason
+    assert (await state_of(world)).copies.damaged_weeks == (lost.monday,)
+    assert not any(file.deleted for file in copies)
+    copies[0].damaged = False  # As from a backup.
+    await finished(world, job)
+
+
 async def delete_it_under_a_fit(world, taps):
     job = await taps.fit()
     world.wires.delays.append(lambda flight: flight.kind == "OpenWindow" and 20.0)
@@ -143,6 +167,8 @@ STORIES = [
     fill_the_disks_under_an_add,
     drop_from_full_disks,
     drop_a_lost_week_behind_a_stalled_add,
+    damage_every_copy_in_another_place,
+    damage_every_copy_in_one_place_for_a_while,
     delete_it_under_a_fit,
 ]
 

@@ -8,9 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.paging.pool import Pool
-from elastic_cp.protocol.changes import adding, writing
+from elastic_cp.protocol.changes import adding, rereading, writing
 from elastic_cp.protocol.changes import messages as m
-from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core import codec, packing
 from elastic_cp.protocol.core.datasets import DatasetRecord
@@ -64,8 +64,13 @@ class HeldDataset:
 
     def add(self, paths, count):
         """In so many ranges. Returns what each said."""
+        known, paths = {own.file.path: at for at, own in enumerate(self.added)}, list(map(str, paths))
+        new, given = [own for own in paths if own not in known], [known[own] for own in paths if own in known]
+        notes = Notes(tuple(self.added), erased=self.erased)
+        again = rereading.to_read(self.record, notes, new, given, allow_overlap=False)
+        paths = new + [self.added[at].file.path for at in again]
         files, options = (
-            sorted(local_files(list(map(str, paths))), key=lambda file: file.path),
+            sorted(local_files(paths), key=lambda file: file.path),
             self.record.options,
         )
         with thread_pool(1) as pool:
@@ -78,11 +83,15 @@ class HeldDataset:
             read = reading.read_piece(files[at], piece, schema, options, lambda _: None)
             for block, chunk in split(of_piece(read, number, piece), form).items():
                 builders[block].add(chunk)
-        numbers = np.array([len(self.added) + at for at, _ in pieces])
-        self.added += (Added(file, "") for file in files)
+        self.added += (Added(file, "") for file in files if file.path not in known)
+        known = {own.file.path: at for at, own in enumerate(self.added)}
+        numbers = [known[files[at].path] for at, _ in pieces]
         self.record = replace(self.record, schema=schemas.as_stored(schema))
         drafts = {block: Draft(builder, 0) for block, builder in enumerate(builders)}
-        return self._change(count, drafts, numbers, form.rows)
+        return self._change(count, drafts, numbers, form.rows, again=again)
+
+    def unload(self, week):
+        self.record = rereading.without_week(self.record, week, len(self.added))
 
     def drop(self, day, count):
         self.first_day = max(day, self.first_day or day)
@@ -169,15 +178,26 @@ class HeldDataset:
         inputs = readable(inputs, self.inventory)
         return inputs, Question(inputs.sources[0].holding, inputs.schema, options, "gaussian")
 
-    def _change(self, count, drafts=None, numbers=(), rows=0, erases=False):
+    def _change(self, count, drafts=None, numbers=(), rows=0, erases=False, again=()):
         record, self.blocks = self.record.claimed(EPOCH), [ME] * count
         node = Rewriting(self, self._parts, SimpleNamespace(by_block=drafts))
         self._handlers = {m.FindErased: node.find_erased, m.Rewrite: node.rewrite}
         self._handlers |= {m.GetCancelled: node.get_cancelled, m.SaveCancelled: node.save_cancelled}
         form, ranks = stored_form(record.schema, 0, count, len(numbers), rows), adding.ranks(self.added)
         numbers = np.array(numbers, np.int64)
-        plan = Plan(form, numbers, ranks if record.schema.key else None, self.first_day, self.erased, SALT)
+        plan = Plan(
+            form,
+            numbers,
+            ranks if record.schema.key else None,
+            self.first_day,
+            self.erased,
+            SALT,
+            rereading.weeks_to_store(record, again),
+        )
         files, replies = asyncio.run(writing.write(self, record, plan, erases=erases, matches=bool(drafts)))
+        record = rereading.after(
+            record, again, self.first_day, max(own.counts.dropped_from for own in replies)
+        )
         self.record = replace(
             record, tile_files=tuple(files), rows_by_day=writing.rows_by_day(record, plan, replies)
         )

@@ -130,13 +130,16 @@ def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed):
     options = {"day_starts": f"{hours:02}:00"} if hours else {}
     dataset = HeldDataset(modes=COLUMNS, key=key, value="riders", drop_incomplete=True, **options)
     waiting, added, erased, first_day = list(files), [], set(), date.min
-    if drops := seed % 3 == 0:  # A dropped row's key is forgotten, so then no earlier file may follow.
+    drops, is_nightly = seed % 3 != 1, seed % 3 == 0
+    if is_nightly:
         waiting.reverse()
     else:
         rng.shuffle(waiting)
     while waiting:
         added += (new := [waiting.pop() for _ in range(min(len(waiting), rng.randint(1, 2)))])
-        dataset.add(new, rng.randint(1, 4))
+        if not is_nightly and rng.random() < 0.4:
+            dataset.unload(rewriting.week_of(day_of(MONDAY.date())) + rng.randrange(4))
+        dataset.add(new if is_nightly else added, rng.randint(1, 4))
         if rng.random() < 0.3:
             column = rng.choice(["card", "card", "station"])
             labels = {row[column] for row in rng.sample(files[added[0]], 3) if row[column] is not None}

@@ -87,6 +87,13 @@ def show(name: _Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
 def _notes(facts: "DatasetFacts") -> Iterator[str]:
     if facts.copies.out_of_reach:
         yield f"note: no running node has {facts.copies.out_of_reach:,} of its {facts.copies.files:,} files"
+    for monday in facts.copies.damaged_weeks:
+        yield (
+            f"note: a file of the week of {monday} is damaged beyond mending. Run `elastic-cp dataset unload "
+            f"{facts.name} --week {monday}`, and add that week's files again"
+        )
+    for monday in facts.unloaded_weeks:
+        yield f"note: the week of {monday} lacks rows until all files that had any are added again"
     if facts.moving:
         yield f"note: {facts.moving:,} of its files are on their way to other machines"
     if facts.keeps_files:
@@ -122,6 +129,20 @@ def drop(
     """Remove the earlier days. No later add brings them back."""
     with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
         changed = connected.dataset(name).drop(before, stall_timeout=stall_timeout, on_status=on_status)
+    _announce(name, changed, as_json)
+
+
+@app.command()
+def unload(
+    name: _Name,
+    cluster: p.ClusterPath,
+    week: Annotated[str, Option(metavar="YYYY-MM-DD", help="Any of its days, from Monday to Sunday.")],
+    stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
+    as_json: p.Json = False,
+) -> None:
+    """Take out one week, as when it is lost. Adding its files again brings it back."""
+    with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
+        changed = connected.dataset(name).unload(week, stall_timeout=stall_timeout, on_status=on_status)
     _announce(name, changed, as_json)
 
 

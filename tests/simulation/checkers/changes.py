@@ -19,7 +19,7 @@ class Contents:
 
     def after(self, feed, files=(), before=None, erased=()):
         new = sorted(set(files) - self.files)
-        rows = [*self.rows, *((path, line, row) for path in new for line, row in enumerate(feed.files[path]))]
+        rows = [(path, *each) for path in self.files.union(new) for each in enumerate(feed.files[path])]
         if feed.has_key:
             rows = {(each[2].rider, each[2].transaction): each for each in sorted(rows)}.values()
         before, erased = max(self.before, before or date.min), self.erased | set(erased)
@@ -117,6 +117,12 @@ class ChangeChecker:
             has_cause = not all(each.window(spec.options.since, spec.options.until) for each in versions)
             if empty := re.match(r"the input has no rows on \w+ ([-0-9]+)", job.reason):
                 has_cause = not all(each.serves(date.fromisoformat(empty[1])) for each in versions)
+        elif "cannot tell which rows they correct" in job.reason:
+            has_cause = self._feed.has_key and any(
+                path > min(set(spec.inputs) - each.files, default=path) and each.before > date.min
+                for each in versions
+                for path in each.files.difference(spec.inputs)
+            )
         elif self._feed.bad_file in spec.inputs and "torn.parquet" in job.reason:
             has_cause = True
         else:

@@ -37,6 +37,7 @@ class DatasetFacts(DatasetState, frozen=True, kw_only=True):
     value: str | None
     key: tuple[str, ...]
     dropped_before: date | None
+    unloaded_weeks: tuple[date, ...]
     erased_in: int | None
     rows_by_day: dict[str, int]
 
@@ -92,6 +93,14 @@ class Dataset:
         self._record()
         return self._change(change, stall_timeout, on_status)
 
+    def unload(
+        self, week: date | str, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None
+    ) -> Changed:
+        """Takes out this date's week, from Monday to Sunday. Adding its files again brings it back."""
+        change = Change(dataset=self.name, unloads=checked_date("--week", week))
+        self._record()
+        return self._change(change, stall_timeout, on_status)
+
     def erase(
         self,
         labels: Mapping[str, Location | Iterable[object]],
@@ -125,6 +134,7 @@ class Dataset:
             value=record.schema.value,
             key=tuple(column.source for column in record.schema.key),
             dropped_before=record.before,
+            unloaded_weeks=tuple(date_of(7 * week - 3) for week in sorted(record.unloaded)),
             erased_in=record.erased_in or None,
             rows_by_day={str(day): rows for day, rows in days.items()},
         )

@@ -299,7 +299,15 @@ async def status_of(
         bytes_exchanged=saved.bytes_exchanged if saved else 0,
     )
     if change := record.spec.change:
-        kind = "add" if record.spec.inputs else "erase" if change.erases else "drop"
+        kind = (
+            "add"
+            if record.spec.inputs
+            else "erase"
+            if change.erases
+            else "unload"
+            if change.unloads
+            else "drop"
+        )
         status = replace(status, dataset=change.dataset, change=kind)
     if changed := record.changed:
         counts = {name: count for name, count in msgspec.structs.asdict(changed).items() if name != "job"}

@@ -43,6 +43,7 @@ async def find_window(control: Control, name: str, given: InputOptions) -> Found
     files = [file for own in tile_files(inputs.sources) for file in own.named()]
     names, alive = [file.name for file in files], await control.alive()
     inventory = await Inventory.for_files(control.network, alive, names, INVENTORY_TIMEOUT_S)
+    inventory.holders.update({name: inventory.damaged(name) for name in names if not inventory.of(name)})
     for file in (file for file in files if not inventory.of(file.name)):
         raise _out_of_reach(file)
     return FoundWindow(record, readable(inputs, inventory), options, inventory)
@@ -80,4 +81,7 @@ class WindowReader:
 
 def _out_of_reach(file: Named) -> Unreachable:
     holders = ", ".join(file.stored.holders)
-    return Unreachable(f"no running node has a copy of a dataset's file, last held by {holders}")
+    return Unreachable(
+        f"no running node has a copy of a dataset's file, last held by {holders}. If the copies are damaged, "
+        "within two minutes they are mended or `elastic-cp dataset show` says what to do"
+    )

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import notes as notes_of
+from elastic_cp.protocol.changes import rereading
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.spellings import stored_lists
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord
@@ -44,7 +45,10 @@ async def fixed_files(view: View, dataset: DatasetRecord, notes: Notes) -> tuple
             )
         return inputs, notes
     sources, claimed = await listing.listed(view)
-    new, notes = await notes_of.new_among(view, dataset.name, notes, sources)
+    new, old, notes = await notes_of.new_among(view, dataset.name, notes, sources)
+    named = [] if "from_memory" in view.spec.notes else [source.file.path for source in new]
+    again = rereading.to_read(dataset, notes, named, old, allow_overlap=view.spec.options.allow_overlap)
+    new = [*(old[number] for number in again), *new]
     paths = {source.file.path for source in new}
     found = await listing.described(
         view, new, claimed, [own for own in sources if own.file.path not in paths]
@@ -114,9 +118,9 @@ async def _stored_vocabularies(view: View, dataset: DatasetRecord) -> dict[int, 
     }
 
 
-def file_of_piece(inputs: Inputs | None, notes: Notes) -> Array:
+def file_of_piece(inputs: Inputs | None, numbers: Sequence[int]) -> Array:
     pieces = [source.file.pieces for source in shuffling.in_order(inputs)] if inputs else []
-    return np.repeat(len(notes.added) + np.arange(len(pieces)), pieces)
+    return np.repeat(np.array(numbers, np.int64), pieces)
 
 
 def ranks(files: Sequence[Added]) -> Array:

@@ -1,12 +1,13 @@
 """One epoch of a job that changes a dataset: from its claim to the commit of the next version."""
 
+import itertools
 import secrets
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes import adding, claims, writing
+from elastic_cp.protocol.changes import adding, claims, rereading, writing
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes import notes as notes_of
 from elastic_cp.protocol.changes.notes import Added, Notes
@@ -27,7 +28,7 @@ from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.source import Numerals, Schema, Seen
 from elastic_cp.tensor.stored import erasures, schemas
 from elastic_cp.tensor.stored.columns import stored_form
-from elastic_cp.tensor.stored.rewriting import Counts, Plan
+from elastic_cp.tensor.stored.rewriting import Counts, Plan, week_of
 
 SPARE_COPIES_S = 10.0
 """How long a commit waits for third copies. Those that are not made by then are left to the repair."""
@@ -58,7 +59,7 @@ class Changing:
         if not (changed := claims.committed(dataset, view.epoch.job)):
             changed = view.writer.record.changed or Changed(job=view.epoch.job, version=0)
             changed = replace(changed, version=dataset.version, rows=dataset.rows)
-            if self.inputs or change.erases or drops or self._options_differ():
+            if self.inputs or change.erases or drops or self._kept() is not dataset or self._options_differ():
                 changed = await self._make_version(changed)
 
         def ended(record: JobRecord) -> JobRecord:
@@ -72,13 +73,18 @@ class Changing:
         notes = self._stored_notes = await notes_of.load(view, dataset)
         if not view.spec.inputs:
             columns = existing(dataset.name, dataset)[1].schema
-            if change.before and not columns.dated_mode:
+            if (change.before or change.unloads) and not columns.dated_mode:
                 raise InputError(f"dataset {dataset.name} has no column of dates, so it has no days to drop")
             self._notes = _with_erasures(notes, dataset, columns, change)
             return
         options = schemas.options_of_add(dataset.name, view.spec.options, dataset.options, dataset.schema)
         await complete_options(view, options)
         self.inputs, self._notes = await adding.fixed_files(view, dataset, notes)
+
+    def _kept(self) -> DatasetRecord:
+        if (day := self._change.unloads) is None:
+            return self._dataset
+        return rereading.without_week(self._dataset, int(week_of(day_of(day))), len(self._notes.added))
 
     def _options_differ(self) -> bool:
         return bool(self._view.spec.inputs) and schemas.adds_facts(
@@ -91,9 +97,9 @@ class Changing:
         assert columns is not None
         await ranges.find(view, dataset.current_files())
         if inputs:
-            grid, added = await self._gather(inputs)
+            grid, read = await self._gather(inputs)
         else:
-            grid, added = (
+            grid, read = (
                 gridding.place_ranges(view, columns, dataset.long_mode, dataset.tile_files, dataset.rows),
                 [],
             )
@@ -101,7 +107,16 @@ class Changing:
 
         view.writer.enter("build")
         before = max(filter(None, [dataset.before, self._change.before]), default=None)
-        file_of_piece, rows = adding.file_of_piece(inputs, notes), shuffling.rows_of(inputs) if inputs else 0
+        known, fresh = (
+            notes_of.numbers(notes, read, has_key=bool(columns.key)),
+            itertools.count(len(notes.added)),
+        )
+        added, kept = [own for own in read if own.file.path not in known], self._kept()
+        numbers = [known[own.file.path] if own.file.path in known else next(fresh) for own in read]
+        file_of_piece, rows = (
+            adding.file_of_piece(inputs, numbers),
+            shuffling.rows_of(inputs) if inputs else 0,
+        )
         plan = Plan(
             stored_form(columns, grid.slice_mode, grid.blocks, len(file_of_piece), rows),
             file_of_piece,
@@ -109,12 +124,13 @@ class Changing:
             day_of(before) if before else None,
             notes.erased,
             dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
+            rereading.weeks_to_store(dataset, known.values()),
         )
         matches = bool(
             inputs and (columns.key or (columns.dated_mode and not view.spec.options.allow_overlap))
         )
         files, replies = await writing.write(
-            view, dataset, plan, erases=bool(self._change.erases), matches=matches
+            view, kept, plan, erases=bool(self._change.erases), matches=matches
         )
         counts, unsent = [reply.counts for reply in replies], replies[0].unsent
         if inputs:
@@ -126,7 +142,7 @@ class Changing:
         notes = _sifted(replace(notes, added=(*notes.added, *added)), plan, counts)
         saved_notes, sample = await notes_of.saved_if_new(view, dataset, notes, self._stored_notes)
         new = replace(
-            dataset,
+            rereading.after(kept, plan.again, plan.first_day, max(own.dropped_from for own in counts)),
             schema=_with_clocks(columns, dataset.schema, replies),
             long_mode=grid.slice_mode,
             options=schemas.options_to_keep(view.spec.options, columns)
@@ -139,18 +155,19 @@ class Changing:
             notes=saved_notes,
             sample=sample,
             salt=plan.salt,
-            rows_by_day=writing.rows_by_day(dataset, plan, replies),
+            rows_by_day=writing.rows_by_day(kept, plan, replies),
             before=before,
             erased_in=dataset.version + 1 if self._change.erases else dataset.erased_in,
         )
         superseded, erased = sum(own.superseded for own in counts), sum(own.erased for own in counts)
+        rows_read = replies[0].rows_read - sum(own.passed_over for own in counts)
         changed = replace(
             changed,
             version=dataset.version + 1,
-            files_added=len(added),
-            rows_read=replies[0].rows_read,
+            files_added=len(added) + sum(map(bool, plan.again.values())),
+            rows_read=rows_read,
             superseded=superseded,
-            dropped=dataset.rows + replies[0].rows_read - superseded - erased - new.rows,
+            dropped=dataset.rows + rows_read - superseded - erased - new.rows,
             erased=erased,
             rows=new.rows,
         )

@@ -1,7 +1,8 @@
 """What a dataset remembers beside its rows, and so which of an add's files are new."""
 
+import functools
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import PurePosixPath
 
 import msgspec
@@ -88,21 +89,9 @@ async def digests(view: View, sources: Sequence[Source]) -> dict[str, str]:
 
 async def new_among(
     view: View, name: str, notes: Notes, sources: Sequence[Source]
-) -> tuple[list[Source], Notes]:
-    """With the notes, in which files that were only touched have their new times.
-
-    A file is in if its bytes are. With a key it must also have the same name, since a copy under a later name
-    would supersede the corrections between the two.
-    """
-
-    def likeness(file: InputFile) -> object:
-        return (
-            file.size,
-            file.fingerprint,
-            file.partitions,
-            view.spec.options.key and PurePosixPath(file.path).name,
-        )
-
+) -> tuple[list[Source], dict[int, Source], Notes]:
+    """With the others by their numbers; and the notes, where files that were only touched have new times."""
+    likeness = functools.partial(_likeness, has_key=bool(view.spec.options.key))
     by_path, alike = {own.file.path: own for own in notes.added}, defaultdict(set)
     for own in notes.added:
         alike[likeness(own.file)].add(own.digest)
@@ -112,9 +101,10 @@ async def new_among(
         times = file.mtime_ns, *(source.machines or {}).values()
         return bool(known and known.file.fingerprint == file.fingerprint and known.file.mtime_ns in times)
 
-    sources = [
-        own for own in sources if not is_untouched(own) and (own.file.rows or own.file.path in by_path)
-    ]
+    given, sources = (
+        sources,
+        [own for own in sources if not is_untouched(own) and (own.file.rows or own.file.path in by_path)],
+    )
     found = await digests(
         view, [own for own in sources if own.file.path in by_path or likeness(own.file) in alike]
     )
@@ -129,7 +119,34 @@ async def new_among(
     new = [own for own in others if found.get(own.file.path) not in alike.get(likeness(own.file), ())]
     if not view.spec.options.key:  # A key settles copies exactly.
         _refuse_other_forms(name, notes, new)
-    return new, replace(notes, added=tuple(by_path.values()))
+    files = [
+        Added(own.file, found.get(own.file.path) or by_path[own.file.path].digest)
+        for own in given
+        if own.file.path in found or own.file.path in by_path
+    ]
+    known = numbers(notes, files, has_key=bool(view.spec.options.key))
+    old = {known[own.file.path]: own for own in given if own.file.path in known}
+    return new, old, replace(notes, added=tuple(by_path.values()))
+
+
+def numbers(notes: Notes, files: Iterable[Added], *, has_key: bool) -> dict[str, int]:
+    """By path, for those that are in. Of two copies only one gets a number."""
+    by_path, free = {own.file.path: at for at, own in enumerate(notes.added)}, defaultdict(list)
+    for at, own in enumerate(notes.added):
+        free[_likeness(own.file, has_key), own.digest].append(at)
+    found = {}
+    for own in sorted(files, key=lambda own: own.file.path not in by_path):
+        if alike := free[_likeness(own.file, has_key), own.digest]:
+            found[own.file.path] = number = by_path.get(own.file.path, alike[0])
+            alike.remove(number)
+    return found
+
+
+def _likeness(file: InputFile, has_key: bool) -> object:
+    """A file is in if its bytes are. With a key it must also have the same name, since a copy under a later
+    name would supersede the corrections between the two.
+    """
+    return file.size, file.fingerprint, file.partitions, has_key and PurePosixPath(file.path).name
 
 
 def _refuse_other_forms(name: str, notes: Notes, new: Sequence[Source]) -> None:

@@ -86,7 +86,14 @@ class Rewriting:
             )
             with span("save tiles", bytes=len(written.data)):
                 file = Named(name, await self._save(name, written.data))
-            return TileFile(file, written.index_bytes, written.index_checksum, *own[1:], written.rows)
+            return TileFile(
+                file,
+                written.index_bytes,
+                written.index_checksum,
+                *own[1:],
+                written.rows,
+                inputs=written.inputs,
+            )
 
         rows = rows_between((own.tiles for own in located), *ends)
         saved: list[TileFile] = []

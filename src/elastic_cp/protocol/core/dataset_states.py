@@ -1,6 +1,7 @@
 """What users are told of a dataset's files."""
 
 from collections.abc import Collection, Iterable
+from datetime import date
 
 import msgspec
 
@@ -18,7 +19,9 @@ class Copies(msgspec.Struct, frozen=True):
     fewest: int
     """Every file is on this many running nodes."""
     out_of_reach: int
-    """Files that no running node has."""
+    """Files of which no running node has a sound copy."""
+    damaged_weeks: tuple[date, ...] = ()
+    """The Mondays of those whose damaged copies do not mend each other."""
 
     @staticmethod
     def of(files: Iterable[tuple[int, int]]) -> "Copies":

@@ -13,7 +13,7 @@ Rules:
 import re
 import secrets
 from collections.abc import Iterable, Mapping
-from datetime import date
+from datetime import date, timedelta
 
 import msgspec
 from msgspec.structs import replace
@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.stored import Named, Stored
+from elastic_cp.tensor.calendar import date_of
 from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Schema, Seen
 
 PREFIX = "dataset:"
@@ -60,6 +61,21 @@ class TileFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """With those that are cancelled."""
     cancelled: Named | None = None
     """The list of its rows that later adds have superseded."""
+    inputs: tuple[int, int] = (0, 1 << 31)
+    """Its rows are from this range of the added files."""
+
+    @property
+    def monday(self) -> date:
+        return (first := date_of(self.first_day)) - timedelta(first.weekday())
+
+    def if_lost(self) -> str:
+        """Ends a message that it cannot be read."""
+        return (
+            f". If no sound copy is left, cancel any stalled change, run `elastic-cp dataset unload NAME "
+            f"--week {self.monday}`, and add that week's files again"
+            if self.last_day
+            else ""
+        )
 
     def named(self) -> list[Named]:
         return [self.file, *filter(None, [self.cancelled])]
@@ -75,6 +91,8 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     dataset: str
     before: date | None = None
     """Drops the earlier days."""
+    unloads: date | None = None
+    """Takes out this day's week, until its files are added again."""
     erases: tuple[tuple[str, bytes], ...] = ()
     """Columns, each with `erasures.digests` of labels."""
     salt: bytes = b""
@@ -135,6 +153,10 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     rows_by_day: dict[int, int] = {}
     before: date | None = None
     """Earlier days are dropped."""
+    dropped_from: int = 0
+    """Rows were dropped only from the first so many of the added files."""
+    unloaded: dict[int, tuple[int, ...]] = {}
+    """By week, the added files whose rows it lacks."""
     erased_in: int = 0
     """The version that the latest erasure made."""
     deleted_in: int = 0

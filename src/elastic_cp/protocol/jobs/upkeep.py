@@ -10,6 +10,7 @@ import functools
 import math
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from datetime import date
 from typing import TypeAlias
 
 from msgspec.structs import replace
@@ -30,16 +31,17 @@ from elastic_cp.protocol.jobs.drains import Drains
 from elastic_cp.protocol.jobs.duties import Duties, Rota
 from elastic_cp.protocol.jobs.homing import homes_by_file
 from elastic_cp.protocol.nodes.root import Root
-from elastic_cp.protocol.storage import inventory
+from elastic_cp.protocol.storage import inventory, mending
 from elastic_cp.protocol.storage.inventory import Inventory
-from elastic_cp.protocol.storage.messages import TakeStock
+from elastic_cp.protocol.storage.messages import DAMAGED, TakeStock
+from elastic_cp.protocol.windows.parts import span_of_index
 
 REPAIR_AFTER_S = 2.0
 REPAIR_AGAIN_S = 30.0
 TURN_S = 10.0
 """A job's repair that takes longer goes on beside the next job's."""
 AUDIT_EVERY_S = 120.0
-"""Copies also go missing with no change of nodes: a third one fails, or a damaged one is deleted."""
+"""Copies also go missing with no change of nodes: a third one fails, or a damaged one is found."""
 STOCK_TIMEOUT_S = 30.0
 SCRUB_EVERY_S = 12 * 3600.0
 MEAN_SCRUB_BYTES_PER_S = 2e6
@@ -51,6 +53,16 @@ Kept: TypeAlias = JobRecord | DatasetRecord
 
 def title(record: Kept) -> str:
     return f"job {record.id}" if isinstance(record, JobRecord) else f"dataset {record.name}"
+
+
+def _damaged_weeks(record: DatasetRecord, found: Inventory) -> tuple[date, ...]:
+    lost = (
+        own
+        for own in record.tile_files
+        for file in own.named()
+        if not found.of(file.name) and found.damaged(file.name)
+    )
+    return tuple(sorted({own.monday for own in lost if own.last_day}))
 
 
 class Upkeep:
@@ -211,7 +223,10 @@ class Upkeep:
 
     def _occasion(self, record: Kept) -> object:
         if isinstance(record, DatasetRecord):
-            own: object = self.stock(record), record.version, len(record.retired)
+            # A job that cannot read a file names it. Mending that must not wait for the audit.
+            jobs = self._catalog.records.values()
+            stalled = {job.reason for job in jobs if not job.ended and record.id in (job.reason or "")}
+            own: object = self.stock(record), record.version, len(record.retired), stalled
         else:
             rests = record.ended and not record.holds
             own = self.stock(record) if rests else self._audit, record.ended, record.uploading
@@ -242,14 +257,17 @@ class Upkeep:
             found = await Inventory.for_files(down, alive, files, members.patience_s)
             if isinstance(record, DatasetRecord):
                 counts = ((each.stored.size, len(found.of(each.name))) for each in record.current_files())
-                self._copies[record.id] = (record.version, generation), Copies.of(counts)
+                copies = replace(Copies.of(counts), damaged_weeks=_damaged_weeks(record, found))
+                self._copies[record.id] = (record.version, generation), copies
             return found
 
         async def mend() -> tuple[Inventory, bool]:
             found = await count()
+            if has_mended := await self._mend_damage(record, files, found, usable):
+                found = await count()
             if await self._make_copies(record, files, found, usable, sound):
                 return await count(), True
-            return found, False
+            return found, has_mended
 
         def has_lost_one() -> bool:
             return not (all(map(members.is_alive, alive)) and set(usable) <= set(members.usable()))
@@ -289,6 +307,18 @@ class Upkeep:
             return REPAIR_AGAIN_S
         # If a new copy is lost again, the nodes' answers are the same as before it was made.
         return AUDIT_EVERY_S if has_tried else math.inf
+
+    async def _mend_damage(
+        self, record: Kept, files: dict[str, Stored], found: Inventory, usable: list[Member]
+    ) -> bool:
+        names = found.unreadable.union(
+            each.removesuffix(DAMAGED) for each in found.holders if each.endswith(DAMAGED)
+        )
+        if not (spoilt := {name: files[name] for name in sorted(names) if name in files}):
+            return False
+        tiles = record.tile_files if isinstance(record, DatasetRecord) else ()
+        indexes = {own.file.name: span_of_index(own) for own in tiles if own.file.name in spoilt}
+        return await mending.mend(self.down(), spoilt, found, usable, indexes)
 
     async def _make_copies(
         self,

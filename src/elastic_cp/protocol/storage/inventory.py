@@ -21,7 +21,7 @@ from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import every, now
 from elastic_cp.protocol.core.zones import Topology
-from elastic_cp.protocol.storage.messages import Copy, ListFolders, Located
+from elastic_cp.protocol.storage.messages import DAMAGED, Copy, ListFolders, Located
 
 T = TypeVar("T")
 
@@ -90,6 +90,10 @@ class Inventory:
 
     def of(self, name: str) -> list[Member]:
         return self.holders.get(name, [])
+
+    def damaged(self, name: str) -> list[Member]:
+        """The nodes that have found their copies damaged. They are not among its holders."""
+        return self.of(name + DAMAGED)
 
     def locate(self, folder: Folder, index: int) -> Located:
         return self.source(folder.name(index), folder.files[index])

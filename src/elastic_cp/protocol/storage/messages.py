@@ -4,6 +4,10 @@ import msgspec
 import numpy as np
 
 from elastic_cp.protocol.core.ports import Member, Request
+from elastic_cp.tensor.stored.file_format import Span
+
+DAMAGED = " (damaged)"
+"""In a listing, this follows the name of a copy that did not match its checksum at its last reading."""
 
 
 class Located(msgspec.Struct, frozen=True, array_like=True):
@@ -82,8 +86,23 @@ class Copy(Request[None], frozen=True):
     file: Located
 
 
+class GetRemains(Request[np.ndarray], frozen=True):
+    """Answered with a copy as it is, unchecked, and with zeros where it cannot be read."""
+
+    name: str
+    size: int
+
+
+class PieceTogether(Request[None], frozen=True):
+    """Asks a node to make a sound copy from the damaged ones, and keep it."""
+
+    file: Located
+    size: int
+    index: Span | None
+
+
 class Scrub(Request[None], frozen=True):
-    """Asks a node to delete those of its copies that no longer match their checksums."""
+    """Asks a node to find those of its copies that no longer match their checksums."""
 
     checksums: dict[str, int]
     """By file name."""

@@ -10,7 +10,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.peers import Peers
-from elastic_cp.protocol.core.ports import Host, Request
+from elastic_cp.protocol.core.ports import Host, Refused, Request
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.storage.fetching import Fetch
 from elastic_cp.protocol.storage.messages import Get, Located
@@ -60,7 +60,7 @@ class Parts:
             found = await self._host.disk.read(request.name, span.offset, size)
             if found is not None and await self._matches(span, data := packing.as_array(found)):
                 return data
-        # The store deletes a damaged copy, and notes an unreadable one, so that it is replaced.
+        # The store notes a damaged or unreadable copy, so that it is replaced.
         return (await self._store.get(Get(request.name, request.checksum)))[span.offset :][:size]
 
     async def open(self, located: LocatedTiles, columns: Iterable[int]) -> OpenFile:
@@ -89,7 +89,10 @@ class Parts:
         fetch = Fetch(
             self._peers, self._host.me.address, file, request, lambda data: self._matches(span, data)
         )
-        return span.split(await fetch.run(insist=True))
+        try:
+            return span.split(await fetch.run(insist=True))
+        except Refused as error:
+            raise Refused(error.code, f"{error}{located.tiles.if_lost()}") from None
 
     async def _matches(self, span: Span, data: Array) -> bool:
         if len(data) < INLINE_BYTES:

@@ -17,27 +17,32 @@ from elastic_cp.tensor.stored.rows import HASHES, bounds
 
 
 async def find(view: View, files: Iterable[Named]) -> None:
-    """Enters their live holders in the view's inventory."""
+    """Enters their live holders in the view's inventory. A fit may need only a damaged copy's sound parts."""
     members = view.cluster.members
     if names := [each.name for each in files if each.name not in view.inventory.holders]:
         weeks = tuple(sorted({name.rpartition("/")[2].partition("-")[0] for name in names}))
         found = await Inventory.for_files(view.down, members.alive(), names, 2 * members.patience_s, weeks)
         holders = view.inventory.holders | {name: found.of(name) for name in names}
+        if not view.spec.change:
+            holders |= {name: found.damaged(name) for name in names if not holders[name]}
         view.inventory = dataclasses.replace(view.inventory, holders=holders)
 
 
-def locate(view: View, file: Named, dates: str = "") -> Located:
+def locate(view: View, file: Named, tiles: TileFile | None = None) -> Located:
     if not view.inventory.of(file.name):
+        dates = (
+            f" of {date_of(tiles.first_day)} to {date_of(tiles.last_day)}" if tiles and tiles.last_day else ""
+        )
         raise Hindrance(
             f"no live node has a copy of a dataset's file{dates}, last held by {some(file.stored.holders)}"
+            f" as {file.name}{tiles.if_lost() if tiles else ''}"
         )
     return view.inventory.source(file.name, file.stored)
 
 
 def locate_tiles(view: View, tiles: TileFile) -> LocatedTiles:
-    dates = f" of {date_of(tiles.first_day)} to {date_of(tiles.last_day)}" if tiles.last_day else ""
-    cancelled = locate(view, tiles.cancelled, dates) if tiles.cancelled else None
-    return LocatedTiles(tiles, locate(view, tiles.file, dates), cancelled)
+    cancelled = locate(view, tiles.cancelled, tiles) if tiles.cancelled else None
+    return LocatedTiles(tiles, locate(view, tiles.file, tiles), cancelled)
 
 
 def by_range(files: Iterable[TileFile], count: int) -> list[list[TileFile]]:

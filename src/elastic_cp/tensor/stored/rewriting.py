@@ -56,6 +56,8 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     erased: dict[str, bytes]
     """Digests, by column."""
     salt: bytes
+    again: dict[int, list[int]] = {}
+    """The files that were added before, each with the weeks of which its rows are to be stored."""
 
     @property
     def long_column(self) -> Column:
@@ -92,6 +94,10 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     timed: list[str]
     """The columns of times in which it has met a time of day."""
     days_of_last_file: list[int]
+    passed_over: int
+    """Rows of files that were read again."""
+    dropped_from: int
+    """As in the dataset's record."""
 
 
 class NewRows(NamedTuple):
@@ -147,7 +153,7 @@ class Rewriter:
             for index, column in enumerate(self._columns)
             if column.role == "label" and column.name in erased
         }
-        self._erased_rows = 0
+        self._erased_rows = self._passed_over = self._dropped_from = 0
         self._buckets = new.buckets if new else iter(())
         self._waiting: deque[Rows] = deque()
         """New rows, a bucket at a time."""
@@ -207,6 +213,8 @@ class Rewriter:
             shared,
             timed,
             np.unique(self._days[self._is_of_last_file]).tolist(),
+            self._passed_over,
+            self._dropped_from,
         )
 
     def _end(self, week: int, high: int) -> Ended:
@@ -228,8 +236,20 @@ class Rewriter:
         columns[self._dated] = np.where(each(columns[VOID], rows.size), middle, columns[self._dated])
         return rows._replace(columns=columns)
 
+    def _still_wanted(self, rows: Rows) -> Rows:
+        is_wanted = np.ones((self._plan.file_of_piece.max() + 1, len(self._weeks)), np.bool_)
+        for file, weeks in self._plan.again.items():
+            is_wanted[file] = [week in weeks for week in self._weeks.tolist()]
+        own_weeks = self._week_by_code[rows.columns[self._dated] if self._dated else 0]
+        is_void = rows.columns[VOID] != 0  # It may have lain in any week.
+        wanted = rows.only(is_wanted[each(rows.columns[FILE], rows.size), own_weeks] | is_void)
+        self._passed_over += rows.size - wanted.size
+        return wanted
+
     def _step(self, new: Rows | None, portions: Mapping[int, Portion], low: int, high: int) -> None:
         parts, gone = [], np.empty(0, np.int64)
+        if new and new.size and self._plan.again:
+            new = self._still_wanted(new)
         if new and new.size:
             if portions and (candidates := self._matcher.candidates(new, self._files)).size:
                 hashes = candidates.labels.hashes()
@@ -280,7 +300,9 @@ class Rewriter:
             return rows.only(is_kept)
 
         if self._dated and (first := self._plan.first_day) is not None and (self._days < first).any():
-            rows = rows.only(looked_up(self._days >= first, rows.columns[self._dated]))
+            is_kept = looked_up(self._days >= first, rows.columns[self._dated])
+            last = each(rows.columns[FILE], rows.size).max(where=np.logical_not(is_kept), initial=-1)
+            rows, self._dropped_from = rows.only(is_kept), max(self._dropped_from, int(last) + 1)
         if self._erased_ids and (is_erased := self._erased_ids.among(rows.labels)).any():
             rows = erased(np.repeat(~is_erased, rows.lengths))
         for index, is_allowed in self._is_allowed.items():

@@ -10,7 +10,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call, fresh_bytes
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.stored.columns import Column, Numbers, each, pack
+from elastic_cp.tensor.stored.columns import FILE, Column, Numbers, each, pack
 from elastic_cp.tensor.stored.file_format import FORMAT, HEADER, PART, TILE, Heads, Index, checksum
 from elastic_cp.tensor.stored.rows import Rows, prefixes
 
@@ -33,6 +33,8 @@ class Written(NamedTuple):
     index_checksum: int
     rows: int
     lists: dict[int, Labels]
+    inputs: tuple[int, int]
+    """The range of the added files that its rows are from."""
 
 
 class FileWriter:
@@ -63,7 +65,8 @@ class FileWriter:
         header, end = (np.frombuffer(own, np.uint8) for own in (HEADER, msgspec.msgpack.encode(index)))
         pieces = [header, *(part.data for part in parts), end]
         data = np.concatenate(pieces, out=fresh_bytes(sum(map(len, pieces))))
-        return Written(data, len(end), checksum(end), int(tiles["rows"].sum()), lists)
+        first, last = index.ranges[FILE]
+        return Written(data, len(end), checksum(end), int(tiles["rows"].sum()), lists, (first, last + 1))
 
     def _make_tile(self) -> None:
         rows, self._waiting = Rows.concatenate(self._waiting), []
