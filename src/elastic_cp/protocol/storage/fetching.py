@@ -36,11 +36,19 @@ class Fetch:
         self._failures: dict[str, str] = {}
         self._cut_off: list[str] = []
 
-    async def run(self, *, insist: bool) -> Array:
+    async def run(self, *, insist: bool, zone: str = "") -> Array:
+        """Holders in the `zone` are asked before those beyond it."""
         file, me = self._file, self._me
         # Many nodes may want one file at once, so each has its own order of the holders.
+        near = {address for address, its in zip(file.addresses, file.zones, strict=False) if its == zone}
         order = sorted(
-            file.addresses, key=lambda each: (each != me, each in file.last, zlib.crc32((each + me).encode()))
+            file.addresses,
+            key=lambda each: (
+                each != me,
+                each in file.last,
+                each not in near,
+                zlib.crc32((each + me).encode()),
+            ),
         )
         data = await self._in_turn(order) if order else None
         if data is None and insist:

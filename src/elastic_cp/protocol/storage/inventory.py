@@ -99,8 +99,11 @@ class Inventory:
         return self.source(folder.name(index), folder.files[index])
 
     def source(self, name: str, file: Stored) -> Located:
-        last = tuple(member.address for member in self.of(name) if not self.is_usable(member))
-        return Located(name, file.checksum, tuple(member.address for member in self.of(name)), last)
+        holders = self.of(name)
+        last = tuple(member.address for member in holders if not self.is_usable(member))
+        zones = tuple(member.zone for member in holders)
+        addresses = tuple(member.address for member in holders)
+        return Located(name, file.checksum, addresses, last, zones if any(zones) else ())
 
     def adds_to(self, earlier: "Inventory") -> bool:
         return any(not set(holders) <= set(earlier.of(name)) for name, holders in self.holders.items())

@@ -18,6 +18,8 @@ class Located(msgspec.Struct, frozen=True, array_like=True):
     addresses: tuple[str, ...]
     last: tuple[str, ...] = ()
     """Those of them to ask last: given up, set aside or drained."""
+    zones: tuple[str, ...] = ()
+    """Of each address, if any is declared."""
 
 
 class Keeper(msgspec.Struct, frozen=True, array_like=True):
