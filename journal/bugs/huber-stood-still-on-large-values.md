@@ -1,6 +1,6 @@
 # `huber` said "converged" at the null model where values were far above its threshold
 
-Status: open in part. A short rest is no longer called converged, but the fit still first falls below zero.
+Status: fixed. The last part, on scattered values, is under "The zeros keep their kink".
 Cases: fits-2
 
 **Found by** independent testing of the fits (model-run). Four blocks with values near 1e9: status 0 and a fit of 0.000000, where the planted model has 0.920.
@@ -54,7 +54,7 @@ Of nine other fits, six gained and three were unchanged. The test is `test_huber
 
 At first that held for all imprecise steps, raised or not. An independent review (model-run) found that a small `--batch` then truly diverged unnoticed, and the model was saved: -0.02 after 10 s, for 0.039 before. So the blocks report it (`Report.softened`, one more field in wire 4). Where a threshold is raised, a divergence of less than twice the null model's loss still passes. The test is `test_hubers_loss_may_only_double_while_its_steps_follow_another`.
 
-**Open.** Scattered counts of 64 `δ` or more are still raised, so the fit first falls below zero. It takes hundreds of exchanges to come back, and may end as `stopped`, or short of what a nearer threshold reaches: by about 10% on the real trips at 1e9 `δ`. Where there is next to nothing to explain, the last fix helps only in part. On the real programs two seeds of the scattered counts at 1e9 `δ` converge at 0.0035 and 0.0015 after over 2,000 exchanges, where about 0.011 can be reached. Before, they ended at -0.045 and 0.0051, and b34adea at 0. A job that is stopped early is therefore below b34adea's. One that ran on was above it in ten comparisons at 67 to 1,000 `δ`, over 600 or 3,000 exchanges, with 0.024 against 0.003 on the real trips at 200 `δ`. That is no rule: amounts near 64 `δ` ended far below it, as told above. Starting 16 times lower lessened the fall from -0.78 to -0.07, but ended lower on six of seven sparse fits of counts, and left one slice in a large unit at 0.86 of 0.99. With 64 times, or unraised, it was worse still. `test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum` is expected to fail at a `δ` of 0.005.
+**What was still open.** Scattered counts of 64 `δ` or more were still raised, so the fit first fell below zero. It takes hundreds of exchanges to come back, and may end as `stopped`, or short of what a nearer threshold reaches: by about 10% on the real trips at 1e9 `δ`. Where there is next to nothing to explain, the last fix helps only in part. On the real programs two seeds of the scattered counts at 1e9 `δ` converge at 0.0035 and 0.0015 after over 2,000 exchanges, where about 0.011 can be reached. Before, they ended at -0.045 and 0.0051, and b34adea at 0. A job that is stopped early is therefore below b34adea's. One that ran on was above it in ten comparisons at 67 to 1,000 `δ`, over 600 or 3,000 exchanges, with 0.024 against 0.003 on the real trips at 200 `δ`. That is no rule: amounts near 64 `δ` ended far below it, as told above. Starting 16 times lower lessened the fall from -0.78 to -0.07, but ended lower on six of seven sparse fits of counts, and left one slice in a large unit at 0.86 of 0.99. With 64 times, or unraised, it was worse still. `test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum` is expected to fail at a `δ` of 0.005.
 
 **Exact zeros are no cure.** The guess was that the sampled zeros made the fit rest short. On scattered counts at 1e9 `δ`, 300 x 40 x 60 at rank 4, one seed:
 
@@ -68,6 +68,25 @@ At 200 `δ` both kinds of zeros reached 0.0108. So it takes exact zeros and a sl
 Such a rest now ends as `stopped`, with advice, where most cells are absent, the thresholds began 256 times higher, and under half is explained. That also stops fits which happen to be right, as the one at 200 `δ` may be.
 The test is `test_a_rest_on_scattered_counts_far_above_the_threshold_is_not_called_converged`.
 Independent testing (model-run) found that the advice was only an event, which `fit` never showed. It is now printed as a note, as is the one on giant labels (`test_fit_says_why_its_rest_is_not_called_converged`).
+
+**The zeros keep their kink.** All the attempts above smoothed the zeros along with the nonzeros. A smoothed zero costs its square, so the model spread over absent cells, and a falling threshold could not gather it in again.
+They also had the wrong yardstick. The 0.011 that "can be reached" was a poor optimum: the four heaviest fibres of that tensor alone explain 0.01625, at any `δ`.
+
+Now a raised slice smooths only its nonzeros. Its zeros cost `2δ·|m|`, which the sum of the components' magnitudes bounds in closed form, so a step solves a lasso. Drawn cells that are past the kink count by their own slope, which corrects for components that cancel.
+The search no longer hands over components that lie mostly on zeros, since the lasso would end them. It narrows them, and takes a fibre where that gains more. Scattered counts at 1e9 `δ`, 300 x 40 x 60 at rank 4, one seed, each change on top of the last:
+
+| | Fit after one exchange | At rest | Exchanges |
+|---|---|---|---|
+| Before | Below zero | 0.0091 | 1,789 |
+| The lasso, from narrowed components | 0.0070 | 0.0063 | 29 |
+| Fibres too, chosen by pruning the squares (dropped: it merges them) | 0.0032 | 0.0041 | 43 |
+| The kinks' slope in the scale's error, where it had been forgotten | 0.0032 | 0.0079 | 32 |
+| Fibres chosen by their gain in magnitudes, and longer moves where a slice surely gains | 0.0162 | 0.0161 | 28 |
+
+Four more tensors then ended 0.1 to 5.6% below their heaviest fibres, since the step and the threshold fell together. With full steps while it is raised they were at most 1.3% below, and with the threshold halved in place of quartered 0.002%, after about 50 exchanges.
+The gauge took a ratio to the squares' closed form, whose rounding at 1e9 passed for divergence. It now uses the magnitudes wherever they are the closer bound.
+On half of the real trips (bike, station, hour of the week) at rank 8 and 1e9 `δ`, the fit converges at 0.0316 after 193 exchanges, where 6a687fa has 0.0055 after 202. At 10 `δ`, before the last two changes, it had 0.0372 after 202 against 0.0382.
+Slices are now raised from 8 `δ`. The controller's special plateau and its `stopped` verdict are gone, and so are the tests of those two. The test is `test_huber_converges_on_scattered_counts_and_explains_as_much_as_their_heaviest_fibres`, and the one that was expected to fail passes.
 
 A lone slice of outliers still takes one to three of four components, as at b34adea. That is no fault of the steps: the loss is lower there (a fit of 0.49, against 0.29 for the planted model), so keeping the patterns would mean ending 40% short on purpose. It needs another loss, such as one that bounds a slice's term. It is a stated limit, and `test_a_lone_slice_of_outliers_takes_components_only_because_the_loss_is_lower_there` checks its cause.
 

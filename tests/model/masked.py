@@ -38,6 +38,9 @@ def model_of(factors):
 
 def terms(loss, x, w, m):
     """Each cell's loss and its slope, as docs/unknown.md defines them."""
+    if loss == "huber":
+        values, slopes = FORMULAS[loss](x, w * m)
+        return [values / np.where(w > 0, w, 1), slopes]
     if loss.startswith("bernoulli"):
         w = np.where(x == 1, 1, w)
     else:

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from tests.model.counts import cosines
 from tests.model.inprocess import Job, Partitioned
@@ -70,10 +69,7 @@ def test_huber_fits_a_sparse_tensor_with_shared_labels_in_a_large_unit(labels):
     assert_as_good_as_planted(data, means, (2, 1, 1), loss="huber", rank=4)
 
 
-FAR = pytest.mark.xfail(strict=True, reason="thresholds are raised to values that the model will never reach")
-
-
-@pytest.mark.parametrize("threshold", [0.25, 0.1, 0.02, pytest.param(0.005, marks=FAR)])
+@pytest.mark.parametrize("threshold", [0.25, 0.1, 0.02, 0.005])
 def test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum(threshold):
     """Under the user's loss, that optimum is worse than a model of zeros."""
     cells, values = events((300, 40, 60), [1000] * 20, spread=0.3)
@@ -83,20 +79,6 @@ def test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum(thresh
         job.step()
         assert job.fit() > -0.005
     assert job.fit() > threshold / 20
-
-
-def test_huber_on_scattered_counts_in_a_large_unit_does_not_freeze_below_a_model_of_zeros():
-    cells, values = events((300, 40, 60), [1000] * 20, spread=0.3)
-    tensor = Partitioned(cells, 1e9 * values, (300, 40, 60), (2, 1, 1))
-    assert Job(tensor, Settings(rank=4, loss="huber"), entry_s=1e-5, searchers=2).run(300).fit() > 0.001
-
-
-@pytest.mark.parametrize(("unit", "verdict"), [(3, Verdict.CONVERGED), (1e9, Verdict.STOPPED)])
-def test_a_rest_on_scattered_counts_far_above_the_threshold_is_not_called_converged(unit, verdict):
-    cells, values = events((60, 16, 20), [150] * 10, spread=0.3)
-    tensor = Partitioned(cells, unit * values, (60, 16, 20), (2, 1, 1))
-    job = Job(tensor, Settings(rank=2, loss="huber"), entry_s=1e-5, searchers=1).run(1000)
-    assert job.exchanges < 1000 and job.verdict is verdict
 
 
 def test_a_threshold_that_is_raised_late_is_not_taken_for_divergence():

@@ -91,7 +91,9 @@ class Loss:
         """
         if observed is None:
             return x, 1.0
-        return (x, np.maximum(x, observed)) if self.binary else (x / observed, observed)
+        if self.binary:
+            return x, np.maximum(x, observed)
+        return x / np.where(observed > 0, observed, 1), observed
 
     def of_entries(self, x: Array, m: Array, observed: Array | None) -> Array:
         """The value, at entries of which these shares were observed."""
@@ -376,6 +378,12 @@ class Huber(FreeLoss):
 
     def in_units(self, unit: float) -> Loss:
         return Huber(min(max(self.parameter / unit, 1e-12), 1e12))
+
+    def of_entries(self, x: Array, m: Array, observed: Array | None) -> Array:
+        """The threshold is for what was observed. Scaled up first, every lone count would be an outlier."""
+        if observed is None:
+            return self.value(x, m)
+        return np.asarray(self.value(x, observed * m) / np.where(observed > 0, observed, 1))
 
     def value(self, x: Array, m: Array) -> Array:
         size = np.abs(x - m)

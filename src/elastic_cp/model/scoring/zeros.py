@@ -99,7 +99,8 @@ class AllCells:
             near = anchors.ordered(self._guidance.anchors()) if loss.log_link else np.zeros(0)
             return guides.sample(loss, factors, weights, chances, near, self._draws, self._entropy)
 
-        return self._estimate(lambda m: loss.value(ZERO, m), loss.near_zero, factors, weights, model, sample)
+        cost = functools.partial(loss.of_entries, ZERO)
+        return self._estimate(cost, loss.near_zero, factors, weights, model, sample)
 
     def null_cost(self, loss: Loss, total: float) -> float:
         """Of the product of the margins, for a tensor whose values add up to `total`."""
@@ -108,8 +109,8 @@ class AllCells:
         def mean(cells: Cells) -> Array:
             return np.asarray(total * math.prod(share[i] for share, i in zip(shares, cells, strict=True)))
 
-        def cost(means: Array) -> Array:
-            return loss.value(ZERO, loss.model_for(means))
+        def cost(means: Array, observed: Array | None) -> Array:
+            return loss.of_entries(ZERO, loss.model_for(means), observed)
 
         columns = [share[:, None] for share in shares]
         weights = np.array([total])
@@ -117,7 +118,7 @@ class AllCells:
 
     def _estimate(
         self,
-        cost: Callable[[Array], Array],
+        cost: Callable[[Array, Array | None], Array],
         near_zero: NearZero | None,
         factors: Sequence[Array],
         weights: Array,
@@ -131,24 +132,24 @@ class AllCells:
             return Score(self._closed_form(near_zero, factors, weights))
         if self._small:
             return Score(
-                math.fsum(self._weighed(cost(model(cells)), cells).sum() for cells in self._every_cell())
+                math.fsum(cost(model(cells), self._observed(cells)).sum() for cells in self._every_cell())
             )
 
         cells, stands_for = sample()
         chunks = ([i[start : start + CHUNK] for i in cells] for start in range(0, stands_for.size, CHUNK))
         m = np.concatenate([model(chunk) for chunk in chunks])
-        terms, closed_form = cost(m), 0.0
+        observed = self._observed(cells)
+        terms, closed_form = cost(m, observed), 0.0
         if near_zero is not None and typical_size(factors, weights, near_zero.power) < near_zero.reach:
-            terms = terms - near_zero.coefficient * m**near_zero.power
+            terms = terms - near_zero.coefficient * m**near_zero.power * (1 if observed is None else observed)
             closed_form = self._closed_form(near_zero, factors, weights)
-        terms = (self._weighed(terms, cells).reshape(stands_for.shape) * stands_for).mean(axis=0)
+        terms = (terms.reshape(stands_for.shape) * stands_for).mean(axis=0)
         with np.errstate(over="ignore"):
             variance = min(float(terms.var(ddof=1)) / len(terms), 1e300)
         return Score(closed_form + float(terms.mean()), variance)
 
-    def _weighed(self, costs: Array, cells: Cells) -> Array:
-        mask = self._mask
-        return costs * mask.at([cells[mode] for mode in mask.modes]) if mask else costs
+    def _observed(self, cells: Cells) -> Array | None:
+        return self._mask.at([cells[mode] for mode in self._mask.modes]) if self._mask else None
 
     def _closed_form(self, near_zero: NearZero, factors: Sequence[Array], weights: Array) -> float:
         lost = _lost_powers(self._mask, factors, weights, near_zero.power) if self._mask else 0.0

@@ -4,12 +4,13 @@ Least squares leads a random component to a strong pattern in what the others le
 (`sparing.py`) then keeps the strongest patterns, and frees the components that only share one.
 """
 
+import math
 from collections.abc import Callable
 
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.losses import loss_of
+from elastic_cp.model.losses import Huber, loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search import sparing
 from elastic_cp.model.search.samples import Sample
@@ -18,11 +19,14 @@ from elastic_cp.model.solvers.arithmetic import row_dots
 from elastic_cp.model.solvers.cells import MOST_RANK, Cells, aligned
 from elastic_cp.model.solvers.chunks import other_sizes
 from elastic_cp.model.solvers.linear import Hessian
+from elastic_cp.model.solvers.thresholds import NEAR
 from elastic_cp.model.solvers.units import ridge_in_units, unit_of
 
 LEAST_FRESH = 8
 """Components. At the highest ranks, old ones make room for so many."""
 GROWN_SWEEPS, PRUNED_SWEEPS = 5, 2
+LEAST_COVERED, MOST_NARROWINGS = 0.75, 40
+"""The share of a component's magnitudes that is brought onto nonzeros, and the sweeps that this may take."""
 
 
 class OvergrowingSearcher:
@@ -50,6 +54,8 @@ class OvergrowingSearcher:
                 list(map(np.hstack, zip(shared, fresh, strict=True))), GROWN_SWEEPS, stopped
             )
             shared = sample.swept(self._validation.pruned(shared, self._rank), PRUNED_SWEEPS, stopped)
+        if trial.heat:
+            shared = sample.narrowed(shared)
         return self._validation.gain(shared), shared
 
     def _fresh(self, count: int, random: np.random.Generator) -> list[Array]:
@@ -64,6 +70,8 @@ class _Sample:
         x, unit = block.values.astype(np.float64), unit_of(problem)
         roots = np.sqrt(loss_of(problem).in_units(unit).value(x / unit, np.zeros(1)))
         self._block, self._ridge = block, ridge_in_units(problem)
+        loss = loss_of(problem)
+        self._is_far = np.abs(x) >= (NEAR * loss.parameter if isinstance(loss, Huber) else np.inf)
         self._by_mode = [
             (
                 Cells.of_slices(block, 0, len(block.starts) - 1),
@@ -83,6 +91,54 @@ class _Sample:
         grams = [(rows.T @ rows).astype(np.float64) for rows in (self._solved(0, shared)[0], *shared)]
         pairs = zip(shared, sparing.mixtures_down_to(grams, rank)[1:], strict=True)
         return [rows @ mixture.astype(np.float32) for rows, mixture in pairs]
+
+    def narrowed(self, shared: list[Array]) -> list[Array]:
+        """Replaces the components that lie on values far above Huber's threshold, and mostly on zeros.
+
+        Such a component loses more at the zeros than it gains, however small it is, so training would end it.
+        Multiplying each entry by the share of its cells that are nonzero raises that share (Baum and Eagon).
+        """
+        if not self._is_far.any():
+            return shared
+        factors, were_thin = [self._solved(0, shared)[0], *shared], np.zeros(shared[0].shape[1], bool)
+        for mode in [*range(len(factors))] * MOST_NARROWINGS:
+            sizes = [np.abs(rows) / (np.abs(rows).sum(axis=0) + np.float32(1e-30)) for rows in factors]
+            own, (cells, x) = sizes.pop(mode), self._by_mode[mode]
+            shares = cells.sum_into_slices(np.ones_like(x), sizes)
+            covered = (own * shares).sum(axis=0)
+            if mode == 0:
+                is_far = (own * cells.sum_into_slices(self._is_far, sizes)).sum(axis=0) > covered / 2
+            if not (is_thin := is_far & (covered < LEAST_COVERED)).any():
+                break
+            factors[mode] = factors[mode] * np.where(is_thin, shares / (covered + np.float32(1e-30)), 1)
+            were_thin |= is_thin
+        shared = [rows / (np.linalg.norm(rows, axis=0) + np.float32(1e-20)) for rows in factors[1:]]
+        return self._or_fibres(shared, np.flatnonzero(were_thin)) if were_thin.any() else shared
+
+    def _or_fibres(self, shared: list[Array], columns: Array) -> list[Array]:
+        """Each of these columns yields to a fibre, one label of each shared mode, that gains more."""
+        (cells, x), gains = self._by_mode[0], self._gains_under_magnitudes(shared)[columns]
+        fibres, places = np.unique(cells.indices, axis=0, return_inverse=True)
+        left = np.bincount(places, np.square(x))
+        for gain, column in sorted(zip(gains, columns, strict=True), reverse=True):
+            if left.max() > gain:
+                for rows, label in zip(shared, fibres[left.argmax()], strict=True):
+                    rows[:, column] = np.arange(len(rows)) == label
+            taken = np.abs(math.prod(rows[at, column] for rows, at in zip(shared, fibres.T, strict=True)))
+            left *= 1 - taken / (taken.max() + 1e-30)
+        return shared
+
+    def _gains_under_magnitudes(self, shared: list[Array]) -> Array:
+        """Of each component alone, if every residual costs its magnitude. Rows are fitted to the nonzeros."""
+        (cells, roots), gains = self._by_mode[0], []
+        x, ones = roots * np.abs(roots), np.ones((len(cells.starts) - 1, 1), np.float32)
+        for columns in zip(*(rows.T[:, :, None] for rows in shared), strict=True):
+            m = cells.predict(ones, columns)
+            rows = cells.per_slice(x * m) / (cells.per_slice(m * m) + np.float32(1e-30))
+            gained = cells.per_slice(np.abs(x) - np.abs(x - m * np.repeat(rows, np.diff(cells.starts))))
+            at_zeros = math.prod(np.abs(each).sum() for each in columns) - cells.per_slice(np.abs(m))
+            gains.append(np.maximum(gained - np.abs(rows) * at_zeros, 0).sum())
+        return np.array(gains)
 
     def seed_from_misfits(self, fresh: list[Array], shared: list[Array], random: np.random.Generator) -> None:
         """Turns half of the fresh components to the largest cells of slices, drawn by what they have left."""

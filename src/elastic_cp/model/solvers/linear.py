@@ -6,6 +6,8 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 
+LASSO_SWEEPS = 2
+
 
 class Hessian:
     """Solves with `curvature * moments + 2 * ridge * diag(squares)`, where the curvature varies by row.
@@ -32,6 +34,23 @@ class Hessian:
         along = gradient @ self._vectors
         along /= curvature[:, None] * self._values + np.float32(2 * self._ridge + 1e-30)
         return np.asarray(along @ self._vectors.T)
+
+    def move_with_kinks(self, rows: Array, gradient: Array, curvature: Array, kinks: Array) -> Array:
+        """The best move where each entry's magnitude also costs `kinks`: a lasso, by coordinate descent.
+
+        The `gradient` includes that cost's slope, which is 0 at a kink.
+        """
+        smooth, kinks = -self.solve(gradient, curvature), np.maximum(kinks, 0)
+        gradient = gradient - kinks * np.sign(rows)
+        costs = smooth * (gradient + self.times(smooth, curvature) / 2)
+        costs += kinks * (np.abs(rows + smooth) - np.abs(rows))
+        move = smooth * (costs.sum(axis=1, keepdims=True) < 0)
+        bends = curvature[:, None] * np.diag(self._damped) + self.penalty + np.float32(1e-30)
+        for r in [*range(rows.shape[1])] * LASSO_SWEEPS:
+            slope = gradient[:, r] + curvature * (move @ self._damped[r]) + self.penalty[r] * move[:, r]
+            pull = bends[:, r] * (rows[:, r] + move[:, r]) - slope
+            move[:, r] = (pull - pull.clip(-kinks[:, r], kinks[:, r])) / bends[:, r] - rows[:, r]
+        return np.asarray(move)
 
 
 def conjugate_gradients(

@@ -7,13 +7,15 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import Huber
-from elastic_cp.model.solvers.arithmetic import row_dots
+from elastic_cp.model.solvers.arithmetic import all_but_each, column_sums, row_dots
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
-from elastic_cp.model.solvers.newton import NewtonSteps, Term
+from elastic_cp.model.solvers.newton import NewtonSteps, System, Term
 from elastic_cp.model.solvers.squares import GaussianSteps
 from elastic_cp.model.solvers.steps import NO_VALUE
 from elastic_cp.model.solvers.thresholds import Thresholds
+
+LENGTHS = np.array([1, 4, 16, 64], np.float32)
 
 
 class _Smoothed(NewtonSteps):
@@ -52,15 +54,16 @@ class ListedHuberSteps(_Smoothed):
     """No curvature is sampled, and a label in a large unit has as much less as its unit is larger."""
 
     def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
-        terms = []
-        absent = self.absent_cells(chunk, rows)
-        for cells, x, stands_for in [
-            (chunk.nonzeros, *self._loss.exposed(chunk.x, chunk.observed)),
-            *([(absent[0], 0, self.observed(chunk, *absent))] if absent else []),
-        ]:
-            residuals = cells.predict(rows, self.others) - x
-            curvature = stands_for * self._curvature(self._weights(chunk, cells), residuals)
-            terms.append(Term(cells, curvature * residuals, curvature))
+        x, observed = self._loss.exposed(chunk.x, chunk.observed)
+        residuals = chunk.nonzeros.predict(rows, self.others) - x
+        curvature = self._curvature(observed * self._weights(chunk, chunk.nonzeros), residuals)
+        terms = [Term(chunk.nonzeros, curvature * residuals, curvature)]
+        if absent := self.absent_cells(chunk, rows):
+            m = absent[0].predict(rows, self.others)
+            curvature = absent[1] * self._curvature(
+                self.observed(chunk, absent[0], self._weights(chunk, absent[0])), m
+            )
+            terms.append(Term(absent[0], curvature * m, curvature))
         return terms
 
 
@@ -69,6 +72,10 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
 
     The part is the one that leaves least to the sample. With the whole square, a model that is far beyond the
     threshold would have a remainder, and so a noise, far above the gradient itself.
+
+    A slice whose threshold is raised smooths its nonzeros alone. To it an absent cell costs the model's
+    magnitude, which has a kink at zero. The components' magnitudes bound that, and their sum has a closed
+    form, so the step is that of a lasso. Drawn cells that are past the kink count by their own slope instead.
     """
 
     full_refits = 8
@@ -87,6 +94,9 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
         if self._squares_seen > 0:
             self._squared = self._slopes / self._squares_seen
         self._slopes = self._squares_seen = 0.0
+        self._other_kinks = [np.zeros_like(other) for other in others]
+        self._kinkless: list[tuple[Cells, Array]] = []
+        """Of the latest terms' raised slices: the cells to take out of the closed form, and how often."""
 
     def _guide(self, rows: Array) -> Array:
         return np.asarray(np.abs(rows))
@@ -95,25 +105,76 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
         return np.asarray(self._each_slice_curvature() * self._thresholds.weights(chunk))
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        return np.asarray(rows + step * (super().refit(chunk, rows, step) - rows))
+        terms, hessian = self._terms(chunk, rows), self._slice_hessian
+        curvature, is_near = self._slice_curvatures(chunk, terms), self._thresholds.weights(chunk) == 1
+        gradient = self._slice_gradient(terms, rows)
+        gradient += (is_near * curvature)[:, None] * (
+            rows @ (self._squared * hessian.moments).astype(np.float32)
+        )
+        if not self._kinkless:
+            return np.asarray(rows - step * hessian.solve(gradient, curvature))
+        sizes = list(map(np.abs, self.others))
+        present, past = (cells.sum_into_slices(count, sizes) for cells, count in self._kinkless)
+        absent = np.outer(~is_near, math.prod(map(column_sums, sizes))).astype(np.float32) - present
+        kinks = 2 * self._own * (absent - past)
+        move = hessian.move_with_kinks(rows, gradient + kinks * np.sign(rows), curvature, kinks)
+        lengths = self._lengths(chunk, rows, move, row_dots(np.abs(move), absent))
+        return np.asarray(rows + step * np.where(is_near, 1, lengths)[:, None] * move)
+
+    def _lengths(self, chunk: Chunk, rows: Array, move: Array, at_zeros: Array) -> Array:
+        """How often each slice surely gains by taking its move, which changes a cell by one threshold."""
+        cells, (x, _) = chunk.nonzeros, self._loss.exposed(chunk.x, chunk.observed)
+        residuals, changes = cells.predict(rows, self.others) - x, cells.predict(move, self.others)
+        costs = [cells.per_slice(np.abs(residuals + each * changes)) + each * at_zeros for each in LENGTHS]
+        return np.asarray(LENGTHS[np.argmin(costs, axis=0)])
+
+    def add(self, chunk: Chunk, rows: Array) -> None:
+        super().add(chunk, rows)
+        if not self._kinkless:
+            return
+        weights, sizes = self._thresholds.weights(chunk), list(map(np.abs, self.others))
+        raised = rows * (weights < 1)[:, None]
+        sums = all_but_each([column_sums(each) for each in (np.abs(raised), *sizes)])[1:]
+        grams = all_but_each([raised.T @ (weights[:, None] * raised), *(x.T @ x for x in self.others)])[1:]
+        smooth = [cells.sum_into_others(count, np.abs(rows), sizes) for cells, count in self._kinkless]
+        for mode, other in enumerate(self.others):
+            kinks = 2 * self._own * (sums[mode] - sum(parts[mode] for parts in smooth))
+            self._other_kinks[mode] += kinks
+            self._gradients[mode] += kinks * np.sign(other) - other @ (2 * self._squared * grams[mode])
+
+    def _solve(self, systems: Sequence[System], fraction: float) -> list[Array]:
+        if not any(kinks.any() for kinks in self._other_kinks):
+            return super()._solve(systems, fraction)
+        return [
+            hessian.move_with_kinks(other, -descent, curvatures, kinks / fraction)
+            for (descent, hessian, curvatures), other, kinks in zip(
+                systems, self.others, self._other_kinks, strict=True
+            )
+        ]
 
     def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
         m, weights = chunk.nonzeros.predict(rows, self.others), self._weights(chunk, chunk.nonzeros)
         x, observed = self._loss.exposed(chunk.x, chunk.observed)
-        present = observed * self._curvature(weights, m - x) * (m - x) - 2 * self._squared * weights * m
+        is_near = weights == 1
+        present = self._curvature(observed * weights, m - x) * (m - x) - 2 * self._squared * m * is_near
+        self._kinkless = [] if is_near.all() else [(chunk.nonzeros, ~is_near)]
         absent = self.absent_cells(chunk, rows, self.draws_per_entry)
         assert absent
         cells, stands_for = absent
         gram = (math.prod(map(len, self.others)) * self._slice_hessian.moments).astype(np.float32)
         squares = np.maximum(row_dots(rows @ gram, rows) - chunk.nonzeros.per_slice(m * m), 0)
-        m = cells.predict(rows, self.others)
+        m, weights = cells.predict(rows, self.others), self._weights(chunk, cells)
+        curvature = self._curvature(self.observed(chunk, cells, weights), m)
+        slopes, is_near = curvature * m, weights == 1
+        # A dark cell has no kink either.
+        past_kink = stands_for * (~is_near & ((weights * np.abs(m) > self._own) | (curvature == 0)))
         # A slice whose sample overstates its squares would otherwise seem to gain by growing without end.
         correction = np.minimum(squares / (cells.per_slice(stands_for * m * m) + 1e-30), 2)
-        stands_for *= np.repeat(correction, np.diff(cells.starts))
-        weights = self._weights(chunk, cells)
-        slopes = self.observed(chunk, cells, self._curvature(weights, m) * m)
+        if self._kinkless:
+            self._kinkless.append((cells, past_kink))
+        stands_for *= np.repeat(correction, np.diff(cells.starts)) * is_near
         weighed = (stands_for * m).astype(np.float64)
         self._slopes += float(weighed @ slopes)
-        self._squares_seen += 2 * float(weighed @ (weights * m))
-        beyond = stands_for * (slopes - 2 * self._squared * weights * m)
+        self._squares_seen += 2 * float(weighed @ m)
+        beyond = stands_for * (slopes - 2 * self._squared * m) + past_kink * slopes
         return [Term(chunk.nonzeros, present, NO_VALUE), Term(cells, beyond, NO_VALUE)]

@@ -19,27 +19,27 @@ from elastic_cp.model.solvers.cells import padded
 from elastic_cp.model.solvers.chunks import Chunk, Chunker
 
 QUANTILE = 1 / 4
-"""A slice's size is this quantile of its magnitudes, over this. Outliers must be most of it to move that."""
-NEAR = 256
-"""A size below so many thresholds is within the steps' own reach. Where zeros are sampled it raises nothing:
-the fit would leave the search's model for that of the squares, and noisy steps may not find the way back."""
-POWER = 2
-"""Of the controller's step, which is halved at a plateau."""
+"""A slice's size is this quantile of its magnitudes, which outliers move only if they are most of it. Where
+cells are listed it is divided by this, so that the first steps are smooth enough to leave a poor start."""
+NEAR = 8
+"""Where zeros are sampled, a size below so many thresholds is within the steps' reach, and raises nothing."""
+POWER = {False: 2, True: 1}
+"""Of the controller's step, which is halved at a plateau: by whether zeros are sampled."""
 REFIT_FALL = 0.6
 """Of the thresholds in a round of a refit, which has to come all the way down by itself."""
 
 
 def came_from_far(own: float, largest: float, step: float) -> bool:
     """Whether thresholds that were down to the user's `own` only at this step began `NEAR` or more above."""
-    return min(largest / own / QUANTILE, step**-POWER) >= NEAR
+    return min(largest / own / QUANTILE, step**-2) >= 256
 
 
 class Thresholds:
     def __init__(self, own: float, block: Block, unit: float, sampled: bool) -> None:
         """`own` is the user's threshold, for values divided by `unit`. `sampled` is said of the zeros."""
-        self._least, self._slices = own * QUANTILE, len(block.starts) - 1
+        self._least, self._slices = own * (1 if sampled else QUANTILE), len(block.starts) - 1
         largest = max(float(block.values.max(initial=0)), -float(block.values.min(initial=0)))
-        self._near = NEAR if sampled else 1
+        self._near, self._power = NEAR if sampled else 1, POWER[sampled]
         self._largest = largest / unit / self._least
         """Of the slices' sizes, in thresholds. Until they are measured, that of the values."""
         self._doublings = np.zeros(self._slices, np.uint8)
@@ -58,7 +58,7 @@ class Thresholds:
 
     def set_step(self, step: float) -> None:
         self._is_stale |= step != self._step
-        self._step, self._part = step, step**POWER
+        self._step, self._part = step, step**self._power
 
     def end_round(self) -> None:
         self._part *= REFIT_FALL

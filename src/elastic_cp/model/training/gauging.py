@@ -11,7 +11,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Gauge
-from elastic_cp.model.losses import NearZero, loss_of
+from elastic_cp.model.losses import Huber, NearZero, loss_of
 from elastic_cp.model.null_model import full_margins, full_total
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import ZERO
@@ -32,7 +32,7 @@ class Gauger:
     def __init__(
         self, problem: Problem, index: int, block: Block, margins: list[Array], steps: Steps, chunker: Chunker
     ) -> None:
-        self._groups = Groups(problem, index, block, margins)
+        self._block, self._groups = block, Groups(problem, index, block, margins)
         self._steps, self._chunker, self._private = steps, chunker, problem.has_private_slices
         unit, mode = values_unit(problem), block.slice_mode
         self._loss, self._ridge = loss_of(problem).in_units(unit), ridge_in_units(problem)
@@ -93,7 +93,8 @@ class Gauger:
             if absent:
                 cells, stands_for = absent
                 drawn = cells.predict(rows, others, exactly=True)
-                cost = cells.per_slice(self._steps.observed(chunk, *absent) * loss.value(ZERO, link(drawn)))
+                observed = self._block.observed_at(chunk.first, cells.starts, cells.indices)
+                cost = cells.per_slice(stands_for * loss.of_entries(ZERO, link(drawn), observed))
             if near_zero is None or (absent and self._steps.listed):
                 return np.asarray(losses + cost)
             # The sample tells only how the absent cells' cost compares with a closed form.
@@ -106,6 +107,23 @@ class Gauger:
             )
             own = m**near_zero.power * (1 if absent or chunk.observed is None else chunk.observed)
             closed = near_zero.coefficient * (whole - chunk.nonzeros.per_slice(own))
-            return np.asarray(losses + closed * np.divide(cost, guess, np.ones(len(rows)), where=guess > 0))
+            estimate = closed * np.divide(cost, guess, np.ones(len(rows)), where=guess > 0)
+            if absent and isinstance(loss, Huber):
+                # Far beyond the threshold, the components' magnitudes are the closer bound.
+                bound, drawn = (
+                    2 * loss.parameter * each for each in _magnitudes(chunk, rows, others, absent)
+                )
+                estimate = np.where(bound < closed, np.maximum(bound + cost - drawn, 0), estimate)
+            return np.asarray(losses + estimate)
 
         return of_chunk
+
+
+def _magnitudes(
+    chunk: Chunk, rows: Array, others: Sequence[Array], absent: tuple[Cells, Array]
+) -> tuple[Array, Array]:
+    """Each slice's sum of the components' magnitudes at its absent cells: the true one, and the sample's."""
+    (cells, stands_for), rows, others = absent, np.abs(rows), list(map(np.abs, others))
+    whole = rows @ math.prod(other.sum(axis=0, dtype=np.float64) for other in others)
+    present = chunk.nonzeros.per_slice(chunk.nonzeros.predict(rows, others, exactly=True))
+    return whole - present, cells.per_slice(stands_for * cells.predict(rows, others, exactly=True))

@@ -108,7 +108,9 @@ class GeneralReplica:
         entries, least_step = len(self._block.values), self._least_step()
         softened = self._steps.soften(plan.step)
         precise = (self._steps.exact or plan.step <= least_step) and not softened
-        plan = replace(plan, step=plan.caution * (1.0 if self._steps.exact else max(plan.step, least_step)))
+        # A falling threshold shortens sampled steps by itself.
+        is_full = self._steps.exact or (softened and self._steps.noisy)
+        plan = replace(plan, step=plan.caution * (1.0 if is_full else max(plan.step, least_step)))
         budget = Budget(self._problem.settings, plan, entries, self._default_batch(plan, entries), stopped)
         proposals: list[Proposal | None] = [None] * len(factors)
         gauge, finite = Gauge(0.0, 0.0) if plan.gauge else None, True
