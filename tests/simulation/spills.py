@@ -70,7 +70,7 @@ def spilling(world, *, shares_faults=True):
         (worlds, "Host", host),
         (shuffler, "ABSORB_BYTES", 1),
         (room, "_least_budget", lambda _: BUDGET),
-        (room, "_all_fits", lambda *_: False),
+        (room, "all_fits", lambda *_: False),
         (room, "WHOLE_BLOCK_SHARE", 0),
     ]
     return world

@@ -23,6 +23,8 @@ from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import both, every, now
 from elastic_cp.protocol.core.timeline import GetTimeline, NodeTimeline, Timelines, span
 from elastic_cp.protocol.core.watched_disk import WatchedDisk
+from elastic_cp.protocol.dealing import joining
+from elastic_cp.protocol.dealing import messages as dealing
 from elastic_cp.protocol.epochs.messages import Confirm, GetRoom, Open, Opened
 from elastic_cp.protocol.epochs.session import HeldBlock, KeptRows, Session
 from elastic_cp.protocol.jobs.election import Election
@@ -109,6 +111,7 @@ class Roles:
             load.Offers: labeller.take_offers,
             load.GetDictionaries: labeller.get_dictionaries,
             GetShareDone: functools.partial(share_done, session),
+            dealing.GetPace: functools.partial(joining.tell_pace, session),
             changes.GetCancelled: rewriting.get_cancelled,
         }
         # The most frequent, which end with the epoch by themselves and so need no task of its scope.
@@ -138,6 +141,9 @@ class Roles:
             load.MeasureBaseline: (labeller.measure_baseline, ()),
             load.FetchBlocks: (keeping.fetch_blocks, ()),
             load.SaveBlock: (keeping.save_block, ("block", "attempt")),
+            dealing.JoinRanges: (functools.partial(joining.join_ranges, session), ()),
+            dealing.DropRanges: (functools.partial(joining.drop_ranges, session), ()),
+            dealing.SaveRanges: (functools.partial(joining.save_ranges, session), ("block", "attempt")),
             OpenWindow: (functools.partial(open_window, session, parts, drafts), ("block",)),
             changes.FindErased: (rewriting.find_erased, ("block",)),
             changes.Rewrite: (rewriting.rewrite, ("block",)),
@@ -224,6 +230,8 @@ class Node:
             keys.DropKeys: of_sums.drop,
             listing.HashInput: self._reader.hash_input,
             load.HashFiles: self._reader.hash_files,
+            dealing.ListRanges: lambda request: joining.list_ranges(self._holder(request), request),
+            dealing.GetRange: lambda request: joining.get_range(self._holder(request), request),
             GetParts: self._parts.get,
             CheckClaims: self._reader.check_claims,
             Render: self._render,
@@ -259,6 +267,11 @@ class Node:
         if roles is None or roles.session.epoch != epoch or roles.session.scope.closed:
             raise Refused("stale", f"{self._host.me.id} is not in epoch {epoch.number}")
         return roles.handle
+
+    def _holder(self, request: dealing.ListRanges | dealing.GetRange) -> Session | None:
+        """The session with the blocks of that layout. Its epoch may have ended."""
+        roles = self._roles.get(request.job)
+        return roles.session if roles and roles.session.opened.layout_epoch == request.layout_epoch else None
 
     def _make_leader(self, lease: Lease) -> Leader:
         return Leader(
@@ -305,18 +318,20 @@ class Node:
         if roles is None or roles.session.epoch != request.epoch:
             blocks: dict[int, HeldBlock] = {}
             kept: dict[int, KeptRows] = {}
+            spare: list[HeldBlock] = []
             drafts, searches = (roles.drafts, roles.searches) if roles else (Drafts(), Searches())
             if roles is not None:
                 roles.session.scope.close()
                 same_layout = roles.session.opened.layout_epoch == request.layout_epoch
                 searches.keep_only(request.searches if same_layout else ())
                 if same_layout:
-                    blocks = dict(roles.session.blocks)
-                    kept = {block: rows for block, rows in roles.session.kept.items() if block in blocks}
+                    blocks, kept, spare = roles.session.blocks, roles.session.kept, roles.session.spare
             log.info(
                 "job %s: epoch %d opened by %s, with %d blocks", job, number, request.coordinator, len(blocks)
             )
-            session = Session(request, self._host, self._peers, self._store, self._numerics, blocks, kept)
+            session = Session(
+                request, self._host, self._peers, self._store, self._numerics, blocks, kept, spare
+            )
             roles = self._roles[job] = Roles(session, self._reader, self._parts, drafts, searches)
         me, timeout_s = self._host.me.address, request.listing_timeout_s
         files, free_bytes = await both(
@@ -336,6 +351,7 @@ class Node:
             roles.searches.trials(),
             self._host.disk_bytes,
             roles.drafts.of_keys.report(),
+            tuple(each.ranges for each in roles.session.spare),
         )
 
     async def _keep_sweeping(self) -> None:

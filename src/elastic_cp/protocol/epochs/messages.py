@@ -6,6 +6,7 @@ from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.ports import Epoch, Party, Request
 from elastic_cp.protocol.storage.messages import Keeper, ListFolders
 from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.ranges import Range
 from elastic_cp.tensor.scatter.receipts import Receipts
 
 
@@ -23,6 +24,8 @@ class AsOf(msgspec.Struct, frozen=True, array_like=True):
     epoch: int
     step: int
     sequence: int
+    ranges: tuple[Range, ...] = ()
+    """Of its block, if that was dealt."""
 
 
 class Opened(msgspec.Struct, frozen=True):
@@ -44,6 +47,8 @@ class Opened(msgspec.Struct, frozen=True):
     disk_bytes: int
     """The size of the disk, of which `free_bytes` are left."""
     key_drafts: Drafted | None = None
+    ranges: tuple[tuple[Range, ...], ...] = ()
+    """Of each block that is left in memory from a deal."""
 
 
 class Open(Request[Opened], frozen=True):

@@ -24,6 +24,7 @@ from elastic_cp.protocol.epochs import budgeting
 from elastic_cp.protocol.epochs.messages import AsOf, Open
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.ranges import Range
 
 T = TypeVar("T")
 
@@ -47,6 +48,8 @@ class HeldBlock(msgspec.Struct, frozen=True):
     """By mode, for the rows of the block's layer."""
     spans: list[list[Span]]
     """By mode, in the order of the rows."""
+    ranges: tuple[Range, ...] = ()
+    """Its slices, unless it is the stored block of its number."""
 
 
 @dataclass(frozen=True)
@@ -79,22 +82,35 @@ class Session:
     """Taken over from the previous epoch where the layout is the same."""
     kept: dict[int, KeptRows]
     """By block, and taken over with it."""
+    spare: list[HeldBlock] = field(default_factory=list)
+    """Ranges that the node holds only to hand them out, or to join them anew."""
     scope: Scope = field(default_factory=Scope)
     share_done: float = field(default=0.0, init=False)
     """Of the range of a dataset that it is opening or writing."""
+    paces: list[float] = field(default_factory=list, init=False)
+    """The entries a second of its latest periods."""
 
     def __post_init__(self) -> None:
         """What the disk has not given back is not taken over."""
-        self.blocks = {
-            index: held
-            for index, held in self.blocks.items()
-            if not is_lost(held.block.indices, held.block.values)
-        }
+
+        def is_sound(held: HeldBlock) -> bool:
+            return not is_lost(held.block.indices, held.block.values)
+
+        self.spare = [held for held in (*self.blocks.values(), *self.spare) if held.ranges and is_sound(held)]
+        self.blocks = {at: held for at, held in self.blocks.items() if not held.ranges and is_sound(held)}
         self.kept = {
             index: rows
             for index, rows in self.kept.items()
-            if index in self.blocks and not is_lost(*rows.factors)
+            if (index in self.blocks or self.spare) and not is_lost(*rows.factors)
         }
+
+    def holdings(self) -> list[HeldBlock]:
+        """All its entries, each block with its ranges."""
+        own = (
+            replace(held, ranges=held.ranges or (Range(index, 0, len(held.block.starts) - 1),))
+            for index, held in self.blocks.items()
+        )
+        return [*own, *self.spare]
 
     @functools.cached_property
     def pool(self) -> Pool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
@@ -15,6 +16,8 @@ from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, Layout, State
 from elastic_cp.protocol.core.tasks import both, every, first, now
 from elastic_cp.protocol.core.zones import only_zone
+from elastic_cp.protocol.dealing import deal as dealing
+from elastic_cp.protocol.dealing.pacing import Pacing
 from elastic_cp.protocol.epochs import time_shares
 from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
 from elastic_cp.protocol.epochs.view import (
@@ -99,9 +102,9 @@ class Attempt:
                 await loading.load(view, self.inputs)
             layout = writer.record.layout
             assert layout is not None
-            if not self.inputs:
-                await copies.place_blocks(view, layout)
-            await self._search_and_train(layout.at_rank(writer.record.rank), earned, on_running)
+            layout = layout.at_rank(writer.record.rank)
+            deal = None if self.inputs else await dealing.place(view, layout)
+            await self._search_and_train(layout, deal, earned, on_running)
 
     async def _note_zones(self) -> None:
         """Before the job saves anything within one zone, and when it no longer has to."""
@@ -125,22 +128,25 @@ class Attempt:
             raise Recover(str(refusal)) from None
 
     async def _search_and_train(
-        self, layout: Layout, earned: State | None, on_running: Callable[[], None]
+        self, stored: Layout, deal: dealing.Deal | None, earned: State | None, on_running: Callable[[], None]
     ) -> None:
         """The owners need what a search finds. Neither they nor a search under way wait for lost blocks."""
-        view = self.view
+        view, layout = self.view, deal.layout if deal else stored
         is_due, blocks_back = searching.is_due(view, layout), asyncio.Event()
         resumed: Start | None = None
+        pacing = Pacing(view, layout)
 
         async def resume() -> Start | None:
             if is_due or layout.epoch == view.epoch.number:
                 return None
-            start = await restoring.serve(view, layout, await resuming.newest(view, layout))
+            start = await restoring.serve(view, layout, await resuming.newest(view, layout, deal), deal)
             await self._note_resumption(start)
             return start
 
         async def bring_back() -> None:
-            if layout.epoch != view.epoch.number:
+            if deal:
+                await dealing.hand_out(view, deal)
+            elif layout.epoch != view.epoch.number:
                 await copies.bring_back(view, layout)
 
         async def fit() -> None:
@@ -148,12 +154,13 @@ class Attempt:
                 self.is_searching = True
                 await searching.search(view, layout, blocks_back)
                 self.is_searching = False
+                await pacing.before_training()
             await blocks_back.wait()
             start = resumed or await restoring.serve(
-                view, layout, resuming.from_the_ledger(self._writer.record, layout)
+                view, layout, resuming.from_the_ledger(self._writer.record, layout, deal), deal
             )
             self._writer.enter("train")
-            await self._train(layout, start, earned)
+            await self._train(layout, start, earned, pacing)
 
         async def tend_blocks() -> None:
             nonlocal resumed
@@ -163,7 +170,8 @@ class Attempt:
             if is_due:
                 self._writer.enter("search")
             blocks_back.set()
-            await both(copies.copy_blocks(view, layout), predicting.fit_afresh(view, layout))
+            saving = functools.partial(dealing.saving, view, deal) if deal else None
+            await both(copies.copy_blocks(view, stored, saving), predicting.fit_afresh(view, layout))
             await asyncio.Future()
 
         await first(fit(), tend_blocks())
@@ -184,7 +192,7 @@ class Attempt:
         if record.fruitless_epochs >= MOST_FRUITLESS_EPOCHS // 2 and snapshot.sealed_in > record.waited_in:
             await self._writer.write(lambda record: replace(record, waited_in=snapshot.sealed_in))
 
-    async def _train(self, layout: Layout, start: Start, earned: State | None) -> None:
+    async def _train(self, layout: Layout, start: Start, earned: State | None, pacing: Pacing) -> None:
         view, record, memory = self.view, self._writer.record, start.snapshot.controller
         controller = view.cluster.numerics.make_controller(layout.problem, memory, record.setbacks)
         if earned:
@@ -194,4 +202,6 @@ class Attempt:
         steps = Steps(view, layout, controller, start, resumable=not earned)
         versions = Versions(view, layout, steps, earned)
         self.training = Training(controller, steps, versions)
-        await first(versions.run(), every([steps.run(versions.wants_pin, versions.take), asyncio.Future()]))
+        steps.should_pause = functools.partial(pacing.is_deal_due, controller)
+        stepping = every([steps.run(versions.wants_pin, versions.take), asyncio.Future()])
+        await first(versions.run(), stepping, pacing.beside_training(steps.paused))

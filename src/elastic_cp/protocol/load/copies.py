@@ -4,21 +4,23 @@ import asyncio
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterable
+from typing import TypeAlias
 
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.ports import Member, Refused
+from elastic_cp.protocol.core.ports import Member, Refused, Request
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import UNSAVED, Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, every, first
-from elastic_cp.protocol.epochs.view import Recover, Stall, View, by_node, some
+from elastic_cp.protocol.epochs.view import Recover, Stall, View, some
 from elastic_cp.protocol.listing.readers import is_at_hand, note_blind
 from elastic_cp.protocol.load import loading, room, shuffling
 from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load.post import grouped
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.messages import AwaitCopies, Located
 from elastic_cp.protocol.windows import ranges
@@ -32,28 +34,42 @@ ENTER_EVERY_S_A_NODE = 0.002
 SPARE_COPIES_S = 30.0
 """How long the third copies may take, before others are made in their place."""
 
+_Call: TypeAlias = tuple[Member, Request[dict[int, Stored]]]
+Saving: TypeAlias = Callable[[m.SaveBlock], _Call]
+"""Who stores a block that has been dealt out, and on which request."""
+
 
 async def place_blocks(view: View, layout: Layout) -> None:
     """Places the blocks and the shards of a loaded job, or stalls it."""
+    view.blocks = await places(view, layout)
+    if reason := room.memory_shortage(view, layout.memory):
+        raise Stall(f"too few nodes are left for the job: {reason}")
+    view.place_shards(layout.sharding)
+
+
+async def places(view: View, layout: Layout) -> list[Member]:
+    """For the blocks, if they stay whole."""
     held = defaultdict(list)
     for node, opened in view.opened.items():
         for block in opened.blocks:
             held[block].append(node)
     for block, nodes in shuffling.drafted(view)[layout.grid].items():
         held.setdefault(block, list(nodes))
-    on_disk = _holders(view)
+    on_disk = stored_on(view)
     if layout.grid.in_hash_order:
         on_disk = ranges.holders(view, tile_files((await job_inputs(view)).sources), layout.grid.blocks)
-    view.blocks = placement.place_blocks(layout.grid.blocks, view.workers, held, on_disk)
-    if reason := room.memory_shortage(view, layout.memory):
-        raise Stall(f"too few nodes are left for the job: {reason}")
-    view.place_shards(layout.sharding)
+    return placement.place_blocks(layout.grid.blocks, view.workers, held, on_disk)
 
 
-async def bring_back(view: View, layout: Layout) -> None:
-    """Has each placed block in its node's memory: from a copy, or else from the input."""
-    wanted: dict[Member, dict[int, tuple[Located, ...] | None]] = {node: {} for node in view.members}
-    lost, on_disk = [], _holders(view)
+async def bring_back(view: View, layout: Layout, only: Collection[int] | None = None) -> None:
+    """Has each placed block in its node's memory: from a copy, or else from the input.
+
+    With `only`, all other blocks stay wherever they are.
+    """
+    wanted: dict[Member, dict[int, tuple[Located, ...] | None]] = {
+        node: dict.fromkeys(() if only is None else view.opened[node].blocks) for node in view.members
+    }
+    lost, on_disk = [], stored_on(view)
     if (folder := layout.blocks) and view.inventory.unreadable:
         sources = (await job_inputs(view)).sources
         # Any other input may be gone for good, and then an unreadable copy is the last hope.
@@ -66,6 +82,8 @@ async def bring_back(view: View, layout: Layout) -> None:
     for block, node in enumerate(view.blocks):
         if block in view.opened[node].blocks:
             wanted[node][block] = None
+        elif only is not None and block not in only:
+            continue
         elif layout.blocks and block in on_disk:
             wanted[node][block] = tuple(
                 view.inventory.locate(layout.blocks, file) for file in _files(view, layout.blocks, block)
@@ -78,7 +96,7 @@ async def bring_back(view: View, layout: Layout) -> None:
         return
 
     async def store_the_others() -> None:
-        await _store(view, sorted(set(range(layout.grid.blocks)).difference(lost)))
+        await _store(view, [block for block, node in enumerate(view.blocks) if block in wanted[node]])
         await asyncio.Event().wait()
 
     # The survivors have time for it, and another failure then need not cost another reading.
@@ -106,7 +124,7 @@ async def _rebuild(view: View, layout: Layout, lost: list[int]) -> None:
         ) from None
 
 
-async def copy_blocks(view: View, layout: Layout) -> None:
+async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) -> None:
     """Runs beside the fit. Has the nodes let go of what loading needed, and then stores the blocks.
 
     On one host the input is as safe as a copy would be, and most jobs meet no failure. So there the blocks
@@ -121,7 +139,7 @@ async def copy_blocks(view: View, layout: Layout) -> None:
         return
     if not has_failed and all(source.machines is None for source in (await job_inputs(view)).sources):
         await asyncio.sleep(COPY_AFTER_S - view.writer.record.fit_seconds)
-    await _store(view, range(layout.grid.blocks))
+    await _store(view, range(layout.grid.blocks), saving)
     if not layout.loaded:
         await _say_loaded(view)
 
@@ -136,7 +154,7 @@ def _files(view: View, folder: Folder, block: int) -> range:
     return range(block, len(folder.files), _layout(view).grid.blocks)
 
 
-def _holders(view: View) -> dict[int, list[Member]]:
+def stored_on(view: View) -> dict[int, list[Member]]:
     """By block, for those that are stored on a live node."""
     if (folder := _layout(view).blocks) is None:
         return {}
@@ -147,9 +165,9 @@ def _holders(view: View) -> dict[int, list[Member]]:
     return {block: of[block] for block in blocks if all(of[file] for file in _files(view, folder, block))}
 
 
-async def _store(view: View, blocks: Iterable[int]) -> None:
+async def _store(view: View, blocks: Iterable[int], saving: Saving | None = None) -> None:
     """Those of the blocks that have no copy. Each is entered in the ledger without waiting for the rest."""
-    layout, stored = _layout(view), _holders(view)
+    layout, stored = _layout(view), stored_on(view)
     if layout.grid.in_hash_order:  # A dataset's tiles are their copies.
         return
     new_path = packing.folder_path(view.epoch, packing.LAST_STEP, "blocks")
@@ -160,9 +178,13 @@ async def _store(view: View, blocks: Iterable[int]) -> None:
     made: list[dict[int, Stored]] = []
     arrived = Signal()
 
-    async def save(node: Member, own: list[int]) -> None:
+    def call(block: int, attempt: int) -> _Call:
+        request = m.SaveBlock(view.epoch, folder.path, block, attempt, tuple(_files(view, folder, block)))
+        return saving(request) if saving else (view.blocks[block], request)
+
+    async def save(own: list[int]) -> None:
         for block in own:
-            made.append(await _save_block(view, node, folder, block))
+            made.append(await _save_block(view, functools.partial(call, block)))
             arrived.notify()
 
     async def enter(count: int) -> None:
@@ -176,14 +198,15 @@ async def _store(view: View, blocks: Iterable[int]) -> None:
             if count:
                 await asyncio.sleep(len(view.members) * ENTER_EVERY_S_A_NODE)
 
-    await every([*itertools.starmap(save, by_node(view.blocks, waiting).items()), enter(len(waiting))])
+    by_node = grouped(waiting, lambda block: call(block, 0)[0].address)
+    await every([*map(save, by_node.values()), enter(len(waiting))])
 
 
-async def _save_block(view: View, node: Member, folder: Folder, block: int) -> dict[int, Stored]:
-    attempts, files = itertools.count(), tuple(_files(view, folder, block))
+async def _save_block(view: View, call: Callable[[int], _Call]) -> dict[int, Stored]:
+    attempts = itertools.count()
     while True:
         try:
-            return await view.call(node, m.SaveBlock(view.epoch, folder.path, block, next(attempts), files))
+            return await view.call(*call(next(attempts)))
         except Refused as refusal:
             if refusal.code != "disk":
                 raise

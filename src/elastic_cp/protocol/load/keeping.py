@@ -45,11 +45,7 @@ class Keeping:
         self._session = session
 
     async def save_block(self, request: m.SaveBlock) -> dict[int, Stored]:
-        session, held, saved = self._session, self._session.blocks[request.block], {}
-        for place, file in enumerate(request.files):
-            stored = await session.threads.compute(partial(_stored_run, held, place, len(request.files)))
-            saved[file] = await session.save(f"{request.folder}/{file}", stored)
-        return saved
+        return await save_runs(self._session, self._session.blocks[request.block], request)
 
     async def fetch_blocks(self, request: m.FetchBlocks) -> None:
         blocks = self._session.blocks
@@ -85,6 +81,14 @@ class Keeping:
         starts = offsets_of(np.concatenate(lengths))
         block = Block(tuple(map(len, margins)), mode, starts, indices.finish(), values.finish())
         return HeldBlock(block, margins, first.spans)
+
+
+async def save_runs(session: Session, held: HeldBlock, request: m.SaveBlock) -> dict[int, Stored]:
+    saved = {}
+    for place, file in enumerate(request.files):
+        stored = await session.threads.compute(partial(_stored_run, held, place, len(request.files)))
+        saved[file] = await session.save(f"{request.folder}/{file}", stored)
+    return saved
 
 
 def _stored_run(held: HeldBlock, place: int, runs: int) -> StoredBlock:

@@ -85,7 +85,7 @@ def cut_for_spilling(
     if grid.counts[mode] < grid.blocks or is_shared_out:
         return sharding
     extent = needs.Extent(each, each, 4, tuple(layer_rows), (0,) * len(layer_rows))
-    if _all_fits(view, [needs.block_memory(extent, grid, settings)] * grid.blocks):
+    if all_fits(view, [needs.block_memory(extent, grid, settings)] * grid.blocks):
         return sharding
     count = _files(view, 4 * settings.rank * layer_rows[mode] / _least_budget(view), grid)
     per_layer = (
@@ -95,7 +95,7 @@ def cut_for_spilling(
     return replace(sharding, per_layer=tuple(per_layer))
 
 
-def _all_fits(view: View, by_block: Sequence[needs.Memory]) -> bool:
+def all_fits(view: View, by_block: Sequence[needs.Memory]) -> bool:
     by_host = _by_host(view, by_block)
     return all(needs.fitting_bytes(by_host[host]) <= has for host, has in host_memory(view).items())
 

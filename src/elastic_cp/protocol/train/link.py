@@ -11,6 +11,7 @@ from msgspec.structs import astuple, replace
 from elastic_cp.model.block import Array
 from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Plan, Proposal, Report
+from elastic_cp.model.losses import loss_of
 from elastic_cp.model.paging import paged
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.ports import Request
@@ -28,6 +29,7 @@ class Link:
         self.work = work
         self._session = session
         self._spans = session.blocks[work.block].spans
+        self._ranges = session.blocks[work.block].ranges
         self._addresses = work.owners | work.relays
         self.sequence = work.sequence
         self._step = 0
@@ -49,7 +51,7 @@ class Link:
             for shard, start, stop in map(astuple, self._spans[mode]):
                 refitted = m.Refitted(session.epoch, shard, {mode: paged.part(factors[mode], start, stop)})
                 await session.peers.call(session.host.me.address, refitted)
-        if (kept := session.kept.get(work.block)) and kept.snapshot == work.snapshot:
+        if (kept := self._kept()) and _are_of_one_step(kept.snapshot, work.snapshot):
             momentum.take_over(kept.momentum)
         self._momentum = momentum
         self._take(factors, work.step, work.snapshot)
@@ -95,10 +97,20 @@ class Link:
                 return self._factors
         return await self._gather(lambda shard: self._shared(m.ReadPinned(self._session.epoch, shard, step)))
 
+    def _kept(self) -> KeptRows | None:
+        """Of the worker that this one follows. A momentum of counts has only shared rows, so any will do."""
+        kept = self._session.kept
+        if self._ranges and loss_of(self.work.problem).by_counts:
+            return max(kept.values(), key=lambda each: each.position.step, default=None)
+        own = kept.get(self.work.block)
+        return own if own and own.position.ranges == self._ranges else None
+
     def _take(self, factors: list[Array], step: int, snapshot: bytes | None) -> None:
         self._factors, self._step = factors, step
         if snapshot is not None:
-            position = AsOf(self._session.epoch.number, step, self.sequence)
+            position = AsOf(self._session.epoch.number, step, self.sequence, self._ranges)
+            if self._ranges:
+                self._session.kept.clear()  # They are of other blocks.
             self._session.kept[self.work.block] = KeptRows(
                 position, snapshot, self._spans, factors, self._momentum
             )
@@ -138,3 +150,9 @@ class Link:
             for mode, (proposal, spans) in enumerate(zip(proposals, self._spans, strict=True))
             if not problem.is_private(mode)
         )
+
+
+def _are_of_one_step(snapshot: bytes, other: bytes | None) -> bool:
+    """A new deal numbers the exchanges anew."""
+    one, *others = (replace(m.Snapshot.unpacked(each), sequences=()) for each in (snapshot, other) if each)
+    return others == [one]

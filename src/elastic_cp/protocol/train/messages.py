@@ -1,12 +1,13 @@
 """The requests of training: to workers, to owners and their relays, and up to the coordinator."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 import numpy as np
 
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Baseline, Plan, Proposal, Rule, Score
+from elastic_cp.model.paging.paged import part
 from elastic_cp.model.prediction.figure import HeldOut
 from elastic_cp.model.prediction.held_out import HoldingOut
 from elastic_cp.model.problem import Problem
@@ -47,12 +48,25 @@ class RecallSnapshot(Request[bytes], frozen=True):
     block: int
 
 
+class Run(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutive private rows."""
+
+    mode: int
+    start: int
+    stop: int
+
+    def of(self, rows: Mapping[int, np.ndarray] | Sequence[np.ndarray]) -> dict[int, np.ndarray]:
+        return {self.mode: part(rows[self.mode], self.start, self.stop)}
+
+
 class Recall(Request[dict[int, np.ndarray]], frozen=True):
     """A shard's rows by mode, as a block's worker kept them from an earlier epoch."""
 
     epoch: Epoch
     block: int
     shard: int
+    run: Run | None = None
+    """In place of the shard's."""
 
 
 class Refitted(Request[None], frozen=True):
@@ -73,6 +87,18 @@ class ShardOrder(msgspec.Struct, frozen=True):
     """The last applied exchange of each block that touches the shard."""
     kept_by: tuple[str, int] | None = None
     """The address and the block of a worker that has newer rows than `rows`."""
+    run: Run | None = None
+    """The part of them that is wanted."""
+
+
+class DealtOrder(msgspec.Struct, frozen=True):
+    """The private rows of a block that was joined from ranges. See `dealing/deal.py`."""
+
+    shard: int
+    sequence: int
+    parts: tuple[ShardOrder, ...]
+    saves: dict[int, tuple[tuple[str, int, Run], ...]]
+    """The stored shards that the node saves in its place, each with its parts' addresses, shards and rows."""
 
 
 class Serve(Request[None], frozen=True):
@@ -86,6 +112,7 @@ class Serve(Request[None], frozen=True):
     warm_start: Located | None
     dictionaries: tuple[Located, ...] = ()
     """Of every mode but the slice mode, if the rows of `warm_start` have another job's labels."""
+    dealt: DealtOrder | None = None
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):
@@ -111,8 +138,8 @@ class Work(Request[None], frozen=True):
     step: int
     snapshot: bytes | None
     """As of that step, from which the epoch starts."""
-    refit: bool
-    """The block's private rows are not as of that step."""
+    refit: tuple[Run, ...]
+    """Those of the block's private rows that are not as of that step."""
 
 
 class Hurry(Request[None], frozen=True):
@@ -282,6 +309,7 @@ class ReadPinned(Request[dict[int, np.ndarray]], frozen=True):
     epoch: Epoch
     shard: int
     step: int
+    run: Run | None = None
 
 
 class RelayFirst(Request[dict[int, np.ndarray]], frozen=True):

@@ -3,11 +3,12 @@
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import Folder
+from elastic_cp.protocol.dealing.deal import Deal, private_shard, saver
 from elastic_cp.protocol.epochs.view import Stall, View, by_node, some
 from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import ranks
-from elastic_cp.protocol.train.resuming import Start
+from elastic_cp.protocol.train.resuming import KeptRange, Start
 from elastic_cp.protocol.train.routes import Routes
 
 
@@ -30,13 +31,14 @@ def _can_relabel(record: JobRecord, layout: Layout) -> bool:
     return layout.dataset is None and not ranks.are_fitted(record)
 
 
-async def serve(view: View, layout: Layout, start: Start) -> Start:
+async def serve(view: View, layout: Layout, start: Start, deal: Deal | None = None) -> Start:
     latest = view.writer.record.latest
     first_rows = searching.starting_rows(view) if start.is_fresh else None
     warm_rows = view.inventory.locate(first_rows, 0) if first_rows else None
     shards, relays = by_node(view.owners), Routes(view).of_shard
     warm = view.writer.record.warm_start
     dictionaries = searching.shared_dictionaries(view, layout) if warm and warm.rows == first_rows else ()
+    dealt = _dealt_orders(view, deal, start) if deal else {}
 
     def request(node: Member) -> m.Serve:
         orders = {
@@ -48,6 +50,7 @@ async def serve(view: View, layout: Layout, start: Start) -> Start:
                 (kept.node.address, kept.block) if (kept := start.sources.get(shard)) else None,
             )
             for shard in shards[node]
+            if not (deal and layout.sharding.is_private(shard))
         }
         needs_warm = not all(map(layout.sharding.is_private, orders)) or not layout.problem.is_private(
             layout.problem.slice_mode
@@ -60,10 +63,40 @@ async def serve(view: View, layout: Layout, start: Start) -> Start:
             orders,
             warm_rows if needs_warm else None,
             dictionaries if needs_warm else (),
+            dealt.get(node),
         )
 
     await view.each(shards, request)
     return start
+
+
+def _dealt_orders(view: View, deal: Deal, start: Start) -> dict[Member, m.DealtOrder]:
+    latest, mode, locate = view.writer.record.latest, deal.stored.problem.slice_mode, view.inventory.locate
+
+    def order(kept: KeptRange) -> m.ShardOrder:
+        shard = private_shard(deal.stored, kept.range.block)
+        return m.ShardOrder(
+            locate(deal.stored.dictionaries, shard),
+            locate(latest.shards, shard) if latest else None,
+            kept_by=(kept.holder.node.address, kept.holder.block) if kept.holder else None,
+            run=m.Run(mode, kept.start, kept.start + kept.range.size),
+        )
+
+    orders = {
+        node: m.DealtOrder(
+            private_shard(deal.layout, block),
+            start.snapshot.sequences[block],
+            tuple(map(order, start.ranges[block])),
+            {},
+        )
+        for block, node in enumerate(view.blocks)
+    }
+    for stored, parts in deal.parts.items():
+        orders[saver(view, parts)].saves[private_shard(deal.stored, stored)] = tuple(
+            (view.blocks[block].address, private_shard(deal.layout, block), m.Run(mode, at, at + own.size))
+            for own, block, at in parts
+        )
+    return orders
 
 
 def _require(view: View, folder: Folder, what: str) -> None:

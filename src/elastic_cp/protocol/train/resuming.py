@@ -10,21 +10,33 @@ Rules:
 - Nothing is resumed from an epoch that ended by going back to a version.
 """
 
+import math
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Layout
+from elastic_cp.protocol.dealing.deal import Deal
 from elastic_cp.protocol.epochs.messages import AsOf
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.train import messages as m
+from elastic_cp.tensor.ranges import Range, Stock, place_in
 
 
 class Holder(NamedTuple):
     node: Member
     block: int
     position: AsOf
+
+
+class KeptRange(NamedTuple):
+    range: Range
+    holder: Holder | None
+    start: int
+    """Its place in the holder's rows, or else in the stored block's."""
 
 
 @dataclass(frozen=True)
@@ -34,8 +46,10 @@ class Start:
     snapshot: m.Snapshot
     sources: dict[int, Holder]
     """By shard, for those that come from memory."""
-    unfitted: frozenset[int]
-    """The blocks whose private rows are to be refitted."""
+    unfitted: dict[int, tuple[m.Run, ...]]
+    """By block, the private rows that are to be refitted."""
+    ranges: dict[int, list[KeptRange]] = field(default_factory=dict)
+    """By dealt block, where its private rows come from, in order."""
 
     @property
     def is_fresh(self) -> bool:
@@ -43,22 +57,22 @@ class Start:
         return self.snapshot.step == 0 and not self.sources
 
 
-def from_the_ledger(record: JobRecord, layout: Layout) -> Start:
+def from_the_ledger(record: JobRecord, layout: Layout, deal: Deal | None = None) -> Start:
     if latest := record.latest:
         snapshot = m.Snapshot(latest.step, latest.sequences, latest.controller, latest.bytes_exchanged)
     else:
         snapshot = m.Snapshot(0, (0,) * layout.grid.blocks, None, 0)
-    return Start(snapshot, {}, frozenset())
+    return Start(_for_blocks(snapshot, layout), {}, {}, _kept_ranges(deal, []) if deal else {})
 
 
-async def newest(view: View, layout: Layout) -> Start:
+async def newest(view: View, layout: Layout, deal: Deal | None = None) -> Start:
     """From the newest step of which all shared rows are left, or else from the ledger."""
     record, sharding = view.writer.record, layout.sharding
     holders = [
         Holder(node, block, position)
         for node, opened in view.opened.items()
         for block, position in opened.positions.items()
-        if position.epoch > record.rolled_back_in
+        if position.epoch > record.rolled_back_in and (deal or not position.ranges)
     ]
     by_step = defaultdict(list)
     for holder in holders:
@@ -73,15 +87,62 @@ async def newest(view: View, layout: Layout) -> Start:
         exact = {
             each.block: each
             for each in holders
-            if (each.position.epoch, each.position.sequence) == (epoch, snapshot.sequences[each.block])
+            if each.position.epoch == epoch and each.position.sequence == snapshot.sequences[each.block]
         }
+        if deal:
+            others = [each for _, group in sorted(by_step.items(), reverse=True) for each in group]
+            kept = _kept_ranges(deal, [*exact.values(), *others])
+            return Start(_for_blocks(snapshot, layout), sources, _unfitted(deal, kept, exact), kept)
         near = {each.block: each for _, group in sorted(by_step.items()) for each in group} | exact
         private = {s: sharding.blocks_of(s)[0] for s in range(sharding.count) if sharding.is_private(s)}
-        unfitted = frozenset(set(private.values()) - exact.keys())
-        if not unfitted or layout.problem.has_private_slices:  # No other mode's rows can be refitted.
+        lost, mode = set(private.values()) - exact.keys(), layout.problem.slice_mode
+        if not lost or layout.problem.has_private_slices:  # No other mode's rows can be refitted.
             sources |= {shard: near[block] for shard, block in private.items() if block in near}
-            return Start(snapshot, sources, unfitted)
-    return from_the_ledger(record, layout)
+            sizes = layout.layer_sizes[mode]
+            return Start(snapshot, sources, {block: (m.Run(mode, 0, sizes[block]),) for block in lost})
+    return from_the_ledger(record, layout, deal)
+
+
+def _for_blocks(snapshot: m.Snapshot, layout: Layout) -> m.Snapshot:
+    """Another number of blocks go on from the mean number of exchanges."""
+    sequences, count = snapshot.sequences, layout.grid.blocks
+    if len(sequences) == count:
+        return snapshot
+    return replace(snapshot, sequences=(math.ceil(sum(sequences) / len(sequences)),) * count)
+
+
+def _kept_ranges(deal: Deal, holders: list[Holder]) -> dict[int, list[KeptRange]]:
+    """Each slice's row comes from the first of the holders that has it."""
+    sizes, by_block = deal.stored.layer_sizes[deal.stored.problem.slice_mode], defaultdict(list)
+    for holder in holders:
+        held = holder.position.ranges or (Range(holder.block, 0, sizes[holder.block]),)
+        for each in held:
+            by_block[each.block].append(KeptRange(each, holder, place_in(held, each) or 0))
+
+    def sources(wanted: Range) -> list[KeptRange]:
+        stock = Stock([wanted])
+        found = [
+            KeptRange(part, kept.holder, kept.start + part.start - kept.range.start)
+            for kept in by_block[wanted.block]
+            for part in stock.take([kept.range])
+        ]
+        found += [KeptRange(part, None, part.start) for part in stock.left()]
+        return sorted(found, key=lambda each: each.range)
+
+    return {block: [kept for each in own for kept in sources(each)] for block, own in enumerate(deal.ranges)}
+
+
+def _unfitted(
+    deal: Deal, kept: dict[int, list[KeptRange]], exact: dict[int, Holder]
+) -> dict[int, tuple[m.Run, ...]]:
+    found: dict[int, tuple[m.Run, ...]] = defaultdict(tuple)
+    for block, own in kept.items():
+        stop = 0
+        for part, holder, _ in own:
+            stop += part.size
+            if holder is None or exact.get(holder.block) != holder:
+                found[block] += (m.Run(deal.stored.problem.slice_mode, stop - part.size, stop),)
+    return dict(found)
 
 
 def is_newer(position: AsOf, record: JobRecord) -> bool:
@@ -92,11 +153,12 @@ def is_newer(position: AsOf, record: JobRecord) -> bool:
 
 def _sources(view: View, shards: list[int], alike: list[Holder]) -> dict[int, Holder] | None:
     """For each shard the holder nearest to its owner, or None if some shard has none."""
-    assert view.sharding is not None
+    assert view.writer.record.layout is not None
     by_block = {holder.block: holder for holder in alike}
     sources = {}
     for shard in shards:
-        able = [by_block[block] for block in view.sharding.blocks_of(shard) if block in by_block]
+        blocks = by_block if alike[0].position.ranges else view.writer.record.layout.sharding.blocks_of(shard)
+        able = [by_block[block] for block in blocks if block in by_block]
         if not able:
             return None
         owner = view.owners[shard]

@@ -7,6 +7,7 @@ import itertools
 from collections import defaultdict
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
@@ -45,6 +46,7 @@ class _Restored(msgspec.Struct):
     owners: dict[int, Owner]
     relays: dict[int, dict[int, str]]
     """By shard, then block, for the blocks that stage their parts at a relay."""
+    dealt: m.DealtOrder | None = None
 
 
 class Serving:
@@ -66,7 +68,10 @@ class Serving:
         async def rows_of(shard: int, order: m.ShardOrder) -> Rows:
             if order.kept_by:
                 address, block = order.kept_by
-                return await self._session.peers.insist(address, m.Recall(request.epoch, block, shard))
+                recall = m.Recall(request.epoch, block, shard, order.run)
+                return await self._session.peers.insist(address, recall)
+            if order.run:
+                return order.run.of(await rows_of(shard, replace(order, run=None)))
             if order.rows:
                 return (await self._session.store.load(order.rows, Shard)).rows
             dictionary = await self._session.store.load(order.dictionary, Dictionary)
@@ -82,13 +87,21 @@ class Serving:
                     rows[mode] = await session.threads.compute(lambda: paged(session.pool, rows[mode]))
             return Owner(Shard(rows, sequences), session.scope)
 
+        async def join(dealt: m.DealtOrder) -> Owner:
+            rows = await self._joined(await every(rows_of(dealt.shard, each) for each in dealt.parts))
+            sequences = dict.fromkeys(request.sharding.blocks_of(dealt.shard), dealt.sequence)
+            return Owner(Shard(rows, sequences), self._session.scope)
+
         self._choose_paged(request)
-        owners = await every(restore(shard, order) for shard, order in request.shards.items())
+        restoring = {shard: restore(shard, order) for shard, order in request.shards.items()}
+        if request.dealt:
+            restoring[request.dealt.shard] = join(request.dealt)
+        owners = dict(zip(restoring, await every(restoring.values()), strict=True))
         relays = {
             shard: {block: relay for relay, blocks in order.relays.items() for block in blocks}
             for shard, order in request.shards.items()
         }
-        self._restored = _Restored(request.problem, dict(zip(request.shards, owners, strict=True)), relays)
+        self._restored = _Restored(request.problem, owners, relays, request.dealt)
 
     async def refitted(self, request: m.Refitted) -> None:
         self._state().owners[request.shard].replace_rows(request.rows)
@@ -108,7 +121,8 @@ class Serving:
         return await self._relays[request.read.shard].read_shared(request)
 
     async def read_pinned(self, request: m.ReadPinned) -> Rows:
-        return (await self._state().owners[request.shard].pinned(request.step)).rows
+        rows = (await self._state().owners[request.shard].pinned(request.step)).rows
+        return request.run.of(rows) if request.run else rows
 
     async def apply(self, request: m.Apply) -> None:
         async def apply_to(shard: int, owner: Owner) -> None:
@@ -131,22 +145,41 @@ class Serving:
                 self._stepped.notify()
 
     async def save(self, request: m.SaveShards) -> m.SavedShards:
-        async def save_one(index: int, owner: Owner) -> m.SavedShards:
-            shard = await owner.pinned(request.step)
+        async def save_one(index: int) -> m.SavedShards:
+            shard = await self._pinned(index, request.step)
             async with self._turn(index):
                 stored = await self._stored(shard)
                 storing = self._session.scope.spawn(self._session.save(f"{request.folder}/{index}", stored))
                 norms = await self._session.threads.compute(stored.norms)
                 return m.SavedShards({index: await storing}, norms)
 
-        return request.add(await every(itertools.starmap(save_one, self._state().owners.items())))
+        return request.add(await every(map(save_one, self._stored_shards())))
 
     async def weigh(self, request: m.WeighShards) -> int:
-        shards = [await owner.pinned(request.step) for owner in self._state().owners.values()]
+        shards = [await self._pinned(index, request.step) for index in self._stored_shards()]
         threads, total = self._session.threads, 0
         for shard in shards:
             total += len(await threads.compute(functools.partial(packing.pack, await self._stored(shard))))
         return total
+
+    def _stored_shards(self) -> list[int]:
+        """Those that this node saves, as the layout in the ledger numbers them."""
+        owners, dealt = self._state().owners, self._state().dealt
+        return sorted({*owners} - {dealt.shard} | {*dealt.saves}) if dealt else list(owners)
+
+    async def _pinned(self, stored_shard: int, step: int) -> Shard:
+        session, state = self._session, self._state()
+        if not (state.dealt and (parts := state.dealt.saves.get(stored_shard))):
+            return await state.owners[stored_shard].pinned(step)
+        reads = ((address, m.ReadPinned(session.epoch, shard, step, run)) for address, shard, run in parts)
+        return Shard(await self._joined(await every(session.peers.insist(*read) for read in reads)), {})
+
+    async def _joined(self, parts: list[Rows]) -> Rows:
+        if len(parts) == 1:
+            return parts[0]
+        return await self._session.threads.quick(
+            lambda: {mode: np.concatenate([np.asarray(rows[mode]) for rows in parts]) for mode in parts[0]}
+        )
 
     async def _stored(self, shard: Shard) -> StoredShard:
         whole = replace(shard, rows=await in_memory(shard.rows, self._session.threads))
@@ -184,7 +217,7 @@ class Serving:
         session, state = self._session, self._state()
         by_relay: dict[str | None, dict[int, int]] = defaultdict(dict)
         for block, sequence in exchanges.items():
-            by_relay[state.relays[shard].get(block)][block] = sequence
+            by_relay[state.relays.get(shard, {}).get(block)][block] = sequence
         here, sums = by_relay.pop(None, {}), []
         if by_relay:
             collect = functools.partial(

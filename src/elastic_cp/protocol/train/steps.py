@@ -64,6 +64,10 @@ class Steps:
         self.saved_at = now() - start.snapshot.unsaved_s
         """When the latest version was committed, leaving out the time of recoveries."""
         self.closed = False
+        self.should_pause: Callable[[Tally], bool] = lambda _: False
+        """Is shown each step. A pause ends the workers with their rows as of one step, so no work is lost."""
+        self.paused = asyncio.Event()
+        self._is_pausing = False
         self.step = start.snapshot.step
         self._start = start
         self._resumable = resumable
@@ -99,20 +103,19 @@ class Steps:
             sequence, owners, refit = (
                 self.sequences[block],
                 self._owners[block],
-                block in self._unfitted,
+                self._start.unfitted.get(block, ()),
             )
             return m.Work(
                 epoch, problem, block, sequence, owners, plan, relays[block], head, step, snapshot, refit
             )
 
+        async def keep_working() -> None:
+            await view.calls([(node, work(block)) for block, node in enumerate(view.blocks)])
+            if self._is_pausing:
+                self.paused.set()
+
         try:
-            await every(
-                [
-                    self._keep_sealing(wants_pin, pinned),
-                    self._deliver(),
-                    view.calls([(node, work(block)) for block, node in enumerate(view.blocks)]),
-                ]
-            )
+            await every([self._keep_sealing(wants_pin, pinned), self._deliver(), keep_working()])
         finally:
             self.closed = True
             for signal in self._sealed:
@@ -146,7 +149,10 @@ class Steps:
             self._unfitted -= tally.work.keys()
             # A save just before the last step would only hold that up, and then be replaced.
             is_worth_saving = decision.may_save and is_whole and not (self._unfitted or decision.plan.final)
-            pin = final or (is_worth_saving and wants_pin())
+            can_pause = decision.may_save and self._resumable and len(tally.work) == len(self.sequences)
+            self._is_pausing = not final and self.should_pause(tally) and can_pause
+            pin = final or (is_worth_saving and not self._is_pausing and wants_pin())
+            final |= self._is_pausing
             self._seal(sorted(tally.work), decision, pin=pin, final=final)
             if pin:
                 memory = self._controller.memory()

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from elastic_cp.model.block import Array
+from elastic_cp.model.block import Array, run_of_slices
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.paging.paged import flushed, is_paged
 from elastic_cp.model.prediction.figure import HeldOut
@@ -53,6 +53,8 @@ class Working:
                 with span("train", block=block):
                     period = await session.threads.compute(run)
                 if not stopped():
+                    if (report := period[1]).entries and report.seconds and not plan.refit:
+                        session.paces = [*session.paces[-2:], report.entries / report.seconds]
                     return period
             return [None] * len(factors), Report()
 
@@ -75,7 +77,8 @@ class Working:
         return await self._session.threads.compute(lambda: replica.score(factors))
 
     async def recall(self, request: m.Recall) -> Rows:
-        rows = self._session.kept[request.block].of_shard(request.shard)
+        kept = self._session.kept[request.block]
+        rows = request.run.of(kept.factors) if request.run else kept.of_shard(request.shard)
         return await in_memory(rows, self._session.threads)
 
     async def recall_snapshot(self, request: m.RecallSnapshot) -> bytes:
@@ -83,15 +86,26 @@ class Working:
 
     async def _refit(self, work: m.Work, replica: Replica, factors: list[Array]) -> list[Array]:
         session, mode = self._session, work.problem.slice_mode
+        held, numerics = session.blocks[work.block], session.numerics
+
+        def refitted(replica: Replica, factors: list[Array]) -> Array:
+            return numerics.refit_private(work.problem, replica, factors, lambda: session.scope.closed)
+
+        def only(run: m.Run, by_mode: list[Array]) -> list[Array]:
+            return list((dict(enumerate(by_mode)) | run.of(by_mode)).values())
+
+        def refit() -> Array:
+            if sum(run.stop - run.start for run in work.refit) == len(factors[mode]):
+                return flushed(refitted(replica, factors))
+            rows = np.array(factors[mode])
+            for run in work.refit:
+                block = run_of_slices(held.block, run.start, run.stop)
+                own = numerics.make_replica(work.problem, work.block, block, only(run, held.margins))
+                rows[run.start : run.stop] = refitted(own, only(run, factors))
+            return rows
+
         with span("refit", block=work.block):
-            rows = await session.threads.compute(
-                lambda: flushed(
-                    session.numerics.refit_private(
-                        work.problem, replica, factors, lambda: session.scope.closed
-                    )
-                )
-            )
-        return [*factors[:mode], rows, *factors[mode + 1 :]]
+            return [*factors[:mode], await session.threads.compute(refit), *factors[mode + 1 :]]
 
     async def cross_validate(self, request: m.CrossValidate) -> HeldOut:
         await self._scored.until(lambda: self._to_validate.get(request.block, (None,))[0] == request.step)

@@ -1,0 +1,1 @@
+"""Dealing ranges of the blocks among nodes, where whole blocks would load them unevenly."""

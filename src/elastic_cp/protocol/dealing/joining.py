@@ -1,0 +1,105 @@
+"""A node's side of a deal: handing out ranges of what it holds, and joining its own into one block."""
+
+import itertools
+import statistics
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.model.block import Array, run_of_slices
+from elastic_cp.model.mask import Mask
+from elastic_cp.protocol.core.ports import Refused, Unreachable
+from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.dealing import messages as m
+from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
+from elastic_cp.protocol.load.keeping import StoredBlock, save_runs
+from elastic_cp.tensor.labels import offsets_of
+from elastic_cp.tensor.ranges import Range, place_in
+
+
+async def list_ranges(session: Session | None, _: m.ListRanges) -> tuple[tuple[Range, ...], ...]:
+    return tuple(held.ranges for held in session.holdings()) if session else ()
+
+
+async def get_range(session: Session | None, request: m.GetRange) -> StoredBlock:
+    holdings = session.holdings() if session else []
+    held = next((each for each in holdings if place_in(each.ranges, request.range) is not None), None)
+    if session is None or held is None:
+        raise Refused("missing", f"a node no longer has its part of block {request.range.block}")
+
+    def cut() -> StoredBlock:
+        part = _part(held, request.range)
+        return StoredBlock.of(part) if request.squeeze else StoredBlock(part.block, part.margins, part.spans)
+
+    return await session.threads.quick(cut)
+
+
+async def join_ranges(session: Session, request: m.JoinRanges) -> None:
+    joined = await _gathered(session, request.sources, request.shard)
+    session.spare = session.holdings()
+    session.blocks = {request.block: replace(joined, ranges=request.ranges)}
+
+
+async def drop_ranges(session: Session, request: m.DropRanges) -> None:
+    session.spare = []
+    if request.is_dealt:
+        session.blocks = {index: held for index, held in session.blocks.items() if held.ranges}
+
+
+async def tell_pace(session: Session, _: m.GetPace) -> float | None:
+    return statistics.median(session.paces) * len(session.blocks) if session.paces else None
+
+
+async def save_ranges(session: Session, request: m.SaveRanges) -> dict[int, Stored]:
+    return await save_runs(session, await _gathered(session, request.sources, request.shard), request.save)
+
+
+async def _gathered(session: Session, sources: Sequence[m.HeldRange], shard: int) -> HeldBlock:
+    async def fetch(source: m.HeldRange) -> HeldBlock:
+        request = m.GetRange(session.epoch.job, session.opened.layout_epoch, source.range, source.is_distant)
+        try:
+            stored = await session.peers.press(source.address, request)
+        except Unreachable as error:  # The loss of a node outside the view ends no epoch.
+            raise Refused("missing", f"a part of block {source.range.block} is out of reach") from error
+        return await session.threads.quick(stored.held)
+
+    parts = await every(map(fetch, sources))
+    return await session.threads.quick(lambda: _joined(parts, shard))
+
+
+def _part(held: HeldBlock, wanted: Range) -> HeldBlock:
+    first, margins, mode = place_in(held.ranges, wanted), list(held.margins), held.block.slice_mode
+    assert first is not None
+    margins[mode] = margins[mode][first : first + wanted.size]
+    return HeldBlock(run_of_slices(held.block, first, first + wanted.size), margins, held.spans)
+
+
+def _joined(parts: Sequence[HeldBlock], shard: int) -> HeldBlock:
+    """Every block has all the rows of the other modes, so their indices hold as they are."""
+    blocks, margins, spans = [each.block for each in parts], list(parts[0].margins), list(parts[0].spans)
+    mode, mask = blocks[0].slice_mode, blocks[0].mask
+    margins[mode] = _end_to_end([each.margins[mode] for each in parts])
+    sizes = tuple(map(len, margins))
+    spans[mode] = [Span(shard, 0, sizes[mode])]
+    if mask and mode in mask.modes:
+        firsts = itertools.accumulate((block.sizes[mode] for block in blocks), initial=0)
+        rows = [
+            [np.arange(size) + first * (n == mode) for n, size in enumerate(block.sizes)]
+            for block, first in zip(blocks, firsts, strict=False)
+        ]
+        mask = Mask.joined([block.mask for block in blocks if block.mask], rows, sizes)
+    block = replace(
+        blocks[0],
+        sizes=sizes,
+        starts=offsets_of(np.concatenate([np.diff(block.starts) for block in blocks])),
+        indices=_end_to_end([block.indices for block in blocks]),
+        values=_end_to_end([block.values for block in blocks]),
+        mask=mask,
+    )
+    return HeldBlock(block, margins, spans)
+
+
+def _end_to_end(arrays: list[Array]) -> Array:
+    return np.concatenate(arrays) if arrays[1:] else arrays[0]

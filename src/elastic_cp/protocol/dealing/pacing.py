@@ -1,0 +1,108 @@
+"""When an epoch ends for a new deal: for nodes that have joined, or that differ in their pace."""
+
+import asyncio
+import math
+import statistics
+from collections import Counter
+from typing import Never
+
+from elastic_cp.model.control.controller import Controller
+from elastic_cp.model.control.tally import Tally
+from elastic_cp.protocol.core.ports import Member, fail_together
+from elastic_cp.protocol.core.records import Layout
+from elastic_cp.protocol.core.tasks import Signal, first, now
+from elastic_cp.protocol.dealing import deal
+from elastic_cp.protocol.dealing.messages import GetPace
+from elastic_cp.protocol.epochs.view import Recover, View
+
+UNEVEN_STEPS = 3
+"""In a row, before the nodes are asked for their paces."""
+USUAL_PACES = (0.67, 1.5)
+"""Of the median. Equal machines with busy neighbours differ by so much for some seconds."""
+COST_PERIODS, COST_S = 1.0, 0.2
+"""Of a deal."""
+FALL_A_PERIOD = 2.0
+"""Of the residual, which is at most 1 at rest."""
+JOINING_S = 0.5
+"""Machines come in groups, and one deal can take them all."""
+
+
+class Pacing:
+    def __init__(self, view: View, layout: Layout) -> None:
+        self._view, self._layout, self._members = view, layout, view.cluster.members
+        self._can_deal = deal.can_deal(view)
+        self._slices = Counter[Member]()
+        for node, size in zip(view.blocks, layout.layer_sizes[layout.problem.slice_mode], strict=False):
+            self._slices[node] += size
+        self._accepted = 1.0 if layout.epoch == view.epoch.number else self._unevenness([])
+        """A placing that left so much, as for want of memory, would leave it again."""
+        self._joined_at = -math.inf
+        self._uneven_steps = 0
+        self._stepped = Signal()
+
+    async def before_training(self) -> None:
+        if self._gain() >= deal.LEAST_GAIN:
+            await self._end_epoch()
+
+    async def beside_training(self, paused: asyncio.Event) -> None:
+        await first(paused.wait(), self._keep_timing(), self._note_newcomers())
+        await self._end_epoch()
+
+    def is_deal_due(self, controller: Controller, tally: Tally) -> bool:
+        """Whether the periods that are left after this step would gain more than a deal costs."""
+        is_uneven = USUAL_PACES[0] * tally.longest_s > tally.typical.passes * tally.typical.pass_seconds
+        is_uneven |= bool(controller.stragglers() or self._members.speeds.paces)
+        self._uneven_steps = self._uneven_steps + 1 if is_uneven else 0
+        self._stepped.notify()
+        if controller.plan.final or not controller.plan.passes or now() < self._joined_at + JOINING_S:
+            return False
+        if (gain := self._gain()) < deal.LEAST_GAIN:
+            return False
+        periods = 1 + math.log(max(controller.status().get("residual", math.inf), 1), FALL_A_PERIOD)
+        return (periods * (1 - 1 / gain) - COST_PERIODS) * tally.longest_s > COST_S
+
+    def _gain(self) -> float:
+        """How many times as fast the slowest node's periods would be in another epoch."""
+        if not self._can_deal:
+            return 1.0
+        can_join = self._layout.epoch == self._view.epoch.number and len(self._slices) < len(
+            self._view.blocks
+        )
+        return max(self._unevenness(self._newcomers()) / self._accepted, deal.LEAST_GAIN * can_join)
+
+    def _unevenness(self, idle: list[Member]) -> float:
+        pace, slices = self._members.speeds.pace, self._slices
+        nodes = [*slices, *idle][: max(len(slices), deal.most_workers(self._layout))]
+        return (
+            max(size / pace(node) for node, size in slices.items()) * sum(map(pace, nodes)) / slices.total()
+        )
+
+    def _newcomers(self) -> list[Member]:
+        new = set(self._members.usable()).difference(self._view.usable)
+        return sorted((n for n in new if n.works and not self._members.is_slow(n)), key=lambda n: n.id)
+
+    async def _end_epoch(self) -> Never:
+        writer = self._view.writer
+        await writer.write(lambda record: writer.noted(record, "moving work to other nodes"))
+        raise Recover
+
+    async def _note_newcomers(self) -> Never:
+        known = self._newcomers()
+        while True:
+            await self._members.changed.wait()
+            if self._can_deal and (found := self._newcomers()) != known:
+                known, self._joined_at = found, now()
+
+    async def _keep_timing(self) -> Never:
+        """Nodes on one computer share its processors, so none has a pace of its own."""
+        view, kept = self._view, self._members.speeds.paces
+        matters = self._can_deal and not fail_together(node.address for node in view.blocks)
+        while True:
+            await self._stepped.until(lambda: matters and self._uneven_steps >= UNEVEN_STEPS)
+            told = await view.each(view.blocks, lambda _: GetPace(view.epoch))
+            self._uneven_steps, paces = 0, {node: pace for node, pace in told.items() if pace}
+            for node in [node for node in kept if node in paces or not self._members.is_alive(node)]:
+                del kept[node]
+            usual = statistics.median(paces.values()) if paces else 1.0
+            least, most = (usual * each for each in USUAL_PACES)
+            kept |= {node: pace / usual for node, pace in paces.items() if not least <= pace <= most}

@@ -1,0 +1,199 @@
+"""Ranges of the blocks move to where they end soonest, and every slice's exchanges still count once."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from elastic_cp.protocol.dealing import deal
+from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.train import messages as train
+from elastic_cp.protocol.train import resuming
+from elastic_cp.tensor import ranges
+from elastic_cp.tensor.ranges import Range, size_of
+from tests.simulation import users
+from tests.simulation.by_slice import SLICES, dealing
+from tests.simulation.checkers import Violation
+from tests.simulation.faults import Faults
+from tests.simulation.scenarios import finished, followers, play, request, training, written
+from tests.simulation.world import World
+
+
+def play_dealing(story, seed=0, machines=5, **options):
+    """The story also gets each epoch's deal: the number of slices by node."""
+    world, deals = dealing(World(seed, machines, **options)), {}
+    world.measures_speeds = True
+
+    async def noting(view, dealt, hand_out=deal.hand_out):
+        shares = zip(view.blocks, dealt.ranges, strict=True)
+        deals[view.epoch.number] = {world.place(node.id): size_of(own) for node, own in shares}
+        await hand_out(view, dealt)
+
+    world.limits.append((deal, "hand_out", noting))
+    play(lambda world: story(world, deals), world)
+    return deals
+
+
+def is_even(slices):
+    return sum(slices.values()) == len(SLICES) and max(slices.values()) <= len(SLICES) / len(slices) + 1
+
+
+async def lose_one(world, deals):
+    job = await training(world, exchanges=40, method="sync")
+    await users.until(world, lambda: world.records[job].layout.loaded)
+    read_again = world.when(request("Shuffle"))
+    await world.when(lambda seen: request("Apply")(seen) and seen.detail.request.unpin)
+    await asyncio.sleep(0.2)
+    followers(world)[0].kill()
+    record = await finished(world, job)
+    (dealt,) = deals.values()
+    assert len(dealt) == 4 and is_even(dealt) and not read_again.done()
+    assert 0 < world.counts["refitted slices"] <= max(record.layout.layer_sizes[0])
+
+
+@pytest.mark.parametrize("width", [None, 2])
+def test_a_lost_block_is_shared_out_and_only_its_rows_are_refitted(width):
+    play_dealing(lose_one, width=width)
+
+
+@pytest.mark.parametrize("kind", ["RunTrial", "Work"])
+def test_a_block_without_a_copy_is_read_again_shared_out_and_stored(kind):
+    async def story(world, deals):
+        job = await users.submit(world, exchanges=20)
+        await world.when(request(kind, at=followers(world)[0]), lambda seen: seen.place.kill())
+        await world.when(written(lambda record: record.layout.loaded))
+        read_again = world.when(request("Shuffle"))
+        followers(world)[1].kill()
+        await finished(world, job)
+        assert [len(each) for each in deals.values()] == [4, 3] and not read_again.done()
+
+    play_dealing(story)
+
+
+def slow_from(kind, is_leader=False):
+    async def story(world, deals):
+        slow = world.leader if is_leader else followers(world)[0]
+        job = await users.submit(world, exchanges=20, method="sync", period_ms=600)
+        await world.when(request(kind), lambda _: setattr(slow, "slowness", 20))
+        read_again = world.when(request("Shuffle"))
+        await finished(world, job, 25)
+        *_, dealt = deals.values()
+        assert slow not in dealt and is_even(dealt) and not read_again.done()
+
+    return story
+
+
+@pytest.mark.parametrize(("kind", "is_leader"), [("RunTrial", False), ("Work", True), ("ScoreBlock", False)])
+def test_a_slow_machine_hands_its_block_out(kind, is_leader):
+    play_dealing(slow_from(kind, is_leader))
+
+
+async def double(world, deals):
+    job = await training(world, exchanges=40, method="sync", period_ms=1000)
+    for number in range(4, 8):
+        world.add_place(f"m{number}").start()
+    await finished(world, job, 28)  # The first four would take over 37 s.
+    (dealt,) = deals.values()
+    assert len(dealt) == 8 and is_even(dealt) and not world.counts["refitted slices"]
+
+
+def test_new_machines_take_ranges_with_their_rows():
+    play_dealing(double, machines=4)
+
+
+def test_a_machine_at_half_the_speed_gets_half_the_work():
+    async def story(world, deals):
+        (slow := followers(world)[0]).slowness = 2.2
+        await finished(world, await users.submit(world, exchanges=30, method="sync"))
+        (dealt,) = deals.values()
+        assert 0 < dealt[slow] <= 4
+
+    play_dealing(story, machines=4)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_deals_amid_random_faults(seed):
+    async def story(world, _):
+        draw = world.random("story")
+        faults = Faults(world, "m4", subtle=seed % 3 == 0)
+        method = draw.choice(("elastic", "sync"))
+        job = await users.submit(world, exchanges=12, period_ms=900, method=method, ranks=1 + (seed % 5 == 4))
+        await users.until(world, lambda: world.records[job].layout)
+        faults.plan(draw.choice((2, 4, 8)), 12.0)
+        for number in range(5, 9):
+            await asyncio.sleep(draw.uniform(0, 2))
+            world.add_place(f"m{number}").start()
+        await asyncio.sleep(10)
+        await faults.stop()
+
+    assert play_dealing(story, seed, width=2 if seed % 4 == 1 else None)
+
+
+def test_a_slice_that_is_dealt_twice_is_caught(plant):
+    @plant(ranges, "deal")
+    def bug(original, *arguments):
+        (first, own), (_, (other, *_)), *_ = (dealt := original(*arguments)).items()
+        return dealt | {first: (*own, Range(other.block, other.start, other.start + 1))}
+
+    with pytest.raises(Violation, match="P2"):
+        play_dealing(lose_one)
+
+
+def test_a_slice_that_is_dealt_to_nobody_is_caught(plant):
+    plant(ranges, "deal")(lambda original, sizes, *rest: original([sizes[0] - 1, *sizes[1:]], *rest))
+    with pytest.raises((Violation, ValueError), match=r"zip\(\) argument 2 is shorter"):
+        play_dealing(lose_one)
+
+
+def test_lost_rows_that_pass_for_fitted_are_caught(plant):
+    plant(resuming, "_unfitted")(lambda *_: {})
+    with pytest.raises(Violation, match="applied in part"):
+        play_dealing(lose_one)
+
+
+def test_rows_that_are_fetched_from_the_wrong_place_are_caught(plant):
+    plant(resuming, "KeptRange")(lambda original, part, holder, start: original(part, holder, 0))
+    with pytest.raises(Violation, match="does not hold exactly the entries"):
+        play_dealing(double, machines=4)
+
+
+def test_parts_that_are_saved_out_of_order_are_caught(plant):
+    @plant(deal, "_placed")
+    def bug(original, *arguments):
+        for parts in (dealt := original(*arguments)).parts.values():
+            parts.reverse()
+        return dealt
+
+    with pytest.raises(Violation, match="does not have each label's row once"):
+        play_dealing(lose_one)
+
+
+def test_an_exchange_of_the_node_that_had_a_range_before_is_caught(plant):
+    """The slow machine ends its period after the deal, and the owners take its parts."""
+
+    @plant(Node, "_handler_for")
+    def bug(original, node, request):
+        if isinstance(request, train.Stage) and (roles := node._roles.get(request.epoch.job)):
+            request = replace(request, epoch=roles.session.epoch)
+        return original(node, request)
+
+    with pytest.raises(Violation, match="P2"):
+        play_dealing(late_parts)
+
+
+async def late_parts(world, deals):
+    """A node is lost, and its last parts arrive while others run the same exchange on its slices."""
+    job = await training(world, exchanges=10, method="sync", period_ms=4000)
+    lost = followers(world)[0]
+    world.wires.delays.append(
+        lambda flight: flight.kind == "StageAndRead" and flight.caller.place is lost and 2.0
+    )
+    await world.when(lambda seen: request("Ready")(seen) and seen.detail.caller.place is lost)
+    lost.kill()
+    await world.when(lambda seen: request("StageAndRead")(seen) and seen.detail.caller.place is lost)
+    assert deals
+    await finished(world, job)
+
+
+def test_late_parts_of_the_node_that_had_a_range_before_count_for_nothing():
+    play_dealing(late_parts)
