@@ -16,6 +16,7 @@ from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.epochs.allocation import block_count
 from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.needs import Memory
 from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema
 from tests.cluster.test_ledgers import config, with_ledger  # noqa: F401
@@ -128,7 +129,27 @@ def test_a_job_on_every_core_fits(config, site, ranks, owners):  # noqa: F811
 
     async def work(ledger):
         turn = (await Registry(ledger, 120).create_job(record)).turn
-        assert await Registry(ledger, 120).job(record.id) == replace(record, turn=turn)
+        assert await Registry(ledger, 120).job(record.id) == replace(record, turn=turn, has_long_lists=True)
+
+    with_ledger(config, work)
+
+
+def test_long_lists_are_written_once_and_erased_with_their_job(config, site):  # noqa: F811
+    cards, outages = (site.random.randbytes(200_000).hex() for _ in range(2))
+    options = InputOptions(leave_out=(("card", cards), ("fare", "few")), unknown=Unknown(("a",), 1, outages))
+    spec = Spec(inputs=("/",), options=options, settings=Settings(rank=2))
+
+    async def work(ledger):
+        await Registry(ledger, 120).create_job(JobRecord(id="listing", submitted_at=0.0, spec=spec))
+        lists = await ledger.read("lists/listing")
+        cancelled = await Registry(ledger, 120).update_job("listing", lambda r: r.given_up("cancelled", None))
+        assert cancelled.spec == spec and await Registry(ledger, 120).job("listing") == cancelled
+        assert cancelled in await Registry(ledger, 120).jobs()
+        assert await ledger.read("lists/listing") == lists
+        assert len((await ledger.read("jobs/listing")).value) < 2000
+        deleted = await Registry(ledger, 120).update_job("listing", JobRecord.erased)
+        await Registry(ledger, 120).erase_inputs(deleted)
+        assert len((await ledger.read("lists/listing")).value) < 20
 
     with_ledger(config, work)
 

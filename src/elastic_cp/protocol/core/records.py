@@ -304,6 +304,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     submitted_at: float
     spec: Spec | None
     """None once the job is deleted. The record stays, so that a returning node learns of the deletion."""
+    has_long_lists: bool = False
+    """Whether a part of its spec has a key of its own in the ledger. See `long_lists.py`."""
     turn: int = 0
     """Its number among the ledger's submissions, since clients' clocks differ. 0 from an earlier release."""
     state: State = "queued"
@@ -482,7 +484,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def erased(self) -> "JobRecord":
         """What is left of a deleted job."""
         kept = {name: getattr(self, name) for name in ("id", "submitted_at", "run", "epoch")}
-        return JobRecord(spec=None, state="cancelled", **kept)
+        return JobRecord(spec=None, state="cancelled", has_long_lists=self.has_long_lists, **kept)
 
     def pruned(self, expired: Collection[tuple[str, Hold]] = ()) -> "JobRecord":
         """Without the expired holds, and the old versions that no other hold names."""

@@ -11,13 +11,13 @@ import functools
 import secrets
 import zlib
 from collections.abc import Awaitable, Callable
-from typing import Any, Never, TypeAlias, TypeVar
+from typing import Any, Never, TypeAlias, TypeVar, cast
 
 import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError, Stalled
-from elastic_cp.protocol.core import bounds
+from elastic_cp.protocol.core import bounds, long_lists
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import FolderRecord
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
@@ -61,13 +61,6 @@ def decode(entry: Entry, kind: type[T]) -> T:
     if not 1 <= entry.value[0] <= FORMAT:
         raise ElasticError(f"the ledger holds format {entry.value[0]}; this release reads format {FORMAT}")
     return msgspec.msgpack.decode(zlib.decompress(entry.value[1:]), type=kind)
-
-
-def _record_or_complaint(entry: Entry, kind: type[T]) -> T | str:
-    try:
-        return decode(entry, kind)
-    except _UNREADABLE as error:
-        return str(error)
 
 
 def _applied_once(change: Callable[[RecordT], RecordT]) -> Callable[[RecordT], RecordT]:
@@ -116,6 +109,8 @@ class Registry:
         """By key, the revision and the value of the latest few writes. The next one then needs no read."""
         self._scanned: dict[str, dict[str, tuple[int, Any]]] = {}
         """By prefix and key, the records with their revisions, as they were when all were last read."""
+        self._lists: dict[str, list[str]] = {}
+        """By job, the long lists of the latest few."""
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
         self._may_write = False
@@ -152,6 +147,9 @@ class Registry:
 
     async def create_job(self, record: JobRecord) -> JobRecord:
         numbered = replace(record, turn=await self._swap("turn", int, lambda last: (last or 0) + 1))
+        if lists := long_lists.of(record):
+            await self._swap(f"lists/{record.id}", list[str], lambda found: lists if found is None else found)
+            numbered = replace(numbered, has_long_lists=True)
         return await self._swap(f"jobs/{record.id}", JobRecord, lambda found: found or numbered)
 
     async def update_job(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
@@ -182,6 +180,9 @@ class Registry:
             await self._swap(
                 f"inputs/{record.id}/{run}", Inputs, lambda found: found if found == erased else erased
             )
+        if record.has_long_lists:
+            self._lists.pop(record.id, None)
+            await self._swap(f"lists/{record.id}", list[str], lambda found: found if found == [] else [])
 
     async def dataset(self, name: str) -> DatasetRecord | None:
         """Also one that has been deleted, or whose first add has not ended."""
@@ -292,8 +293,31 @@ class Registry:
             )
 
     async def _read(self, key: str, kind: type[T]) -> T | None:
-        entry = await self._retry(lambda: self._ledger.read(key))
-        return decode(entry, kind) if entry else None
+        async def attempt() -> T | None:
+            entry = await self._ledger.read(key)
+            return await self._with_lists(long_lists.put_back, decode(entry, kind)) if entry else None
+
+        return await self._retry(attempt)
+
+    async def _with_lists(self, change: Callable[[JobRecord, list[str]], JobRecord], value: T) -> T:
+        """Any other value than the record of a job with long lists stays as it is."""
+        if not (isinstance(value, JobRecord) and value.has_long_lists and value.spec):
+            return value
+        if (lists := self._lists.pop(value.id, None)) is None:
+            entry = await self._ledger.read(f"lists/{value.id}")
+            lists = decode(entry, list[str]) if entry else []
+        self._lists = dict([*self._lists.items(), (value.id, lists)][-REMEMBERED_KEYS:])
+        return cast(T, change(value, lists))
+
+    async def _record_or_complaint(self, entry: Entry, kind: type[T]) -> T | str:
+        try:
+            if getattr(found := decode(entry, kind), "has_long_lists", False):
+                return await self._retry(lambda: self._with_lists(long_lists.put_back, found))
+            return found
+        except (LedgerUnavailable, Stalled):
+            raise
+        except _UNREADABLE as error:
+            return str(error)
 
     async def _read_all(self, prefix: str, kind: type[T]) -> tuple[list[T], dict[str, str]]:
         """Only what has changed is fetched."""
@@ -311,7 +335,7 @@ class Registry:
             entries |= await self._retry(lambda: self._ledger.scan(prefix))
         for key, entry in entries.items():
             if entry:
-                known[key] = entry.revision, _record_or_complaint(entry, kind)
+                known[key] = entry.revision, await self._record_or_complaint(entry, kind)
                 await asyncio.sleep(0)  # A leader must go on answering heartbeats.
         self._scanned[prefix] = known
         unreadable = {
@@ -321,7 +345,8 @@ class Registry:
 
     async def _swap(self, key: str, kind: type[T], change: Callable[[T | None], T]) -> T:
         async def write(revision: int, new: T) -> T | None:
-            if not (written := await self._ledger.swap(key, revision, _bounded(new))):
+            stored = _bounded(await self._with_lists(long_lists.taken_out, new))
+            if not (written := await self._ledger.swap(key, revision, stored)):
                 return None
             self._written = dict([*self._written.items(), (key, (written, new))][-REMEMBERED_KEYS:])
             return new
@@ -334,7 +359,7 @@ class Registry:
                     if (new := change(last[1])) is not last[1] and await write(last[0], new):
                         return new
             entry = await self._ledger.read(key)
-            old = decode(entry, kind) if entry else None
+            old = await self._with_lists(long_lists.put_back, decode(entry, kind)) if entry else None
             new = change(old)
             return new if new is old else await write(entry.revision if entry else 0, new)
 

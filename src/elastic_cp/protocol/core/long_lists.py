@@ -1,0 +1,45 @@
+"""Keeps the long lists of `--leave-out` and `--unknown` out of a job's record in the ledger.
+
+A record is written about a hundred times, and etcd keeps its last 5,000 writes in memory. So these lists are
+written once, before the record, which has only their numbers. They are erased after the record is.
+"""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core.records import JobRecord
+
+LONG_BYTES = 4096
+
+
+def of(record: JobRecord) -> list[str]:
+    if record.spec is None:
+        return []
+    options = record.spec.options
+    packed = [*(listed for _, listed in options.leave_out), options.unknown and options.unknown.packed]
+    return [each for each in packed if each and len(each) >= LONG_BYTES]
+
+
+def taken_out(record: JobRecord, lists: list[str]) -> JobRecord:
+    return _exchanged(record, {listed: number for number, listed in _by_number(lists).items()})
+
+
+def put_back(record: JobRecord, lists: list[str]) -> JobRecord:
+    """Without them, the job has been deleted since the record was read."""
+    return _exchanged(record, _by_number(lists)) if lists else record.erased()
+
+
+def _by_number(lists: list[str]) -> dict[str, str]:
+    """A list is in base 64, which has no `#`."""
+    return {f"#{number}": listed for number, listed in enumerate(lists)}
+
+
+def _exchanged(record: JobRecord, texts: Mapping[str, str]) -> JobRecord:
+    if (spec := record.spec) is None:
+        return record
+    leave_out = tuple((mode, texts.get(listed, listed)) for mode, listed in spec.options.leave_out)
+    if (unknown := spec.options.unknown) and unknown.packed:
+        unknown = replace(unknown, packed=texts.get(unknown.packed, unknown.packed))
+    options = replace(spec.options, leave_out=leave_out, unknown=unknown)
+    return replace(record, spec=replace(spec, options=options))
