@@ -4,8 +4,9 @@ Protocol code is coroutines that reach sockets, disks, the ledger and threads on
 time only through the running event loop. A simulator supplies its own host and a loop with a virtual clock.
 """
 
+import asyncio
 import typing
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
@@ -203,5 +204,7 @@ class Host:
     """As `mounts.table` gives them."""
     speed: Callable[[float], float | None] = lambda _: None
     """Keeps a thread busy for so many seconds. Then tells the node's speed at work since it last did."""
+    ping: Callable[[str], Awaitable[None]] = lambda _: asyncio.sleep(0)
+    """Returns once the kernel at a node's address has answered, which may be never."""
     pools: "Pools | None" = None
     """Where jobs keep what may not fit in memory."""
