@@ -32,10 +32,9 @@ from elastic_cp.model.control.quorum import Quorum
 from elastic_cp.model.control.stationarity import MANY_SLICES, SHORT_FIT, Stationarity, Trend
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
-from elastic_cp.model.losses import Huber, loss_of
+from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.solvers.steps import LEAST_STEP, are_listed
-from elastic_cp.model.solvers.thresholds import came_from_far
+from elastic_cp.model.solvers.steps import are_listed
 from elastic_cp.model.training.budget import REFIT_SHARE, first_share, has_long_passes
 from elastic_cp.model.training.estimating import can_estimate
 from elastic_cp.model.training.groups import gauged_part
@@ -50,8 +49,6 @@ NEAR_REST = 5.0
 """The next step may bring a residual below this to rest."""
 PLATEAU = 1e-3
 """A round that gains or loses less of what is explained. That may be the gauge's sample, not the tensor."""
-NEAR_LEVEL, LEVEL_ROUNDS = 25.0, 24
-"""A plateau that noise cannot feign: a residual below the first, or so many rounds that gain as little."""
 RISE = {True: 2e-5, False: 0.02}
 """A round that loses more has overshot: by whether the zeros' term is exact, or sampled and so noisy."""
 LEAST_CAUTION, CAUTION_RECOVERY = 1 / 16, 1.2
@@ -78,7 +75,6 @@ MOST_UNGAUGED_PASSES = 4
 MOST_ESTIMATES = 2
 LEAST_MASS = 1e-9
 """Of the total. A count that is kept up by differences cannot be told from zero below this."""
-CLOSE_FIT = 0.5
 DROWNED = "a few labels hold nearly all counts, so the fit may rest far short of the others' patterns"
 
 
@@ -261,39 +257,13 @@ class Controller:
         if len(gauges.rounds) > 1:
             self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1)))
         if not tally.precise:
-            if self._is_plateau():
+            if gauges.gain < PLATEAU:
                 memory.step /= 2
                 gauges.restart()
         elif (residual := gauges.residual) <= 1 and memory.whole > 1:  # A share can miss a few busy slices.
-            self._doubt = self._doubt or self._doubt_of_threshold()
             memory.stage, memory.converged = Stage.FINISH, not self._doubt
         elif math.isfinite(residual):
             self._status["residual"] = residual
-
-    def _is_plateau(self) -> bool:
-        """Below the least step only Huber's threshold falls, and a move with it. What is then left to gain
-        stays there for good, so where zeros are sampled one noisy round must not decide.
-        """
-        gauges = self._gauges
-        if self._is_exact or not self._loss.robust or self._memory.step > LEAST_STEP:
-            return gauges.gain < PLATEAU
-        is_level = gauges.residual <= NEAR_LEVEL or gauges.mean_gain(LEVEL_ROUNDS) < PLATEAU
-        return gauges.gain < PLATEAU and is_level
-
-    def _doubt_of_threshold(self) -> str | None:
-        """Far above its threshold, Huber's loss has a kink at every absent cell. A step moves a cell by about
-        the threshold, so a model that lies across many such cells stands still well short of its optimum.
-        """
-        totals, gauges = self._problem.totals, self._gauges
-        if not isinstance(self._loss, Huber) or 2 * totals.nnz > math.prod(self._problem.shape):
-            return None
-        is_far = came_from_far(self._loss.parameter, totals.largest, self._memory.step)
-        if not is_far or gauges.explained > CLOSE_FIT * gauges.null:
-            return None
-        return (
-            "the values are scattered and far above huber's threshold, so the fit may rest well short of its "
-            f"optimum; try one of their own size, such as --loss huber:{totals.absolute / totals.nnz:.2g}"
-        )
 
     def _grow_share(self, share: float) -> None:
         share = max(share, self._memory.share)

@@ -110,14 +110,10 @@ class Stationarity:
 
     @property
     def gain(self) -> float:
-        """Of the latest round, as a part of what is explained."""
-        return self.mean_gain(1)
-
-    def mean_gain(self, rounds: int) -> float:
-        """The same over so many rounds. Infinite until there have been as many."""
-        if len(self.rounds) <= rounds:
+        """Of the latest round, as a part of what is explained. Infinite until there have been two."""
+        if len(self.rounds) < 2:
             return np.inf
-        return (self.rounds[-1 - rounds].loss - self.rounds[-1].loss) / rounds / self.explained
+        return (self.rounds[-2].loss - self.rounds[-1].loss) / self.explained
 
     @property
     def window(self) -> int:
