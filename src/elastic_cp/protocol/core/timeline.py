@@ -16,7 +16,7 @@ from typing import TypeAlias
 
 import msgspec
 
-from elastic_cp.protocol.core.ports import Request
+from elastic_cp.protocol.core.ports import Party, Request
 
 KEPT_JOBS = 4
 SPANS_OF_OLDER_JOBS = 20_000
@@ -52,6 +52,9 @@ class Timeline:
 
     def __init__(self, clock: Callable[[], float]) -> None:
         self.clock = clock
+        self.party: Party | None = None
+        self.rows = 0
+        """Of the whole job, or 0 until the node knows. These two decide whose work is done first."""
         self.by_name: dict[str, deque[TimedSpan]] = defaultdict(lambda: deque(maxlen=KEPT_SPANS))
 
 
@@ -86,6 +89,17 @@ class Timelines:
     def spans(self, job: str) -> list[TimedSpan]:
         timeline = self._by_job.get(job)
         return [each for spans in timeline.by_name.values() for each in spans] if timeline else []
+
+
+def current() -> Timeline | None:
+    """Of the job that the calling coroutine works for."""
+    return _current.get()
+
+
+def note_size(party: Party, rows: int) -> None:
+    """Later figures are nearer the truth only if they are smaller: rows are dropped and summed."""
+    if timeline := current():
+        timeline.party, timeline.rows = party, min(rows or timeline.rows, timeline.rows or rows)
 
 
 @contextlib.contextmanager

@@ -20,6 +20,7 @@ from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Epoch, Host, Threads
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import Scope
+from elastic_cp.protocol.core.timeline import note_size
 from elastic_cp.protocol.epochs import budgeting
 from elastic_cp.protocol.epochs.messages import AsOf, Open
 from elastic_cp.protocol.storage.store import Store
@@ -92,6 +93,7 @@ class Session:
 
     def __post_init__(self) -> None:
         """What the disk has not given back is not taken over."""
+        note_size(self.opened.party, 0)
 
         def is_sound(held: HeldBlock) -> bool:
             return not is_lost(held.block.indices, held.block.values)
@@ -118,11 +120,13 @@ class Session:
 
     def pool_for_loading(self, grid: Grid, rows: int) -> Pool:
         """`rows` are those of all the blocks."""
+        note_size(self.opened.party, rows)
         self.pool.room = budgeting.room_for_loading(self.pool, self.host.cores, grid, rows)
         return self.pool
 
     async def make_room_for(self, problem: Problem) -> None:
         """Spills as much of the blocks as the fit needs."""
+        note_size(self.opened.party, problem.totals.nnz)
         pool, blocks = self.pool, [held.block for held in self.blocks.values()]
         room = budgeting.room_for_fitting(pool, problem, blocks)
 
