@@ -9,9 +9,18 @@ from elastic_cp.protocol.load.messages import SaveBlock
 from elastic_cp.tensor.ranges import Range
 
 
+class EndWork(Request[None], frozen=True):
+    """To a node that a job has left, so that it has its processor for handing its blocks out."""
+
+    urgent = True
+    job: str
+    before_epoch: int
+
+
 class ListRanges(Request[tuple[tuple[Range, ...], ...]], frozen=True):
     """Those of each block in a node's memory. Entries never change under a layout, so this needs no epoch."""
 
+    urgent = True
     job: str
     layout_epoch: int
 

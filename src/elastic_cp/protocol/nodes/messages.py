@@ -6,6 +6,7 @@ from elastic_cp.protocol.core.ports import Member, Request
 class GetSpeed(Request[float | None], frozen=True):
     """None if the node has hardly worked since it was last asked."""
 
+    urgent = True
     trial_s: float = 0.0
     """For so long it first keeps a thread busy, and only that time counts."""
 
