@@ -18,7 +18,7 @@ A tester (model-run) minimised the same loss with dense L-BFGS in SciPy: 400 x 2
 | 21% | 0.879 | 0.880 |
 | 78% | 0.987 | 0.987 |
 
-So it is the loss and not the solver, and the manual says so. A threshold of `δ/w` might lessen it, but needs a threshold for each cell, and was not tried.
+So it was the loss and not the solver, and [the loss was changed](bugs/huber-filled-in-counts-too-low.md).
 
 ## Where the mask lives
 
