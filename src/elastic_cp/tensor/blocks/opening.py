@@ -1,9 +1,10 @@
 """Opens tiles, a bucket at a time: settles equal rows, folds the time, and sums each cell's rows."""
 
+import contextlib
 import ctypes
 import math
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -174,13 +175,19 @@ class BlockOpener(_Opener):
 
     def open(self, tiles: Sequence[Tile]) -> None:
         labels, slices = Labels.concatenate([tile.labels for tile in tiles]).in_hash_order()
+        with self._bucket(labels, sum(tile.rows for tile in tiles)):
+            self._open(tiles, slices, len(labels))
+
+    @contextlib.contextmanager
+    def _bucket(self, labels: Labels, rows: int) -> Iterator[object]:
+        """Gives the native opening, with room for these slices and rows."""
         self._extend(self._slice_mode, labels)
         self._ends.append(np.zeros(len(labels), np.int64))
         native, entries = self._native, self.entries
-        entries.expect(sum(tile.rows for tile in tiles))
+        entries.expect(rows)
         native.indices, native.values = address(entries.indices), address(entries.values)
-        native.slice_ends = address(self._ends[-1])
-        self._open(tiles, slices, len(labels))
+        native.slice_ends, native.sizes[self._slice_mode] = address(self._ends[-1]), len(labels)
+        yield ctypes.byref(native)
         self._ends[-1] += entries.moved
         native.count = entries.move_on(native.count, native.value_type)
 

@@ -148,9 +148,17 @@ def _placed(parts: Sequence[Rows], labels: Labels, lengths: Array, places: Seque
     return Rows(labels, lengths, size, list(map(column, range(len(parts[0].columns)))), value_type)
 
 
+def merged_labels(lists: Sequence[Labels]) -> tuple[Labels, Array]:
+    """`in_hash_order` of all together, which is quicker where each list is in that order."""
+    labels, distinct = Labels.concatenate(lists), np.zeros(1, np.int64)
+    rows, firsts = np.empty(len(labels), np.uint32), np.empty(len(labels), np.int64)
+    call("merge_labels", labels.pointer(), labels.hashes(), rows, firsts, distinct)
+    return (labels.take(firsts[: distinct[0]]), rows) if distinct[0] else labels.in_hash_order()
+
+
 def _merged(parts: Sequence[tuple[Labels, Array, int]]) -> tuple[Labels, Array, list[Array]]:
     """The labels of all parts, the rows of each, and where each part's rows go."""
-    labels, slices = Labels.concatenate([own for own, _, _ in parts]).in_hash_order()
+    labels, slices = merged_labels([own for own, _, _ in parts])
     lengths = np.bincount(slices, np.concatenate([own for _, own, _ in parts])).astype(np.uint32)
     free, places, start = offsets_of(lengths).astype(np.uint32), [], 0
     for _, own, size in parts:

@@ -98,8 +98,9 @@ class Window:
         self.seen, self.kept, self.dropped = Seen(), 0, 0
         self.lists: dict[int, Labels] = {}
         """By column. Quarters are on the job's calendar."""
-        self._question = question
-        self._codes: list[dict[int, Array]] = [{} for _ in files]
+        self.question = question
+        self.codes: list[dict[int, Array]] = [{} for _ in files]
+        """By file and column: for each of the file's own codes the common one, or LEFT_OUT."""
         for index in question.read_columns:
             if (column := question.columns[index]).role in ("label", "quarter"):
                 labels, (_, *codes) = common_codes(
@@ -107,12 +108,12 @@ class Window:
                 )
                 self.lists[index] = labels = self._on_its_calendar(column, labels)
                 is_kept = self._wanted(column.name, labels) if index in question.sifted else None
-                for tables, own in zip(self._codes, codes, strict=True):
+                for tables, own in zip(self.codes, codes, strict=True):
                     tables[index] = (
                         own if is_kept is None else np.where(is_kept[own], own, np.uint32(LEFT_OUT))
                     )
         self._sifting = [
-            [at for at, own in tables.items() if (own == LEFT_OUT).any()] for tables in self._codes
+            [at for at, own in tables.items() if (own == LEFT_OUT).any()] for tables in self.codes
         ]
 
         self._darkness = darkness_of(question.schema, question.options) if question.options.unknown else None
@@ -120,7 +121,7 @@ class Window:
 
     def tile(self, file: int, cut: Cut, fields: Sequence[int | None]) -> Tile | None:
         """`fields` has the column of each field of the body, as `fields_for` gives them."""
-        has_values = self._question.schema.value is not None
+        has_values = self.question.schema.value is not None
         _, _, bits, least = cut.packed[VALUE] if has_values else (0, 0, 0, 1)
         value_type = cut.value_type if has_values else 1
         ends = [_VALUE_RANGES.get(value_type) or (least, least + (1 << bits) - 1)]
@@ -141,26 +142,39 @@ class Window:
         nothing = np.zeros(RANGES_WORDS, np.int64), np.empty(PADDING_BYTES, np.uint8)
         return np.flatnonzero(self._sift(file, cut, (), *nothing)[0])
 
-    def _sift(
-        self, file: int, cut: Cut, fields: Sequence[int | None], ranges: Array, records: Array
-    ) -> tuple[Array, int]:
-        question, codes, found = self._question, self._codes[file], np.zeros(1, np.int64)
+    def marks(self, file: int, cut: Cut) -> tuple[Array | None, int]:
+        """The rows that are kept unless a code leaves them out, or None for all; and how many are live."""
+        question, has_void = self.question, cut.packed[VOID][2:] != (0, 0)
+        if cut.is_live is None and not (has_void or None in question.sifted or self._darkness):
+            return None, cut.size
         is_kept = np.ones(cut.size, np.bool_) if cut.is_live is None else cut.is_live
-        if cut.packed[VOID][2:] != (0, 0):
+        if has_void:
             is_kept &= each(cut.numbers(VOID), cut.size) == 0
-        live = np.count_nonzero(is_kept)
+        live = int(np.count_nonzero(is_kept))
         if None in question.sifted:
             is_kept &= np.repeat(
                 self._wanted(question.stored.modes[question.dataset.long_mode].name, cut.labels), cut.lengths
             )
-        sifting = self._sifting[file]
-        places = dict.fromkeys(sifting, _NO_FIELD) | {
-            own: at for at, own in enumerate(fields) if own is not None and own in cut.packed
-        }
         if self._darkness:
             dark = self._dark(file, cut)
             self.seen |= Seen(dark_rows=int(np.count_nonzero(is_kept[dark])))
             is_kept[dark] = False
+        return is_kept, live
+
+    def count(self, live: int, kept: int) -> None:
+        self.kept += kept
+        self.dropped += live - kept
+
+    def _sift(
+        self, file: int, cut: Cut, fields: Sequence[int | None], ranges: Array, records: Array
+    ) -> tuple[Array, int]:
+        question, codes, found = self.question, self.codes[file], np.zeros(1, np.int64)
+        marked, live = self.marks(file, cut)
+        is_kept = np.ones(cut.size, np.bool_) if marked is None else marked
+        sifting = self._sifting[file]
+        places = dict.fromkeys(sifting, _NO_FIELD) | {
+            own: at for at, own in enumerate(fields) if own is not None and own in cut.packed
+        }
         sources = [
             (*cut.packed[column], address(codes.get(column)), field, column in sifting)
             for column, field in places.items()
@@ -175,8 +189,7 @@ class Window:
             records,
             found,
         )
-        self.kept += int(found[0])
-        self.dropped += int(live - found[0])
+        self.count(live, int(found[0]))
         if question.schema.value and found[0]:
             values = as_values(each(cut.numbers(VALUE), cut.size)[is_kept], cut.value_type)
             if bad := loss_named(question.loss).first_bad(values):
@@ -187,12 +200,12 @@ class Window:
 
     def _dark(self, file: int, cut: Cut) -> Array:
         """The rows that `--unknown` leaves out, and nothing else does."""
-        question, darkness, codes = self._question, self._darkness, {}
+        question, darkness, codes = self.question, self._darkness, {}
         assert darkness
 
         def common(column: int, rows: Array | None = None) -> Array:
             count = cut.size if rows is None else len(rows)
-            return self._codes[file][column].take(each(cut.numbers(column, rows), count))
+            return self.codes[file][column].take(each(cut.numbers(column, rows), count))
 
         for mode in darkness.modes:
             if (column := question.column_of(question.schema.modes[mode])) is None:
@@ -214,16 +227,16 @@ class Window:
         return dark
 
     def _on_its_calendar(self, column: Column, labels: Labels) -> Labels:
-        mode = self._question.stored.mode_called(column.name)
+        mode = self.question.stored.mode_called(column.name)
         if column.role != "quarter" or mode is None or mode.undated or mode.whole_days:
             return labels
         seconds = labels.values * QUARTER_S
         if mode.has_service_days:
-            seconds += (seconds % DAY_S < self._question.dataset.day_starts_s) * DAY_S
-        return Labels(on_service_days(seconds, self._question.options) // QUARTER_S)
+            seconds += (seconds % DAY_S < self.question.dataset.day_starts_s) * DAY_S
+        return Labels(on_service_days(seconds, self.question.options) // QUARTER_S)
 
     def _wanted(self, name: str, labels: Labels) -> Array:
-        question, options = self._question, self._question.options
+        question, options = self.question, self.question.options
         mode = replace(next(own for own in question.stored.modes if own.name == name), clock_column=None)
         cells = as_arrow(labels.values * QUARTER_S) if mode.time_part else labels.to_arrow()
         is_kept, seen = selection.kept(mode, cells, question.schema, options)

@@ -166,18 +166,16 @@ INLINE void write_narrow_indices(Opening *opening, uint32_t (*rows)[STRIP], doub
             for (int column = 0; column < others; column++) margins[column][rows[column][first + i]] += magnitudes[first + i];
 }
 
-/* As `write_strip`, in 32 bits, where the counts fit in a byte. Both lists are filled up to a STRIP with zeros. */
-VECTORISED __attribute__((noinline)) static void write_counts(Opening *opening, const Layout *layout,
-                                                              const uint64_t *keys, const uint32_t *counts, int count) {
-    uint32_t total = 0, squares = 0, largest = 0, cells[STRIP], slices[STRIP + 1], rows[MAX_MODES][STRIP];
+VECTORISED __attribute__((noinline)) static void store_counts(Opening *opening, const uint32_t *counts, int count) {
+    uint32_t total = 0, squares = 0, largest = 0;
     for (int i = 0; i < STRIP; i++) {
         total += counts[i], squares += counts[i] * counts[i];
         largest = counts[i] > largest ? counts[i] : largest;
     }
     if (largest > UINT8_MAX || opening->value_type > UINT16) {
         double values[STRIP];
-        for (int i = 0; i < count; i++) values[i] = counts[i];
-        return write_strip(opening, layout, keys, values, count, 1);
+        for (int i = 0; i < STRIP; i++) values[i] = counts[i];
+        return write_values(opening, values, count, true);
     }
     opening->total += total, opening->absolute += total, opening->squares += squares;
     opening->largest = fmax(opening->largest, largest);
@@ -186,7 +184,15 @@ VECTORISED __attribute__((noinline)) static void write_counts(Opening *opening, 
         for (int i = 0; i < count; i++) values[i] = counts[i];
     else
         for (int i = 0; i < count; i++) ((uint16_t *)values)[i] = counts[i];
+}
 
+void write_count_values(Opening *opening, const uint32_t *counts, int count) { store_counts(opening, counts, count); }
+
+/* As `write_strip`, in 32 bits. Both lists are filled up to a STRIP with zeros. */
+VECTORISED __attribute__((noinline)) static void write_counts(Opening *opening, const Layout *layout,
+                                                              const uint64_t *keys, const uint32_t *counts, int count) {
+    uint32_t cells[STRIP], slices[STRIP + 1], rows[MAX_MODES][STRIP];
+    store_counts(opening, counts, count);
     Place slice = layout->modes[opening->slice_mode];
     int lowest = (64 - layout->shape.sorted_bits[0]) % 64, others = 0;
     double *margins[MAX_MODES];

@@ -60,3 +60,6 @@ PRIVATE void count_equals(Opening *opening, const Layout *layout, const uint64_t
 
 /* Takes whole slices, sorted, and sums the rows of each cell. */
 PRIVATE void write_cells(Opening *opening, const Layout *layout, const uint64_t *rows, int64_t count);
+
+/* Writes the values of the next entries, and adds them to the totals. `counts` is filled up to a STRIP with zeros. */
+PRIVATE void write_count_values(Opening *opening, const uint32_t *counts, int count);
