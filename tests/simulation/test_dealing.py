@@ -61,7 +61,7 @@ def test_a_block_without_a_copy_is_read_again_shared_out_and_stored(kind):
     async def story(world, deals):
         job = await users.submit(world, exchanges=20)
         await world.when(request(kind, at=followers(world)[0]), lambda seen: seen.place.kill())
-        await world.when(written(lambda record: record.layout.loaded))
+        await world.when(written(lambda record: record.layout.loaded and record.version))
         read_again = world.when(request("Shuffle"))
         followers(world)[1].kill()
         await finished(world, job)

@@ -17,7 +17,7 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.fetching import INVENTORY_TIMEOUT_S
 from elastic_cp.protocol.access.fetching import ExportStalled as ExportStalled
 from elastic_cp.protocol.access.numbering import kept_order
-from elastic_cp.protocol.access.parts import Parts
+from elastic_cp.protocol.access.parts import Files, Parts
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import Greet, ask
@@ -30,12 +30,13 @@ from elastic_cp.protocol.core.records import (
     Layout,
     Manifest,
 )
-from elastic_cp.protocol.core.tasks import Signal, both, every, first
+from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 
 SHARDS_AT_ONCE = 128
+LAST_SHARE, LEAST_LATE_S = 1 / 4, 0.25
 GREETINGS_AT_ONCE = 16
 GREET_EVERY_S = 45.0
 """Well within the time after which an idle connection is closed."""
@@ -198,32 +199,48 @@ class _Rendering:
 
     async def _render_all(self, inventory: Inventory) -> None:
         """One try for each shard at each of its holders. The short modes do not queue behind the long one."""
-        parts, destination = self._parts, self._destination
+        parts = self._parts
         turns = {is_long: asyncio.Semaphore(SHARDS_AT_ONCE) for is_long in (False, True)}
         alone: dict[Member, asyncio.Lock] = defaultdict(asyncio.Lock)
         given: Counter[Member] = Counter()
         roll_call = RollCall(self._alive)
+        began, last_few = now(), LAST_SHARE * len(self._left)
 
         async def render(shard: int) -> None:
-            holders = list(inventory.of(parts.shards.name(shard)))
-            while holders:
-                holder = min(holders, key=lambda node: given[node])
+            """One of the last few is given to a second holder too, and the first answer stands."""
+            holders, writing = list(inventory.of(parts.shards.name(shard))), asyncio.Lock()
+
+            async def once_more() -> None:
+                await self._written.until(lambda: len(self._left) <= last_few)
+                await asyncio.sleep(max(LEAST_LATE_S, (now() - began) / 2))
+                await try_holders(shard, holders, writing)
+                await self._written.until(lambda: shard not in self._left)
+
+            await first(try_holders(shard, holders, writing), once_more())
+
+        async def try_holders(shard: int, holders: list[Member], writing: asyncio.Lock) -> None:
+            while holders and shard in self._left and not writing.locked():
+                holder = min(holders, key=lambda node: (not inventory.is_usable(node), given[node]))
                 holders.remove(holder)
                 given[holder] += 1
                 own_turn = alone[holder] if parts.is_cut_for_memory(shard) else contextlib.nullcontext()
                 async with own_turn, turns[parts.is_long(shard)]:
-                    if (files := await parts.fetch(shard, holder, inventory, roll_call)) is None:
-                        continue
-                    for path, data in files.items():
-                        if data is None:
-                            destination.written(path)
-                        else:
-                            await destination.write(path, data.data)
-                self._left.discard(shard)
-                self._patience.moved()
-                self._written.notify()
-                destination.progress(self._total - len(self._left), self._total)
-                return
+                    if (files := await parts.fetch(shard, holder, inventory, roll_call)) is not None:
+                        async with writing:
+                            await self._write(shard, files)
 
         # The largest first, so that they are spread evenly.
         await every(map(render, sorted(self._left, key=lambda shard: -parts.shards.files[shard].size)))
+
+    async def _write(self, shard: int, files: Files) -> None:
+        if shard not in self._left:
+            return
+        for path, data in files.items():
+            if data is None:
+                self._destination.written(path)
+            else:
+                await self._destination.write(path, data.data)
+        self._left.discard(shard)
+        self._patience.moved()
+        self._written.notify()
+        self._destination.progress(self._total - len(self._left), self._total)

@@ -12,7 +12,7 @@ from elastic_cp.protocol.access.rendering import Column, Render
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Layout, Norms
 from elastic_cp.protocol.core.stored import Folder
-from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.core.tasks import both, first
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.tensor.calendar import MOST_DATES
@@ -57,13 +57,15 @@ class Parts:
 
     async def as_recorded(self) -> Inventory:
         """The holders that made the files durable. Asking who has them now would wait for every node."""
-        alive = {member.id: member for member in await self._control.alive()}
+        members, roster = await both(self._control.alive(), self._control.registry.roster())
+        alive = {member.id: member for member in members}
         return Inventory(
             {
                 name: [alive[holder] for holder in file.holders if holder in alive]
                 for folder in self.sources
                 for name, file in folder.saved().items()
-            }
+            },
+            is_usable=lambda node: node.machine not in roster.slow,
         )
 
     async def fetch(self, shard: int, holder: Member, inventory: Inventory, calls: RollCall) -> Files | None:

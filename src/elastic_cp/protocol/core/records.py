@@ -189,6 +189,8 @@ class Found(msgspec.Struct, frozen=True):
     """The tensor's, in each of a warm start's patterns."""
     errors: tuple[float, ...] = ()
     """Their standard errors, where a sample was counted."""
+    absent: tuple[int, ...] = ()
+    """Blocks that were out of reach when the samples were drawn. Others stand in for them."""
 
 
 class Norms(msgspec.Struct, frozen=True):

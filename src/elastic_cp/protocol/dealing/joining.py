@@ -37,9 +37,11 @@ async def get_range(session: Session | None, request: m.GetRange) -> StoredBlock
 
 
 async def join_ranges(session: Session, request: m.JoinRanges) -> None:
-    joined = await _gathered(session, request.sources, request.shard)
-    session.spare = session.holdings()
-    session.blocks = {request.block: replace(joined, ranges=request.ranges)}
+    for block, sources in request.blocks.items():
+        joined = await _gathered(session, sources)
+        if request.ranges:
+            session.spare, session.blocks = session.holdings(), {}
+        session.blocks[block] = replace(joined, ranges=request.ranges)
 
 
 async def drop_ranges(session: Session, request: m.DropRanges) -> None:
@@ -53,10 +55,10 @@ async def tell_pace(session: Session, _: m.GetPace) -> float | None:
 
 
 async def save_ranges(session: Session, request: m.SaveRanges) -> dict[int, Stored]:
-    return await save_runs(session, await _gathered(session, request.sources, request.shard), request.save)
+    return await save_runs(session, await _gathered(session, request.sources), request.save)
 
 
-async def _gathered(session: Session, sources: Sequence[m.HeldRange], shard: int) -> HeldBlock:
+async def _gathered(session: Session, sources: m.Sources) -> HeldBlock:
     async def fetch(source: m.HeldRange) -> HeldBlock:
         request = m.GetRange(session.epoch.job, session.opened.layout_epoch, source.range, source.is_distant)
         try:
@@ -65,8 +67,8 @@ async def _gathered(session: Session, sources: Sequence[m.HeldRange], shard: int
             raise Refused("missing", f"a part of block {source.range.block} is out of reach") from error
         return await session.threads.quick(stored.held)
 
-    parts = await every(map(fetch, sources))
-    return await session.threads.quick(lambda: _joined(parts, shard))
+    parts = await every(map(fetch, sources.ranges))
+    return await session.threads.quick(lambda: _joined(parts, sources.shard))
 
 
 def _part(held: HeldBlock, wanted: Range) -> HeldBlock:

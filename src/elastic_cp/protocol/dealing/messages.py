@@ -6,15 +6,8 @@ from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.load.keeping import StoredBlock
 from elastic_cp.protocol.load.messages import SaveBlock
+from elastic_cp.protocol.nodes.messages import EndWork as EndWork
 from elastic_cp.tensor.ranges import Range
-
-
-class EndWork(Request[None], frozen=True):
-    """To a node that a job has left, so that it has its processor for handing its blocks out."""
-
-    urgent = True
-    job: str
-    before_epoch: int
 
 
 class ListRanges(Request[tuple[tuple[Range, ...], ...]], frozen=True):
@@ -41,16 +34,22 @@ class HeldRange(msgspec.Struct, frozen=True, array_like=True):
     """Whether it is on another host."""
 
 
-class JoinRanges(Request[None], frozen=True):
-    """Has a node make the block that it works on in this epoch."""
+class Sources(msgspec.Struct, frozen=True, array_like=True):
+    """Of a block."""
 
-    epoch: Epoch
-    block: int
+    ranges: tuple[HeldRange, ...]
+    """In order."""
     shard: int
     """Of its private rows."""
-    ranges: tuple[Range, ...]
-    sources: tuple[HeldRange, ...]
-    """Of those ranges, in order."""
+
+
+class JoinRanges(Request[None], frozen=True):
+    """Has a node make blocks that it works on in this epoch."""
+
+    epoch: Epoch
+    blocks: dict[int, Sources]
+    ranges: tuple[Range, ...] = ()
+    """Of its one block, if that is dealt. Otherwise they are stored blocks, beside those that it has."""
 
 
 class DropRanges(Request[None], frozen=True):
@@ -72,8 +71,7 @@ class SaveRanges(Request[dict[int, Stored]], frozen=True):
 
     epoch: Epoch
     save: SaveBlock
-    shard: int
-    sources: tuple[HeldRange, ...]
+    sources: Sources
 
     @property
     def block(self) -> int:

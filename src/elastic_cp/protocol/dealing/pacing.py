@@ -28,14 +28,17 @@ JOINING_S = 0.5
 
 
 class Pacing:
-    def __init__(self, view: View, layout: Layout) -> None:
+    def __init__(self, view: View, layout: Layout, *, was_weighed: bool) -> None:
+        """`was_weighed`: whether this epoch began by weighing a deal."""
         self._view, self._layout, self._members = view, layout, view.cluster.members
         self._can_deal = deal.can_deal(view)
         self._slices = Counter[Member]()
         for node, size in zip(view.blocks, layout.layer_sizes[layout.problem.slice_mode], strict=False):
             self._slices[node] += size
-        self._accepted = 1.0 if layout.epoch == view.epoch.number else self._unevenness([])
+        self._accepted = self._unevenness([]) if was_weighed else 1.0
         """A placing that left so much, as for want of memory, would leave it again."""
+        self._can_join = not was_weighed and len(self._slices) < len(view.blocks)
+        self._known = {node for node in view.usable if not self._members.is_slow(node)} | {*view.workers}
         self._joined_at = -math.inf
         self._uneven_steps = 0
         self._stepped = Signal()
@@ -65,10 +68,7 @@ class Pacing:
         """How many times as fast the slowest node's periods would be in another epoch."""
         if not self._can_deal:
             return 1.0
-        can_join = self._layout.epoch == self._view.epoch.number and len(self._slices) < len(
-            self._view.blocks
-        )
-        return max(self._unevenness(self._newcomers()) / self._accepted, deal.LEAST_GAIN * can_join)
+        return max(self._unevenness(self._newcomers()) / self._accepted, deal.LEAST_GAIN * self._can_join)
 
     def _unevenness(self, idle: list[Member]) -> float:
         pace, slices = self._members.speeds.pace, self._slices
@@ -78,7 +78,7 @@ class Pacing:
         )
 
     def _newcomers(self) -> list[Member]:
-        new = set(self._members.usable()).difference(self._view.usable)
+        new = set(self._members.usable()).difference(self._known)
         return sorted((n for n in new if n.works and not self._members.is_slow(n)), key=lambda n: n.id)
 
     async def _end_epoch(self) -> Never:

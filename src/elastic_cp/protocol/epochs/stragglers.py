@@ -10,11 +10,11 @@ from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Source
-from elastic_cp.protocol.core.tasks import every, first, now
+from elastic_cp.protocol.core.tasks import abandon, both, every, first, now
 from elastic_cp.protocol.epochs.view import View, some
 from elastic_cp.protocol.nodes import speeds
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
-from elastic_cp.protocol.nodes.messages import GetSpeed
+from elastic_cp.protocol.nodes.messages import EndWork, GetSpeed
 
 T = TypeVar("T")
 
@@ -22,16 +22,30 @@ ASK_EVERY_S, ASK_EVERY_S_A_NODE = 0.5, 0.004
 TRIAL_S = 0.25
 """Over two of the periods in which a container's share of the processors is dealt out."""
 COMPARED_MACHINES = 3
+PLAINLY_SLOW, PLAINLY_LATE = 1 / 8, 4
+"""Of the usual speed, and of the time that the others take over a trial."""
 LATE_S = 1.0
+TRY_AGAIN_S = 2.0
+"""For a machine that lags in a loaded job, where no wait for a disk explains that."""
 
 log = logging.getLogger(__name__)
 
 
 async def keep_measuring(view: View) -> None:
     """Never returns. Nodes on one computer share its processors, so none is slow by itself."""
-    members = view.cluster.members
     if fail_together(node.address for node in view.usable):
         await asyncio.Future()
+    await both(_end_work_that_was_left(view), _measure(view))
+
+
+async def _end_work_that_was_left(view: View) -> None:
+    members, request = view.cluster.members, EndWork(view.epoch.job, view.epoch.number)
+    left = (node for node in members.alive() if members.is_slow(node) and node.id not in view.by_id)
+    await every(ask(view.cluster.peers, node.address, request, members.patience_s) for node in left)
+
+
+async def _measure(view: View) -> None:
+    members = view.cluster.members
     gap_s = max(ASK_EVERY_S, ASK_EVERY_S_A_NODE * len(view.members))
     while True:
         await asyncio.sleep(gap_s)
@@ -40,7 +54,7 @@ async def keep_measuring(view: View) -> None:
         doubted = {node.machine for node in members.usable() if lags(view, node)}
         if len(late) == 1:  # It may be too slow to answer in time. If several are, the cause is the load.
             doubted |= late
-        due = [machine for machine in sorted(doubted) if members.speeds.begin_trial(machine, members.clock)]
+        due = [machine for machine in sorted(doubted) if _begin_trial(view, machine)]
         try:
             if due:
                 await _judge(view, due)
@@ -50,10 +64,19 @@ async def keep_measuring(view: View) -> None:
             raise
 
 
+def _begin_trial(view: View, machine: str) -> bool:
+    members = view.cluster.members
+    is_pressing = view.writer.record.layout and machine not in members.slow
+    return members.speeds.begin_trial(
+        machine, members.clock, TRY_AGAIN_S if is_pressing else speeds.TRY_EVERY_S
+    )
+
+
 async def _judge(view: View, machines: list[str]) -> None:
-    """A machine must fail two trials, since another program may have had its cores during one."""
+    """A machine must fail two trials, or one plainly, since another program may briefly take its cores."""
     members, shares = view.cluster.members, await _try(view, machines)
-    if failed := sorted(speeds.judged(members.slow, shares).keys() - members.slow.keys()):
+    failed = sorted(speeds.judged(members.slow, shares).keys() - members.slow.keys())
+    if failed := [name for name in failed if shares[name] > PLAINLY_SLOW]:
         shares = {name: shares[name] for name in shares if name not in failed} | await _try(view, failed)
     members.set_slow(speeds.judged(members.slow, shares))
 
@@ -66,10 +89,28 @@ async def _try(view: View, machines: list[str]) -> dict[str, float]:
     compared = others[:: math.ceil(len(others) / COMPARED_MACHINES) or 1]
     nodes = [node for own in groups for node in own if own in compared or node.machine in machines]
     log.info("trying the speed of %s", some(machines))
-    found, _ = await _speeds(view.cluster.peers, nodes, TRIAL_S, members.patience_s)
+    began, found, shares = now(), dict[Member, float](), dict[str, float]()
+
+    async def run(*, are_doubted: bool) -> None:
+        async def on(node: Member) -> None:
+            found.update((await _speeds(view.cluster.peers, [node], TRIAL_S, members.patience_s))[0])
+
+        await every(on(node) for node in nodes if (node.machine in machines) == are_doubted)
+
+    doubted = asyncio.ensure_future(run(are_doubted=True))
+    try:
+        await run(are_doubted=False)
+        # A loaded job moves at little cost, and a starved node may take many seconds to answer.
+        is_pressing = view.writer.record.layout and not members.slow.keys() >= set(machines)
+        limit_s = (now() - began) * (PLAINLY_LATE - 1) if is_pressing else None
+        await asyncio.wait([doubted], timeout=limit_s)
+        if not doubted.done():
+            shares = dict.fromkeys(machines, speeds.UNANSWERED)
+    finally:
+        abandon(doubted)
     usual = {node: found.pop(node) for node in list(found) if node.machine not in machines}
     has_enough = len({node.machine for node in usual}) >= speeds.LEAST_MACHINES - 1
-    return speeds.shares(found, usual) if has_enough else {}
+    return shares | speeds.shares(found, usual) if has_enough else {}
 
 
 async def _speeds(

@@ -261,7 +261,8 @@ class View:
         files, timeout_s = record.files(), 2 * self.cluster.members.patience_s
         listing = ListFolders(tuple(folders_of(files)), readable_only=True)
         elsewhere = {holder for file in files.values() for holder in file.holders}.difference(self.by_id)
-        others = [member for member in self.cluster.members.alive() if member.id in elsewhere]
+        members = self.cluster.members
+        others = [node for node in members.alive() if node.id in elsewhere and not members.is_slow(node)]
         ended = {rank for rank, found in record.searches.items() if found.standings.done}
         searches = tuple(rank for rank in record.ranks if rank not in ended)
 
@@ -290,7 +291,6 @@ class View:
         self.inventory = Inventory.from_listings([*listings, *zip(others, listed, strict=True)])
         if not all(map(self.inventory.of, files)):
             self.inventory = await self.take_inventory()
-        members = self.cluster.members
         self.inventory = dataclasses.replace(
             self.inventory, is_usable=lambda node: members.is_usable(node) and not members.is_slow(node)
         )

@@ -103,7 +103,8 @@ class Attempt:
             layout = writer.record.layout
             assert layout is not None
             layout = layout.at_rank(writer.record.rank)
-            deal = None if self.inputs else await dealing.place(view, layout)
+            is_due = searching.is_due(view, layout)
+            deal = None if self.inputs else await dealing.place(view, layout, is_searching=is_due)
             await self._search_and_train(layout, deal, earned, on_running)
 
     async def _note_zones(self) -> None:
@@ -134,7 +135,7 @@ class Attempt:
         view, layout = self.view, deal.layout if deal else stored
         is_due, blocks_back = searching.is_due(view, layout), asyncio.Event()
         resumed: Start | None = None
-        pacing = Pacing(view, layout)
+        pacing = Pacing(view, layout, was_weighed=bool(deal) or not (self.inputs or is_due))
 
         async def resume() -> Start | None:
             if is_due or layout.epoch == view.epoch.number:
@@ -147,10 +148,12 @@ class Attempt:
             if deal:
                 await dealing.hand_out(view, deal)
             elif layout.epoch != view.epoch.number:
-                await copies.bring_back(view, layout)
+                await dealing.bring_back(view, layout)
 
         async def fit() -> None:
             if is_due:
+                if deal:
+                    await blocks_back.wait()
                 self.is_searching = True
                 await searching.search(view, layout, blocks_back)
                 self.is_searching = False

@@ -9,6 +9,7 @@ from collections import Counter
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import UNSAVED
+from elastic_cp.protocol.dealing.deal import can_deal
 from elastic_cp.protocol.epochs.view import View, some
 from elastic_cp.protocol.nodes.speeds import described
 
@@ -17,6 +18,8 @@ WAITED_SHARE = 0.25
 FETCHING_SHARE = 0.25
 """Of a load's time, what it takes to fetch a stored block and refit its rows."""
 NEARLY_READ = 0.75
+LEAST_SAVING_SHARE = 1 / 8
+"""Of the usual speed. A quicker machine ends the last save before others could refit and score its ranges."""
 
 
 def why_move(view: View, slow_for_s: float) -> str | None:
@@ -28,10 +31,13 @@ def why_move(view: View, slow_for_s: float) -> str | None:
         return f"{some(sorted({node.machine for node in leaving}))} is stopping"
     if not (slow := slow_workers(view)):
         return None
+    machine = min(sorted({node.machine for node in slow}), key=members.slow.__getitem__)
+    if can_deal(view):
+        ends_sooner = view.writer.phase == "save" and members.slow[machine] > LEAST_SAVING_SHARE
+        return None if ends_sooner else described(machine, members.slow[machine])
     is_stored = is_past_input(record)
     if not is_stored and read > 1 - NEARLY_READ and _have_input(view, slow):
         return None  # It would have to read its input again.
-    machine = min(sorted({node.machine for node in slow}), key=members.slow.__getitem__)
     lost_s = slow_for_s * (1 - members.slow[machine] * _burden(view, slow))
     cost_s = _reading_s(view) * (FETCHING_SHARE if is_stored else read)
     if machine == view.cluster.host.me.machine:

@@ -28,6 +28,8 @@ from elastic_cp.protocol.windows.versions import job_inputs, tile_files
 
 COPY_AFTER_S = 3.0
 """The first exchanges gain most, so they get the links to themselves if the input outlives any machine."""
+UNINSURED_SHARE, LONGEST_UNINSURED_S = 0.5, 30.0
+"""Of the load's time, and at most: how long the fit runs before the blocks are copied."""
 COPY_AGAIN_S = 10.0
 ENTER_EVERY_S_A_NODE = 0.002
 """A large cluster's record is large, so it takes the copies in fewer writes."""
@@ -61,13 +63,13 @@ async def places(view: View, layout: Layout) -> list[Member]:
     return placement.place_blocks(layout.grid.blocks, view.workers, held, on_disk)
 
 
-async def bring_back(view: View, layout: Layout, only: Collection[int] | None = None) -> None:
+async def bring_back(view: View, layout: Layout, skipped: Collection[int] = ()) -> None:
     """Has each placed block in its node's memory: from a copy, or else from the input.
 
-    With `only`, all other blocks stay wherever they are.
+    Those that are `skipped` stay wherever they are.
     """
     wanted: dict[Member, dict[int, tuple[Located, ...] | None]] = {
-        node: dict.fromkeys(() if only is None else view.opened[node].blocks) for node in view.members
+        node: {block: None for block in view.opened[node].blocks if block in skipped} for node in view.members
     }
     lost, on_disk = [], stored_on(view)
     if (folder := layout.blocks) and view.inventory.unreadable:
@@ -82,7 +84,7 @@ async def bring_back(view: View, layout: Layout, only: Collection[int] | None = 
     for block, node in enumerate(view.blocks):
         if block in view.opened[node].blocks:
             wanted[node][block] = None
-        elif only is not None and block not in only:
+        elif block in skipped:
             continue
         elif layout.blocks and block in on_disk:
             wanted[node][block] = tuple(
@@ -137,11 +139,25 @@ async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) 
     has_failed = any(event.kind == "failure" for event in view.writer.record.events)
     if placement.share_a_host(view.members) and not has_failed:
         return
-    if not has_failed and all(source.machines is None for source in (await job_inputs(view)).sources):
-        await asyncio.sleep(COPY_AFTER_S - view.writer.record.fit_seconds)
+    if not has_failed:
+        await _until_copies_pay(view)
     await _store(view, range(layout.grid.blocks), saving)
     if not layout.loaded:
         await _say_loaded(view)
+
+
+async def _until_copies_pay(view: View) -> None:
+    """They insure the load, and slow the fit. A fit that ends this soon is at risk for less long without."""
+    record, members = view.writer.record, view.cluster.members
+    after_s = UNINSURED_SHARE * sum(
+        record.seconds.get(phase, 0.0) for phase in ("shuffle", "labels", "build")
+    )
+    if all(source.machines is None for source in (await job_inputs(view)).sources):
+        after_s = max(after_s, COPY_AFTER_S)
+    await first(
+        asyncio.sleep(min(after_s, LONGEST_UNINSURED_S) - record.fit_seconds),
+        members.changed.until(lambda: any(map(members.roster.is_drained, members.alive()))),
+    )
 
 
 def _layout(view: View) -> Layout:

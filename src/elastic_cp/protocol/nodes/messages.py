@@ -11,6 +11,14 @@ class GetSpeed(Request[float | None], frozen=True):
     """For so long it first keeps a thread busy, and only that time counts."""
 
 
+class EndWork(Request[None], frozen=True):
+    """To a slow node that a job has left, so that it has its processor for handing its blocks out."""
+
+    urgent = True
+    job: str
+    before_epoch: int
+
+
 class Leave(Request[list[str]], frozen=True):
     """From a machine that is to stop, to one of its nodes. The reply says what was not handed over."""
 

@@ -15,6 +15,8 @@ from elastic_cp.protocol.nodes.messages import GetSpeed
 
 SLOW_SHARE, RECOVERED_SHARE = 0.4, 0.6
 """Of the usual speed. Sound machines differ by up to twice."""
+UNANSWERED = 0.1
+"""The figure of a machine that has yet to end a trial."""
 LEAST_MACHINES = 3
 LAGS_FOR_S = 5.0
 TRY_EVERY_S = 10.0
@@ -22,7 +24,7 @@ TRY_EVERY_S = 10.0
 
 async def tell_speed(host: Host, request: GetSpeed) -> float | None:
     if request.trial_s:
-        return await host.threads.compute(lambda: host.speed(request.trial_s))
+        return await host.threads.quick(lambda: host.speed(request.trial_s))
     return host.speed(0.0)
 
 
@@ -48,9 +50,9 @@ class Speeds:
     def lags(self, machine: str, now: float) -> bool:
         return now - self._lagged_at.get(machine, -math.inf) < LAGS_FOR_S
 
-    def begin_trial(self, machine: str, now: float) -> bool:
+    def begin_trial(self, machine: str, now: float, every_s: float = TRY_EVERY_S) -> bool:
         """False if it has had one lately."""
-        if is_due := now - self._tried_at.get(machine, -math.inf) >= TRY_EVERY_S:
+        if is_due := now - self._tried_at.get(machine, -math.inf) >= every_s:
             self._tried_at[machine] = now
         return is_due
 
@@ -69,8 +71,11 @@ def shares(speeds: Mapping[Member, float], usual: Mapping[Member, float]) -> dic
 def judged(slow: Mapping[str, float], tried: Mapping[str, float]) -> dict[str, float]:
     """The slow machines after a trial. Each keeps its first figure, which spares the ledger a write."""
     found = {machine: share for machine, share in tried.items() if share < SLOW_SHARE}
-    return found | {name: share for name, share in slow.items() if tried.get(name, 0.0) < RECOVERED_SHARE}
+    kept = {name: share for name, share in slow.items() if tried.get(name, 0.0) < RECOVERED_SHARE}
+    return kept | {name: share for name, share in found.items() if kept.get(name, UNANSWERED) == UNANSWERED}
 
 
 def described(machine: str, share: float) -> str:
+    if share == UNANSWERED:
+        return f"{machine} hardly answers"
     return f"{machine} runs at {share:.0%} of the others' speed"

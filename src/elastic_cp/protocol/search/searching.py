@@ -27,7 +27,7 @@ from elastic_cp.protocol.core.tasks import abandon, both, every, now
 from elastic_cp.protocol.epochs.time_shares import left_but_for_s
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import messages as m
-from elastic_cp.protocol.search import teams
+from elastic_cp.protocol.search import stand_ins, teams
 from elastic_cp.protocol.storage.messages import Located
 
 T = TypeVar("T")
@@ -89,6 +89,9 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
     if layout.problem.warm and not found.standings.generations:
         await blocks_back.wait()
         found = await _continue(view, layout, searchers)
+    elif absent := stand_ins.to_do_without(view, nodes, rank, found):
+        found = replace(found, absent=absent)
+        await view.writer.write(lambda record: replace(record, searches=record.searches | {rank: found}))
     while not found.standings.done:
         found = await _generation(view, layout, searchers, quorum, blocks_back, found)
         if found.standings.done or _time_left_s(view, layout) == 0:
@@ -182,13 +185,16 @@ async def _generation(
     trials = _trials(view, layout, searchers, standings)
 
     async def run(block: int, trial: Trial) -> float:
-        if layout.problem.settings.rank not in view.opened[view.blocks[block]].trials:
+        has_samples = layout.problem.settings.rank in view.opened[view.blocks[block]].trials
+        if not (has_samples or stand_ins.suffice(view, found.absent)):
             await blocks_back.wait()
         parent = (warm.rows if warm else None) if trial.parent is None else found.models[trial.parent]
         located = view.inventory.locate(parent, 0) if parent else None
         far = [each for each, node in enumerate(view.blocks) if node.zone != view.blocks[block].zone]
         own = samples.training_cuts(layout.problem, layout.alike, block, far)
-        setting = _setting(view, layout, block, own, samples.validation_cuts(layout.problem, layout.alike))
+        common = samples.validation_cuts(layout.problem, layout.alike)
+        own, common = (stand_ins.put_in(cuts, found.absent, len(view.blocks)) for cuts in (own, common))
+        setting = _setting(view, layout, block, own, common)
         request = m.RunTrial(
             view.epoch, standings.generations, trial, located, setting, _time_left_s(view, layout)
         )
