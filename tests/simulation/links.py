@@ -75,7 +75,7 @@ class Stream:
     """One direction of a connection."""
 
     def __init__(self, links, process, route, is_cut, *, urgent=False):
-        self.is_closed, self.silence_s = False, math.inf
+        self.is_closed, self.silence_s, self.machine = False, math.inf, route[-1][0]
         self._links, self._process, self._route = links, process, route
         self._is_cut, self._urgent = is_cut, urgent
         self._messages, self._unsent, self._window = [], deque(), deque()
@@ -95,7 +95,7 @@ class Stream:
 
     async def send(self, message, size, budget, *, prompt):
         while size and not self.is_closed:
-            size -= (frame_bytes := min(size, budget.frame_bytes()) if budget else size)
+            size -= (frame_bytes := min(size, budget.frame_bytes(self)) if budget else size)
             if budget:
                 await budget.spend(self, frame_bytes, prompt=prompt)
             self._write(frame_bytes, None if size else message)

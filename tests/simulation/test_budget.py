@@ -19,6 +19,8 @@ class Link:
 
 
 class Flow:
+    machine = "other"
+
     def __init__(self, link, *, is_unread=False):
         self._link, self._is_unread, self._sent = link, is_unread, deque()
 
@@ -31,7 +33,7 @@ class Flow:
         """Returns the seconds until all has left the link."""
         link, began = self._link, now()
         while size:
-            size -= (frame_bytes := min(size, its_budget.frame_bytes(), 256 << 10))
+            size -= (frame_bytes := min(size, its_budget.frame_bytes(self), 256 << 10))
             await its_budget.spend(self, frame_bytes, prompt=prompt)
             link.longest_wait_s = max(link.longest_wait_s, link.free_at - now())
             link.free_at = max(link.free_at, now()) + frame_bytes / link.bytes_per_s

@@ -13,7 +13,7 @@ from elastic_cp.cluster.network.frames import Kind, Message
 from elastic_cp.cluster.network.handshake import Handshake
 from elastic_cp.cluster.network.slices import Slices
 from elastic_cp.cluster.network.tls import Tls
-from elastic_cp.protocol.core.budget import Backlog, Budget, is_bulk, is_prompt
+from elastic_cp.protocol.core.budget import SMALL_BYTES, Backlog, Budget, is_bulk, is_prompt
 from elastic_cp.protocol.core.ports import Request
 
 HANDSHAKE_S = 60.0
@@ -43,7 +43,7 @@ class Connection(asyncio.Protocol):
         """Only if the peer is on another machine."""
         self._packet_bytes = self._written_bytes = self._acknowledged_bytes = 0
         self._deferred = b""
-        self._machine = ""
+        self.machine = ""
         self._wants_padding = False
         self._proving_from: int | None = None
         """Where a write begins whose arrival will show that the path carries large packets."""
@@ -88,10 +88,10 @@ class Connection(asyncio.Protocol):
             raise
 
     def backlog(self) -> Backlog:
-        """A last packet by itself does not count, since its acknowledgement may be delayed."""
+        """A small rest does not count, since its acknowledgement may be delayed."""
         state = self._state()
-        left_bytes = state.unacknowledged_bytes if state.unacknowledged_bytes > state.packet_bytes else 0
-        return Backlog(left_bytes, state.least_round_trip_s, state.is_unread, self._machine)
+        left_bytes = state.unacknowledged_bytes if state.unacknowledged_bytes > SMALL_BYTES else 0
+        return Backlog(left_bytes, state.least_round_trip_s, state.is_unread)
 
     def pad(self) -> None:
         """Tries the path with a full packet, now or after the handshake, unless one is on its way."""
@@ -128,8 +128,8 @@ class Connection(asyncio.Protocol):
             self._stream.abort()
             return
         budget, self._slices = _shared.setdefault(asyncio.get_running_loop(), (Budget(), Slices()))
-        self._machine = self._host("peername")
-        if self._tls is not None and self._host("sockname") != self._machine:
+        self.machine = self._host("peername")
+        if self._tls is not None and self._host("sockname") != self.machine:
             self._budget = budget
         self._handshake = Handshake(self._key, self._channel(transport), is_caller=self._is_caller)
         self._deadline = asyncio.get_running_loop().call_later(
@@ -142,6 +142,8 @@ class Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         if self._tls is None or self._tls.is_established:
+            if self._budget and self._stream and len(data) > SMALL_BYTES:
+                sockets.acknowledge(self._stream.get_extra_info("socket"))
             self._receive(data)
             return
         # A handshake takes milliseconds, and a load begins with two for each of hundreds of peers.
@@ -190,7 +192,7 @@ class Connection(asyncio.Protocol):
 
     def _frame_bytes(self) -> int:
         assert self._budget is not None
-        return min(max(self._budget.frame_bytes(), 2 * self._packet_bytes), frames.MAX_FRAME_BYTES)
+        return min(max(self._budget.frame_bytes(self), 2 * self._packet_bytes), frames.MAX_FRAME_BYTES)
 
     def _state(self) -> sockets.TcpState:
         """With the bytes that the loop has yet to give to the kernel."""

@@ -133,7 +133,7 @@ class _Caller(Connection):
         if self.take_proof():
             self._is_padded = False
             for other in self._doubted:
-                if other._machine == self._machine and other._stuck_bytes <= self._proving_bytes:
+                if other.machine == self.machine and other._stuck_bytes <= self._proving_bytes:
                     other._standstill.prove_path()
         moved_s_ago = self._moved_s_ago(state)
         if state.is_unread or state.unacknowledged_bytes <= SMALL_PACKET_BYTES:
@@ -156,7 +156,7 @@ class _Caller(Connection):
 
     def _neighbours(self) -> list["_Caller"]:
         """The connections from the same machine that carry no heartbeats, which padding must not hold up."""
-        return [other for other in self._callers if other._is_ordinary and other._machine == self._machine]
+        return [other for other in self._callers if other._is_ordinary and other.machine == self.machine]
 
     def _try_path(self) -> None:
         """A server cannot call back, so it pads an idle connection, and another if that padding is lost."""

@@ -73,6 +73,13 @@ def stop_probing(sock: socket.socket) -> None:
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
 
 
+def acknowledge(sock: socket.socket) -> None:
+    """At once. The kernel may otherwise wait 40 ms, for which the bytes stay in their sender's budget."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+
+
 def state(sock: socket.socket) -> TcpState:
     """Empty where the kernel does not tell, as in some sandboxes."""
     if sys.platform != "linux":
