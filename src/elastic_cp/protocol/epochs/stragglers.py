@@ -22,7 +22,7 @@ ASK_EVERY_S, ASK_EVERY_S_A_NODE = 0.5, 0.004
 TRIAL_S = 0.25
 """Over two of the periods in which a container's share of the processors is dealt out."""
 COMPARED_MACHINES = 3
-PLAINLY_SLOW, PLAINLY_LATE = 1 / 8, 4
+PLAINLY_SLOW, PLAINLY_LATE = 1 / 8, 6
 """Of the usual speed, and of the time that the others take over a trial."""
 LATE_S = 1.0
 TRY_AGAIN_S = 2.0
