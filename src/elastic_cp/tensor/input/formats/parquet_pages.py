@@ -1,4 +1,4 @@
-"""Reads the simple columns of a Parquet file without Arrow's decoders, each page while it is in the cache.
+"""Reads the simple columns of a Parquet file without Arrow's decoders, a few pages at a time.
 
 It has no say in what a file means. At a null, an unusual encoding or any damage it raises `Declined`, and
 Arrow then reads those rows or names the damage.
@@ -6,14 +6,16 @@ Arrow then reads those rows or names the damage.
 
 import ctypes
 import json
+import struct
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import is_text
 from elastic_cp.tensor.bindings import call
 
@@ -21,11 +23,13 @@ _CODECS = {"UNCOMPRESSED": None, "ZSTD": "zstd", "SNAPPY": "snappy"}
 _WIDTHS = {"INT32": 4, "INT64": 8, "FLOAT": 4, "DOUBLE": 8, "BYTE_ARRAY": 0}
 _ENCODINGS = {"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "DELTA_BINARY_PACKED", "RLE", "BIT_PACKED"}
 _UNITS = {"milliseconds": "ms", "microseconds": "us", "nanoseconds": "ns"}
-_DATA, _DICTIONARY, _DATA_V2 = 0, 2, 3
-_STRUCT_IDS = {_DATA: 5, _DICTIONARY: 7, _DATA_V2: 8}
-_PLAIN, _OLD_CODES, _RUNS = 0, 2, 3
-_ABSENT, _FALSE, _STRUCT = -1, -3, -13
+_DICTIONARY, _PLAIN, _ABSENT = 2, 0, -1
 _LONGEST_HEADER_BYTES = 1 << 10
+_PAGES_AT_ONCE = 1 << 12
+_JOINED_BYTES = 1 << 20
+"""So much is decompressed by one call. Each takes the interpreter's lock, and zstd then asks a virtual
+machine's host what the processor can do."""
+_SKIPPED_FRAME, _SKIPPED_MAGIC = struct.Struct("<II"), 0x184D2A50
 _SPARE_BYTES = 32
 
 
@@ -34,20 +38,35 @@ class Declined(Exception):
 
 
 class _Page(NamedTuple):
+    """As in parquet.c."""
+
     kind: int
     rows: int
     encoding: int
-    stored: pa.Buffer
-    size: int | None
-    """Once decompressed, if it is compressed."""
+    checksum: int
+    is_compressed: int
+    header_at: int
+    body_at: int
+    content_at: int
+    end: int
+    size: int
+
+
+class _Span(NamedTuple):
+    """Pages that are decompressed together."""
+
+    pages: list[_Page]
+    described: Array
+    """The same, for native code."""
+    stored: memoryview
 
 
 class _Column(ctypes.Structure):
     """As in parquet.c."""
 
-    _fields_ = tuple(
-        (name, ctypes.c_int64)
-        for name in ("width", "keeps_codes", "words", "word_values", "word_text", "values", "text", "rows")
+    _fields_ = (
+        *((name, ctypes.c_int64) for name in ("width", "keeps_codes", "is_optional", "words")),
+        *((name, ctypes.c_int64) for name in ("word_values", "word_text", "values", "text", "rows")),
     )
 
 
@@ -86,9 +105,10 @@ class ChunkReader:
         self._stream, self._unread_rows = stream, chunk.num_values
         self._at = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)
         self._end, self._size = self._at + chunk.total_compressed_size, chunk.total_uncompressed_size
+        self._start = self._at
         _require(0 < self._at < self._end <= stream.size())
-        self._header, self._fields = stream.read_at(_LONGEST_HEADER_BYTES, self._at), (ctypes.c_int64 * 18)()
-        self._last: list[_Page] = []
+        self._skipped = 0
+        """The rows of the page at `_at` that have been taken."""
         self._ready: pa.Array = pa.nulls(0)
         """The end of the last page."""
         self._words: pa.Array | None = None
@@ -96,67 +116,81 @@ class ChunkReader:
 
     def take(self, rows: int) -> pa.Array:
         if len(self._ready) < rows:
-            # Decoding a page again costs less than joining two arrays.
-            pages = self._last if len(self._ready) else []
-            held = sum(page.rows for page in pages)
-            taken = held - len(self._ready)
             try:
-                while held - taken < rows:
-                    if (page := self._next_page()).kind == _DICTIONARY:
-                        _require(self._words is None and not (pages or self._last))
-                        self._learn(page)
-                    else:
-                        pages.append(page)
-                        held, self._unread_rows = held + page.rows, self._unread_rows - page.rows
-                self._ready, self._last = (
-                    self._typed(self._decoded(pages, self._keeps_codes))[taken:],
-                    pages[-1:],
-                )
+                spans = list(self._spans(self._skipped + rows))
+                self._ready = self._typed(self._decoded(spans, self._keeps_codes))[self._skipped :]
             except (ValueError, OSError) as error:
                 raise Declined from error
-        some, self._ready = self._ready[:rows], self._ready[rows:]
+            self._skipped = -rows
+            if len(self._ready) > rows:  # Decoding a page again costs less than joining two arrays.
+                last = spans[-1].pages[-1]
+                self._at -= last.end - last.header_at
+                self._unread_rows, self._skipped = self._unread_rows + last.rows, last.rows - len(self._ready)
+        some, self._ready = self._ready[:rows], self._ready[rows:] if len(self._ready) > rows else pa.nulls(0)
+        self._skipped += rows
         return some
 
-    def _next_page(self) -> _Page:
-        """Each is read together with the header of the next."""
-        call("parquet_read_header", self._header, len(self._header), fields := self._fields)
-        length, kind, size, stored_size, checksum = fields[:5]
-        _require(kind in _STRUCT_IDS and fields[_STRUCT_IDS[kind]] == _STRUCT and 0 <= size <= self._size)
-        _require(0 <= stored_size <= self._end - self._at - length)
-        _require(0 < fields[10] <= (size if kind == _DICTIONARY else self._unread_rows))
-        self._stream.seek(self._at + length)
-        self._at += length + stored_size
-        read = self._stream.read_buffer(stored_size + _LONGEST_HEADER_BYTES)
-        stored, self._header = read[:stored_size], read[stored_size:].to_pybytes()
-        _require(len(stored) == stored_size and (checksum == _ABSENT or checksum == zlib.crc32(stored)))
-        return self._page(kind, fields[10:], stored, size)
+    def _spans(self, rows: int) -> Iterator[_Span]:
+        """Of the next pages with values, which have at least so many."""
+        least = _LONGEST_HEADER_BYTES
+        while rows > 0:
+            _require(rows <= self._unread_rows)
+            left = self._end - self._at
+            stored = np.empty(min(left, least + left * (rows + rows // 16) // self._unread_rows), np.uint8)
+            self._stream.seek(self._at)
+            _require(self._stream.readinto(stored) == len(stored))
+            described, found = (
+                np.empty((_PAGES_AT_ONCE, len(_Page._fields)), np.int64),
+                np.array([_PAGES_AT_ONCE]),
+            )
+            how = self._is_optional, self._codec is not None
+            call("parquet_find_pages", stored, len(stored), *how, rows, described, found)
+            pages = list(map(_Page._make, described[: found[0]].tolist()))
+            _require(pages[-1].end <= left and max(page.size for page in pages) <= self._size)
+            if pages[-1].end > len(stored):
+                least = max(least, pages[-1].end - pages[-1].header_at)
+                pages.pop()
+            for span in self._joined(pages, described, stored.data):
+                if span.pages[0].kind == _DICTIONARY:
+                    _require(self._at + span.pages[0].header_at == self._start and self._words is None)
+                    self._learn(span)
+                    continue
+                held = sum(page.rows for page in span.pages)
+                rows, self._unread_rows = rows - held, self._unread_rows - held
+                yield span
+            self._at += pages[-1].end if pages else 0
+        _require(self._unread_rows >= 0)
 
-    def _page(self, kind: int, own: Sequence[int], stored: pa.Buffer, size: int) -> _Page:
-        """`own` has the fields of the header for that kind."""
-        rows, encoding, compression = own[0], own[1], _ABSENT
-        if kind == _DATA_V2:
-            _, nulls, records, encoding, level_bytes, repetition_bytes, compression, _ = own
-            _require(records == rows and not nulls and not repetition_bytes)
-            _require(0 <= level_bytes <= min(size, len(stored)))
-            if self._is_optional:
-                call("parquet_require_no_nulls", stored.address, level_bytes, rows)
-            stored, size = stored[level_bytes:], size - level_bytes
-        elif kind == _DATA:
-            _require(min(own[2:4]) >= 0 and (own[2] == _RUNS or not self._is_optional))
-        return _Page(kind, rows, encoding, stored, size if self._codec and compression != _FALSE else None)
+    def _joined(self, pages: list[_Page], described: Array, stored: memoryview) -> Iterator[_Span]:
+        """Zstd takes several frames at once, so the headers between them become frames to skip."""
+        is_zstd, first, room = bool(self._codec and self._codec.name == "zstd"), 0, -1
+        for at, page in enumerate(pages):
+            if page.checksum != _ABSENT:
+                _require(page.checksum == zlib.crc32(stored[page.body_at : page.end]))
+            may_join = is_zstd and page.is_compressed and page.kind != _DICTIONARY
+            if may_join and page.size <= room:
+                skipped = page.content_at - page.header_at - _SKIPPED_FRAME.size
+                _SKIPPED_FRAME.pack_into(stored, page.header_at, _SKIPPED_MAGIC, skipped)
+                room -= page.size
+                continue
+            if at:
+                yield _Span(pages[first:at], described[first:at], stored)
+            first, room = at, _JOINED_BYTES - page.size if may_join else -1
+        if pages:
+            yield _Span(pages[first:], described[first:], stored)
 
-    def _learn(self, page: _Page) -> None:
-        _require(page.encoding in (_PLAIN, _OLD_CODES))
-        self._words = self._decoded([page._replace(encoding=_PLAIN)], False)
+    def _learn(self, span: _Span) -> None:
+        self._words = self._decoded([span], False)
         if not self._width:
-            offsets = np.frombuffer(self._words.buffers()[1], np.int32, page.rows + 1)
+            offsets = np.frombuffer(self._words.buffers()[1], np.int32, len(self._words) + 1)
             self._longest_word = int(np.diff(offsets).max())
 
-    def _decoded(self, pages: Sequence[_Page], keeps_codes: bool) -> pa.Array:
+    def _decoded(self, spans: Sequence[_Span], keeps_codes: bool) -> pa.Array:
         """Strings, or integers of the values' width."""
+        pages = [page for span in spans for page in span.pages]
         rows, width = sum(page.rows for page in pages), self._width or 4
         buffers: list[pa.Buffer] = [None, pa.allocate_buffer(width * (rows + 1))]
-        column = _Column(self._width, keeps_codes, values=buffers[1].address)
+        column = _Column(self._width, keeps_codes, self._is_optional, values=buffers[1].address)
         if is_string := not (self._width or keeps_codes):
             room = sum(map(self._most_text_bytes, pages))
             _require(room < 2**31)
@@ -166,34 +200,25 @@ class ChunkReader:
         if self._words is not None:
             words, column.words = self._words.buffers(), len(self._words)
             column.word_values, column.word_text = words[1].address, words[-1].address
-        for page in pages:
-            values = self._values_of(page)
+        for span in spans:
+            contents = self._contents(span)
             call(
-                "parquet_read_values",
-                ctypes.byref(column),
-                values.address,
-                len(values),
-                page.rows,
-                page.encoding,
+                "parquet_read_pages", ctypes.byref(column), contents.address, span.described, len(span.pages)
             )
         kind = pa.string() if is_string else pa.int32() if width == 4 else pa.int64()
         return pa.Array.from_buffers(kind, rows, buffers, 0)
 
     def _most_text_bytes(self, page: _Page) -> int:
-        return (page.size or len(page.stored)) if page.encoding == _PLAIN else page.rows * self._longest_word
+        return page.size if page.encoding == _PLAIN else page.rows * self._longest_word
 
-    def _values_of(self, page: _Page) -> pa.Buffer:
-        content = page.stored
-        if self._codec and page.size is not None:
-            # Arrow lets Snappy fill less than it was told to.
-            _require(self._codec.name != "snappy" or _leading_number(content) == page.size)
-            content = self._codec.decompress(content, page.size)
-        if page.kind != _DATA or not self._is_optional:
-            return content
-        level_bytes = int.from_bytes(content[:4], "little")
-        _require(4 + level_bytes <= len(content))
-        call("parquet_require_no_nulls", content.address + 4, level_bytes, page.rows)
-        return content[4 + level_bytes :]
+    def _contents(self, span: _Span) -> pa.Buffer:
+        stored = span.stored[span.pages[0].content_at : span.pages[-1].end]
+        if not (self._codec and span.pages[0].is_compressed):
+            return pa.py_buffer(stored)
+        size = sum(page.size for page in span.pages)
+        # Arrow lets Snappy fill less than it was told to.
+        _require(self._codec.name != "snappy" or _leading_number(stored) == size)
+        return self._codec.decompress(stored, size)
 
     def _typed(self, decoded: pa.Array) -> pa.Array:
         if self._keeps_codes:
@@ -208,9 +233,9 @@ def _require(condition: object) -> None:
         raise Declined
 
 
-def _leading_number(content: pa.Buffer) -> int:
+def _leading_number(content: memoryview) -> int:
     number = 0
-    for place, byte in enumerate(content[:5].to_pybytes()):
+    for place, byte in enumerate(content[:5]):
         number |= (byte & 127) << 7 * place
         if byte < 128:
             break

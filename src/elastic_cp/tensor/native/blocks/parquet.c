@@ -7,18 +7,26 @@
 
 enum { PLAIN_VALUES = 0, OLD_CODES = 2, DIFFERENCES = 5, CODES = 8 };
 enum { TRUE_FIELD = 1, FALSE_FIELD, I32_FIELD = 5, I64_FIELD, BYTES_FIELD = 8, STRUCT_FIELD = 12 };
+enum { DATA_PAGE = 0, DICTIONARY_PAGE = 2, DATA_PAGE_V2 = 3, LEVELS_IN_RUNS = 3, ABSENT = -1 };
 enum { HEADER_FIELDS = 9, DEEPEST_STRUCT = 2, UNPACKED = 512 };
 
 /* Mirrored in input/formats/parquet_pages.py. Each text has COPIED_BYTES to spare. */
 typedef struct {
     int64_t width; /* of a number, or 0 for text */
-    int64_t keeps_codes, words;
+    int64_t keeps_codes, is_optional, words;
     const void *word_values; /* the dictionary's numbers, or its offsets */
     const uint8_t *word_text;
     void *values; /* numbers, codes, or offsets that begin with 0 */
     uint8_t *text;
     int64_t rows; /* so far */
 } Column;
+
+/* Mirrored too. Places count from the first of the bytes that were read. */
+typedef struct {
+    int64_t kind, rows, encoding, checksum /* or ABSENT */, is_compressed;
+    int64_t header_at, body_at, content_at /* after the levels of version 2 */, end;
+    int64_t size; /* of the content, once decompressed */
+} Page;
 
 INLINE Status read_varint(Unread *unread, uint64_t *number) {
     *number = 0;
@@ -57,15 +65,6 @@ static Status read_struct(Unread *unread, int64_t (*fields)[HEADER_FIELDS], int 
         if ((id += byte >> 4) < HEADER_FIELDS && depth < DEEPEST_STRUCT)
             fields[depth][id] = type == I32_FIELD ? (int64_t)(uint32_t)number : -1 - type;
     }
-}
-
-/* Gives the fields of a page's header and of the struct within it, or -1. No field has the id 0, whose place
- * is taken by the header's length. */
-Status parquet_read_header(const uint8_t *bytes, int64_t count, int64_t (*fields)[HEADER_FIELDS]) {
-    Unread unread = {bytes, bytes + count};
-    TRY(read_struct(&unread, memset(fields, -1, DEEPEST_STRUCT * sizeof *fields), 0));
-    fields[0][0] = unread.at - bytes;
-    return OK;
 }
 
 /* Up to UNPACKED numbers of up to 32 bits. Fills up to a multiple of 8. */
@@ -108,7 +107,7 @@ INLINE Status read_runs(Runs *runs, int64_t *count, uint32_t *restrict numbers) 
 }
 
 /* Takes the definition levels of an optional column. */
-Status parquet_require_no_nulls(const uint8_t *levels, int64_t bytes, int64_t rows) {
+static Status require_no_nulls(const uint8_t *levels, int64_t bytes, int64_t rows) {
     Runs runs = {{levels, levels + bytes}, 1};
     for (int64_t count; (count = rows); rows -= count) {
         uint32_t numbers[UNPACKED];
@@ -118,6 +117,42 @@ Status parquet_require_no_nulls(const uint8_t *levels, int64_t bytes, int64_t ro
         if (!runs.is_packed) count = smaller(rows, count + runs.left), runs.left = 0;
     }
     return OK;
+}
+
+/* Reads a header and passes over its page, which may end beyond the bytes. */
+static Status read_header(const uint8_t *bytes, int64_t count, bool is_optional, bool has_codec, Page *page) {
+    int64_t fields[DEEPEST_STRUCT][HEADER_FIELDS], *own = fields[1], levels = 0;
+    Unread unread = {bytes + page->header_at, bytes + count};
+    TRY(read_struct(&unread, memset(fields, ABSENT, sizeof fields), 0));
+    int64_t kind = fields[0][1], size = fields[0][2], stored = fields[0][3], body_at = unread.at - bytes;
+    int struct_id = kind == DATA_PAGE ? 5 : kind == DICTIONARY_PAGE ? 7 : kind == DATA_PAGE_V2 ? 8 : 0;
+    if (fields[0][struct_id] != -1 - STRUCT_FIELD || (uint64_t)(size | stored) > INT32_MAX || own[1] <= 0)
+        return MALFORMED;
+    if (kind == DICTIONARY_PAGE && (own[1] > size || (own[2] != PLAIN_VALUES && own[2] != OLD_CODES))) return MALFORMED;
+    if (kind == DATA_PAGE && (own[3] < 0 || own[4] < 0 || (is_optional && own[3] != LEVELS_IN_RUNS))) return MALFORMED;
+    if (kind == DATA_PAGE_V2) {
+        if (own[2] || own[3] != own[1] || own[6] || (levels = own[5]) < 0 || levels > smaller(size, stored)) return MALFORMED;
+        if (is_optional && body_at + stored <= count) TRY(require_no_nulls(unread.at, levels, own[1]));
+        has_codec &= own[7] != -1 - FALSE_FIELD;
+    }
+    int64_t encoding = kind == DICTIONARY_PAGE ? PLAIN_VALUES : own[kind == DATA_PAGE ? 2 : 4];
+    *page = (Page){kind,    own[1],           encoding,         fields[0][4], has_codec, page->header_at,
+                   body_at, body_at + levels, body_at + stored, (has_codec ? size : stored) - levels};
+    return OK;
+}
+
+/* Lists up to `*found` pages, until they have the rows. The last may be cut off. So may a header, and therefore
+ * only the first one's flaws are reported. */
+Status parquet_find_pages(const uint8_t *bytes, int64_t count, int64_t is_optional, int64_t has_codec, int64_t rows,
+                          Page *pages, int64_t *found) {
+    int64_t most = *found, at = 0;
+    for (*found = 0; *found < most && rows > 0 && at < count; at = pages[(*found)++].end) {
+        Page *page = &pages[*found];
+        page->header_at = at;
+        if (read_header(bytes, count, is_optional, has_codec, page) != OK) break;
+        rows -= page->kind == DICTIONARY_PAGE ? 0 : page->rows;
+    }
+    return *found ? OK : MALFORMED;
 }
 
 INLINE void append_coded(Column *column, const uint32_t *restrict codes, int64_t count) {
@@ -156,24 +191,37 @@ INLINE Status read_codes(Column *column, Unread unread, int64_t rows) {
     return OK;
 }
 
+/* Copies up to `most` texts while they have this length, and returns how many. `at_once` bytes hold one, unless 0. */
+INLINE int64_t copy_alike(Unread *unread, int64_t length, int at_once, int64_t most, uint8_t *restrict text) {
+    const uint8_t *at = unread->at;
+    int64_t copied = 0, step = 4 + length;
+    for (int64_t left = smaller(unread->end - at - COPIED_BYTES, most * step); (left -= step) >= 0; at += step, copied++) {
+        if (*(const Unaligned32 *)at != length) break;
+        if (at_once) memcpy(text + copied * length, at + 4, at_once);
+        for (int64_t done = 0; !at_once && done < length; done += COPIED_BYTES)
+            memcpy(text + copied * length + done, at + 4 + done, COPIED_BYTES);
+    }
+    unread->at = at;
+    return copied;
+}
+
 INLINE Status read_texts(Column *column, Unread unread, int64_t rows) {
     uint32_t *restrict offsets = (uint32_t *)column->values + column->rows, used = *offsets;
     uint8_t *restrict text = column->text;
     for (int64_t i = 1; i <= rows; i++) {
         uint32_t length;
         TRY(read_bytes(&unread, &length, 4));
-        TRY(read_bytes(&unread, text + used, length));
+        if (length <= COPIED_BYTES && unread.end - unread.at >= COPIED_BYTES)
+            copy_text(text + used, unread.at, length), unread.at += length;
+        else
+            TRY(read_bytes(&unread, text + used, length));
         offsets[i] = used += length;
         /* Ids mostly have one length. Expecting it spares the wait for each before the next can be found. */
-        for (int64_t step = 4 + (int64_t)length;
-             i < rows && unread.end - unread.at >= step + COPIED_BYTES && load(unread.at, 4) == length;
-             unread.at += step) {
-            if (length <= COPIED_BYTES / 2)
-                memcpy(text + used, unread.at + 4, COPIED_BYTES / 2);
-            else
-                copy_text(text + used, unread.at + 4, length);
-            offsets[++i] = used += length;
-        }
+        int64_t most = unread.end - unread.at > COPIED_BYTES && load(unread.at, 4) == length ? rows - i : 0;
+        int64_t copied = length <= COPIED_BYTES / 2 ? copy_alike(&unread, length, COPIED_BYTES / 2, most, text + used)
+                                                    : copy_alike(&unread, length, 0, most, text + used);
+        for (int64_t k = 1; k <= copied; k++) offsets[i + k] = used + (uint32_t)k * length;
+        i += copied, used += copied * length;
     }
     column->rows += rows;
     return OK;
@@ -197,10 +245,10 @@ INLINE Status read_miniblock(Column *column, Unread *unread, int64_t count, int 
     }
     if (column->width == 4) {
         uint32_t *restrict out = (uint32_t *)column->values + column->rows;
-        for (int64_t i = 0; i < count; i++) out[i] = sum += steps[i];
+        UNROLLED for (int64_t i = 0; i < count; i++) out[i] = sum += steps[i];
     } else {
         uint64_t *restrict out = (uint64_t *)column->values + column->rows;
-        for (int64_t i = 0; i < count; i++) out[i] = sum += steps[i];
+        UNROLLED for (int64_t i = 0; i < count; i++) out[i] = sum += steps[i];
     }
     column->rows += count, *last = sum;
     return OK;
@@ -232,15 +280,28 @@ INLINE Status read_differences(Column *column, Unread unread, int64_t rows) {
     return OK;
 }
 
-/* Appends one or more values. The column has room for them: for texts, the page's bytes or the longest words. */
-VECTORISED Status parquet_read_values(Column *column, const uint8_t *page, int64_t bytes, int64_t rows,
-                                      int64_t encoding) {
-    Unread unread = {page, page + bytes};
+INLINE Status read_values(Column *column, Unread unread, int64_t rows, int64_t encoding) {
     if (encoding == CODES || encoding == OLD_CODES) return read_codes(column, unread, rows);
     if (encoding == DIFFERENCES && column->width) return read_differences(column, unread, rows);
     if (encoding != PLAIN_VALUES || column->keeps_codes) return MALFORMED;
     if (!column->width) return read_texts(column, unread, rows);
     TRY(read_bytes(&unread, (uint8_t *)column->values + column->width * column->rows, column->width * rows));
     column->rows += rows;
+    return OK;
+}
+
+/* Appends the values of pages whose contents follow each other. The column has room for them: for texts, the
+ * pages' bytes or the longest words. */
+VECTORISED Status parquet_read_pages(Column *column, const uint8_t *contents, const Page *pages, int64_t count) {
+    for (const Page *page = pages; page < pages + count; contents += page++->size) {
+        Unread unread = {contents, contents + page->size};
+        if (page->kind == DATA_PAGE && column->is_optional) {
+            uint32_t level_bytes;
+            TRY(read_bytes(&unread, &level_bytes, 4));
+            TRY(read_bytes(&unread, NULL, level_bytes));
+            TRY(require_no_nulls(contents + 4, level_bytes, page->rows));
+        }
+        TRY(read_values(column, unread, page->rows, page->encoding));
+    }
     return OK;
 }
