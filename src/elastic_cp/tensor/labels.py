@@ -109,11 +109,13 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         if self.text is None:
             return Labels(self.values[positions])
         chosen = positions.astype(np.int64, copy=False)
-        if chosen.min(initial=0) < 0:
-            raise IndexError("a position is negative")
-        offsets = offsets_of(self.values[1:][chosen] - self.values[chosen])
+        offsets = np.empty(len(chosen) + 1, np.int64)
+        try:
+            call("labels_find_offsets", pointer := self.pointer(), chosen, len(chosen), offsets)
+        except ValueError:
+            raise IndexError("a position is negative or beyond the labels") from None
         text = np.empty(offsets[-1], np.uint8)
-        call("labels_take", self.pointer(), chosen, len(chosen), offsets, text)
+        call("labels_take", pointer, chosen, len(chosen), offsets, text)
         return Labels(offsets, text)
 
     def equals(self, other: "Labels") -> bool:
@@ -146,11 +148,11 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
 
     def in_hash_order(self) -> tuple["Labels", Array]:
         """The distinct labels in the order of a layer's rows, and each label's row (uint32)."""
-        distinct, codes = self.encode()
-        order = distinct.hash_order()
-        rows = np.empty(len(order), np.uint32)
-        rows[order] = np.arange(len(order), dtype=np.uint32)
-        return distinct.take(order), rows.take(codes)
+        count, found = len(self), np.zeros(1, np.int64)
+        slots, scratch = np.empty(2 << count.bit_length(), np.uint32), np.empty((2 * count, 2), np.uint64)
+        rows, firsts = np.empty(count, np.uint32), np.empty(count, np.int64)
+        call("labels_in_hash_order", self.pointer(), slots, len(slots), scratch, rows, firsts, found)
+        return self.take(firsts[: found[0]]), rows
 
     def positions_in(self, other: "Labels") -> Array:
         """Where each label first is in `other` (int64), or -1. An integer matches its plain decimal text."""

@@ -108,6 +108,26 @@ INLINE void read_digits(const uint8_t *letters, int count, uint8_t *restrict dig
     }
 }
 
+INLINE void use_words(Ids *ids, int64_t first, int64_t digits) {
+    while (16 * ids->word_count < digits) memset(ids->words + ids->word_count++ * ids->count, 0, first * sizeof *ids->words);
+}
+
+/* As `encode_strip`, for a whole strip of one length. Returns false unless it is all of one hexadecimal alphabet. */
+INLINE bool encode_digits(const Strip *strip, int64_t length, Ids *ids, int64_t first) {
+    uint64_t kinds[STRIP] = {0}, all_kinds = 0;
+    use_words(ids, first, length);
+    if (2 * ids->word_count > strip->words) return false;
+    for (int w = 0; w < strip->words; w += 2) {
+        uint64_t masks[2] = {strip->masks[w][0], strip->masks[w + 1][0]};
+        if (!wide_join_digits(strip->letters + w, masks, STRIP, ids->words + w / 2 * ids->count + first, kinds)) return false;
+    }
+    for (int i = 0; i < STRIP; i++) all_kinds |= kinds[i];
+    uint8_t *restrict forms = memset(ids->forms + first, ALPHABETS * length + UPPER_HEX, STRIP);
+    if (!(all_kinds & EACH_BYTE(LOWER_LETTER))) return true;
+    for (int i = 0; i < STRIP; i++) forms[i] += (kinds[i] & EACH_BYTE(LOWER_LETTER)) != 0;
+    return !(all_kinds & EACH_BYTE(UPPER_LETTER));
+}
+
 INLINE void encode_strip(const Strip *strip, Ids *ids, int64_t first) {
     uint64_t flaws[STRIP] = {0}, own[STRIP], digits[2 * ID_WORDS][STRIP];
     int64_t most_digits = 0;
@@ -127,8 +147,7 @@ INLINE void encode_strip(const Strip *strip, Ids *ids, int64_t first) {
     }
     for (int i = 0; i < count; i++) forms[i] = wide_forms[i];
     for (int i = 0; i < count; i++) most_digits = larger(most_digits, held_digits[i]);
-    while (16 * ids->word_count < most_digits)
-        memset(ids->words + ids->word_count++ * ids->count, 0, first * sizeof *ids->words);
+    use_words(ids, first, most_digits);
     static const uint64_t zeros[STRIP];
     for (int w = 0; w < ids->word_count; w++) {
         const uint64_t *letters = w < strip->words ? strip->letters[w] : zeros;
@@ -162,6 +181,7 @@ VECTORISED Status ids_encode(const Labels *given, const int64_t *chosen, Ids *id
 /* The same for texts of one length, of 8 to LONGEST_ID bytes, which lie one after another. */
 VECTORISED Status ids_encode_evenly(const uint8_t *text, int64_t length, Ids *ids) {
     Strip strip = {.words = 2 * ((length + 15) / 16)};
+    bool are_digits = true;
     for (int i = 0; i < STRIP; i++) {
         strip.lengths[i] = length;
         for (int w = 0; 8 * w < length; w++) strip.masks[w][i] = low_bits(8 * smaller(length - 8 * w, 8));
@@ -170,7 +190,8 @@ VECTORISED Status ids_encode_evenly(const uint8_t *text, int64_t length, Ids *id
         strip.count = smaller(STRIP, ids->count - first);
         fill_evenly(&strip, text + first * length, length);
         hash_evenly(&strip, length, ids->hashes + first);
-        encode_strip(&strip, ids, first);
+        are_digits = vector_bits && are_digits && strip.count == STRIP && encode_digits(&strip, length, ids, first);
+        if (!are_digits) encode_strip(&strip, ids, first);
     }
     return OK;
 }

@@ -1,4 +1,5 @@
 /* The loops behind labels.py and Grid.parts. */
+#include "radix.h"
 #include "table.h"
 
 INLINE void hash_some(const Labels *labels, int64_t start, int64_t count, uint64_t *restrict hashes) {
@@ -19,11 +20,88 @@ VECTORISED Status labels_extend_hashes(uint64_t *restrict hashes, const uint64_t
     return OK;
 }
 
-/* Copies the chosen texts to `text`, at `offsets`. */
-Status labels_take(const Labels *labels, const int64_t *chosen, int64_t count, const int64_t *offsets,
-                   uint8_t *text) {
-    for (int64_t i = 0; i < count; i++)
-        memcpy(text + offsets[i], labels->text + labels->values[chosen[i]], offsets[i + 1] - offsets[i]);
+/* Finds where the chosen texts begin and end if they follow each other. */
+Status labels_find_offsets(const Labels *labels, const int64_t *chosen, int64_t count, int64_t *restrict offsets) {
+    for (int64_t i = 0, end = offsets[0] = 0; i < count; i++) {
+        if ((uint64_t)chosen[i] >= (uint64_t)labels->count) return MALFORMED;
+        offsets[i + 1] = end += text_at(labels, chosen[i]).length;
+    }
+    return OK;
+}
+
+/* Copies them to `text`. */
+Status labels_take(const Labels *given, const int64_t *chosen, int64_t count, const int64_t *offsets, uint8_t *text) {
+    Labels labels = *given;
+    int64_t last_from = labels.values[labels.count] - COPIED_BYTES, last_to = offsets[count] - COPIED_BYTES;
+    for (int64_t i = 0; i < count; i++) {
+        int64_t from = labels.values[chosen[i]], to = offsets[i], length = offsets[i + 1] - to;
+        if (from <= last_from && to <= last_to)
+            copy_text(text + to, labels.text + from, length);
+        else
+            memcpy(text + to, labels.text + from, length);
+    }
+    return OK;
+}
+
+typedef struct {
+    uint64_t hash, first;
+} Distinct;
+
+INLINE bool is_before(Text a, Text b) {
+    int order = memcmp(a.bytes, b.bytes, smaller(a.length, b.length));
+    return order ? order < 0 : a.length < b.length;
+}
+
+/* Lists the distinct labels, and gives each label the position of the first that equals it. A slot has a place in
+ * the list plus one. The slots in use double with the list, so that they stay in the cache. */
+VECTORISED static int64_t find_distinct(const Labels *given, uint32_t *slots, uint64_t most_slots, Distinct *distinct,
+                                        uint32_t *restrict equals) {
+    Labels labels = *given;
+    uint64_t found = 0, mask = 0, hashes[STRIP];
+    for (int64_t start = 0; start < labels.count; start += STRIP) {
+        int count = smaller(STRIP, labels.count - start);
+        if (4 * (found + count) > mask && mask + 1 < most_slots) {
+            mask = smaller(larger(4 * (mask + 1), 1 << 15), most_slots) - 1;
+            memset(slots, 0, (mask + 1) * sizeof *slots);
+            for (uint64_t i = 0, at; i < found; slots[at & mask] = ++i)
+                for (at = distinct[i].hash; slots[at & mask];) at++;
+        }
+        hash_some(&labels, start, count, hashes);
+        for (int i = 0; i < count; i++) __builtin_prefetch(&slots[hashes[i] & mask]);
+        for (int i = 0; i < count; i++)
+            for (uint64_t at = hashes[i];; at++) {
+                uint32_t *slot = &slots[at & mask];
+                if (!*slot) {
+                    distinct[found] = (Distinct){hashes[i], equals[start + i] = start + i}, *slot = ++found;
+                    break;
+                }
+                Distinct other = distinct[*slot - 1];
+                equals[start + i] = other.first;
+                if (other.hash != hashes[i]) continue;
+                if (!labels.text || same_text(text_at(&labels, other.first), text_at(&labels, start + i))) break;
+            }
+    }
+    return found;
+}
+
+/* Finds where each distinct label first occurs, in the order of their hashes and then of their bytes, and each
+ * label's place in that order. The slots are a power of two above the count, and `scratch` has two for each label. */
+Status labels_in_hash_order(const Labels *labels, uint32_t *slots, int64_t slot_count, Distinct *scratch,
+                            uint32_t *rows, int64_t *firsts, int64_t *count) {
+    if (labels->count >= UINT32_MAX) return TOO_MANY_LABELS;
+    int64_t found = *count = find_distinct(labels, slots, slot_count, scratch, rows);
+    Distinct *sorted = scratch + found;
+    uint64_t differing = 0;
+    for (int64_t i = 0; i < found; i++) differing |= scratch[i].hash ^ scratch->hash;
+    int agreed = 64 - bits_for(differing);
+    sort_keys(&(KeyShape){2, {64}}, agreed, (uint64_t *)scratch, (uint64_t *)sorted, found);
+    for (int64_t i = 0, at; i < found; firsts[at] = sorted[i++].first)
+        for (at = i; at && sorted[at - 1].hash == sorted[i].hash; at--) {
+            if (!is_before(text_at(labels, sorted[i].first), text_at(labels, firsts[at - 1]))) break;
+            firsts[at] = firsts[at - 1];
+        }
+    for (int64_t i = 0; i < found; i++) slots[firsts[i]] = i;
+    for (int64_t i = 0; i < labels->count; i++) rows[i] = slots[rows[i]];
     return OK;
 }
 

@@ -18,6 +18,7 @@ typedef struct {
 
 /* The segments that will make one run. */
 typedef struct {
+    bool are_single;
     int64_t segments, codes, counts[LISTS];
     Ranges ranges[LISTS];
 } Pending;
@@ -115,12 +116,12 @@ static Status read_texts(Unread *unread, Table *table, int64_t listed, uint32_t 
     return OK;
 }
 
-static Status read_segment(Lanes *lanes, Unread *unread, Pending *pending) {
-    Buffer *segments = &lanes->buffers[SEGMENTS], *codes = &lanes->buffers[CODES];
+static Status read_segment(Lanes *lanes, SegmentHeader header, Unread *unread, Pending *pending) {
+    Buffer *segments = &lanes->buffers[SEGMENTS + header.are_single], *codes = &lanes->buffers[CODES + header.are_single];
     TRY(buffer_reserve(segments, (pending->segments + 1) * sizeof(Segment), pending->segments * sizeof(Segment)));
     Segment *segment = memset((Segment *)segments->data + pending->segments++, 0, sizeof(Segment));
-    TRY(read_bytes(unread, &segment->header, sizeof segment->header));
-    SegmentHeader header = segment->header;
+    segment->header = header;
+    if (header.are_single && header.groups != header.rows) return MALFORMED;
     if (!header.groups || header.groups > header.rows || header.rows > INT32_MAX) return MALFORMED;
     if (__builtin_popcount(header.value_type) != 1 || header.value_type > FLOAT64) return MALFORMED;
     if (header.vocabulary && header.vocabulary != lanes->vocabulary) return MALFORMED;
@@ -155,16 +156,21 @@ static Status read_segment(Lanes *lanes, Unread *unread, Pending *pending) {
 INLINE Status recode(Lanes *lanes, const Segment *segment, int field, uint64_t *restrict numbers, int count) {
     if (lanes->coders[field].coding == INTEGERS) {
         uint32_t codes[STRIP];
-        TRY(table_add_integers(&lanes->coders[field].table, (const int64_t *)numbers, count, codes));
-        for (int i = 0; i < count; i++) numbers[i] = codes[i];
+        uint64_t differs = 0; /* Rows in the order of time share their quarter of an hour. */
+        for (int i = 0; i < count; i++) differs |= numbers[i] ^ numbers[0];
+        TRY(table_add_integers(&lanes->coders[field].table, (const int64_t *)numbers, differs ? count : 1, codes));
+        if (differs)
+            for (int i = 0; i < count; i++) numbers[i] = codes[i];
+        else
+            for (int i = 0; i < count; i++) numbers[i] = codes[0];
     } else if (lanes->coders[field].coding == TEXTS) {
         uint64_t known = segment->texts[field].list.known, signs = 0;
-        const uint32_t *codes = (uint32_t *)lanes->buffers[CODES].data + segment->texts[field].first;
+        const uint32_t *codes = lanes->buffers[CODES + segment->header.are_single].data;
         for (int i = 0; i < count; i++) signs |= numbers[i] | (known - 1 - numbers[i]);
         for (int i = 0; signs >> 63 && i < count; i++) { /* Some label is not in the vocabulary. */
             if (numbers[i] < known) continue;
             if (numbers[i] - known >= segment->texts[field].list.listed) return MALFORMED;
-            numbers[i] = codes[numbers[i] - known];
+            numbers[i] = codes[segment->texts[field].first + numbers[i] - known];
         }
     }
     return OK;
@@ -178,7 +184,8 @@ typedef struct {
 } Records;
 
 static Records records_of(const Lanes *lanes, const Segment *segment) {
-    Records records = {{packing_for(&segment->ranges[HEADS]), packing_for(&segment->ranges[BODIES])}};
+    Records records;
+    find_packings(segment->ranges, segment->header.are_single, records.packings);
     uint64_t head_bytes = segment->header.groups * records.packings[HEADS].stride + PADDING;
     const uint8_t *expanded = lanes->buffers[EXPANDED].data;
     records.of[HEADS] = segment->header.is_squeezed ? expanded + segment->expanded_at : segment->records;
@@ -204,53 +211,83 @@ static Status expand_segment(Lanes *lanes, Segment *segment, int64_t *used) {
 }
 
 /* Finds each group's bucket, and its length unless all are 1, and counts them in `sizes`. */
-VECTORISED static Status read_heads(const Lanes *lanes, const Segment *segment, uint32_t *lengths,
+VECTORISED static Status read_heads(const Lanes *lanes, const Segment *segment, uint32_t *restrict lengths,
                                     uint32_t *restrict buckets, Start *restrict sizes) {
     Records records = records_of(lanes, segment);
     const Packing *packing = &records.packings[HEADS];
     Place length = packing->places[LENGTH], bucket = packing->places[BUCKET];
     Place integer = packing->places[ID + FIRST_WORD];
     uint64_t rows = 0, empty = 0, bits = lanes->bucket_bits, ranges = lanes->hash_ranges << bits;
-    int64_t groups = segment->header.groups, are_single = groups == segment->header.rows;
+    int64_t groups = segment->header.groups, are_single = segment->header.are_single;
+    uint64_t wanted = (uint64_t)1 << (lanes->has_text_ids ? bucket : integer).word | !are_single << length.word;
     Words words;
-    for (int64_t start = 0; start < groups; start += STRIP, buckets += STRIP) {
+    for (int64_t start = 0; start < groups; start += STRIP, buckets += STRIP, lengths += STRIP) {
         int count = smaller(STRIP, groups - start);
-        uint32_t ones[STRIP], *restrict own = are_single ? ones : lengths + start;
         fetch(records.of[HEADS] + (start + count) * packing->stride, count * packing->stride);
-        load_words(packing, records.of[HEADS] + start * packing->stride, count, words);
-        for (int i = 0; i < count; i++) {
-            rows += own[i] = get_field(length, words, i);
-            empty |= !own[i];
-        }
+        load_some_words(packing, wanted, records.of[HEADS] + start * packing->stride, count, words);
         if (lanes->has_text_ids)
             for (int i = 0; i < count; i++) buckets[i] = get_field(bucket, words, i) & ((1u << bits) - 1);
         else
             for (int i = 0; i < count; i++)
                 buckets[i] = hash_range(hash_integer(get_field(integer, words, i)), ranges) & ((1u << bits) - 1);
-        for (int i = 0; i < count; i++) sizes[buckets[i]].both += (Start){{1, own[i]}}.both;
-    }
-    return rows == segment->header.rows && !empty ? OK : MALFORMED;
-}
-
-/* Packs a strip of one of a segment's lists as the run does. */
-VECTORISED static Status repack(Lanes *lanes, const Segment *segment, const Records *records, int list, int64_t start,
-                                int count, const Run *run, Words written) {
-    const Packing *from = &records->packings[list], *to = &run->packings[list];
-    Words read;
-    fetch(records->of[list] + (start + count) * from->stride, count * from->stride);
-    load_words(from, records->of[list] + start * from->stride, count, read);
-    clear_words(to, count, written);
-    for (int f = 0; f < to->fields; f++) {
-        if (start && !to->places[f].mask && !from->places[f].mask) continue;
-        if (lanes->coders[first_field(list) + f].coding == PLAIN && f != VALUE) {
-            if (to->places[f].mask) move_fields(from->places[f], read, to->places[f], written, count);
+        if (are_single) {
+            UNROLLED for (int i = 0; i < count; i++) sizes[buckets[i]].both += (Start){{1, 1}}.both;
             continue;
         }
-        uint64_t numbers[STRIP];
-        get_fields(from->places[f], read, count, numbers);
-        TRY(recode(lanes, segment, first_field(list) + f, numbers, count));
-        if (list == BODIES && f == VALUE) widen_values(numbers, count, segment->header.value_type, run->value_type);
-        put_fields(to->places[f], written, count, numbers);
+        for (int i = 0; i < count; i++) {
+            rows += lengths[i] = get_field(length, words, i);
+            empty |= !lengths[i];
+        }
+        for (int i = 0; i < count; i++) sizes[buckets[i]].both += (Start){{1, lengths[i]}}.both;
+    }
+    return are_single || (rows == segment->header.rows && !empty) ? OK : MALFORMED;
+}
+
+/* A bit for each field of a list whose numbers are others in the run. */
+static uint64_t changed_fields(const Lanes *lanes, const Segment *segment, int list, const Run *run) {
+    uint64_t changed = 0;
+    for (int f = 0, field = first_field(list); f < run->packings[list].fields; f++, field++) {
+        Coding coding = lanes->coders[field].coding;
+        bool is_widened = field == HEAD_FIELDS + VALUE && segment->header.value_type != run->value_type;
+        if (is_widened || coding == INTEGERS || (coding == TEXTS && segment->texts[field].list.listed))
+            changed |= (uint64_t)1 << f;
+    }
+    return changed;
+}
+
+/* Packs one of a segment's lists as the run does. Single rows go to their lanes, and other records to `packed`. */
+VECTORISED static Status repack(Lanes *lanes, const Segment *segment, const Records *records, int list, const Run *run,
+                                const uint32_t *buckets, Cursor *cursors, uint8_t *packed) {
+    const Packing *from = &records->packings[list], *to = &run->packings[list];
+    uint64_t changed = changed_fields(lanes, segment, list, run), unchanged_texts = 0;
+    for (int f = 0; f < to->fields; f++)
+        unchanged_texts |= (uint64_t)(lanes->coders[first_field(list) + f].coding == TEXTS) << f & ~changed;
+    Repacking plan;
+    plan_repacking(from->places, to, changed, &plan);
+    Words read, written;
+    for (int64_t start = 0, all = list == HEADS ? segment->header.groups : segment->header.rows; start < all; start += STRIP) {
+        int count = smaller(STRIP, all - start);
+        fetch(records->of[list] + (start + count) * from->stride, count * from->stride);
+        load_words(from, records->of[list] + start * from->stride, count, read);
+        repack_words(&plan, read, count, written);
+        for (uint64_t left = changed; left; left &= left - 1) {
+            int f = __builtin_ctzll(left), field = first_field(list) + f;
+            uint64_t numbers[STRIP];
+            get_fields(from->places[f], read, count, numbers);
+            TRY(recode(lanes, segment, field, numbers, count));
+            if (field == HEAD_FIELDS + VALUE) widen_values(numbers, count, segment->header.value_type, run->value_type);
+            put_fields(to->places[f], written, count, numbers);
+        }
+        for (uint64_t left = unchanged_texts, signs = 0; left; left &= left - 1) {
+            Place place = from->places[__builtin_ctzll(left)];
+            uint64_t last = segment->texts[first_field(list) + __builtin_ctzll(left)].list.known - (uint64_t)1;
+            for (int i = 0; i < (place.mask ? count : 1); i++) signs |= last - get_field(place, read, i);
+            if (signs >> 63 || place.base || place.mask > UINT32_MAX) return MALFORMED;
+        }
+        if (run->are_single)
+            scatter_rows(to, written, count, buckets + start, cursors);
+        else
+            store_words(to, written, count, packed + start * to->stride);
     }
     return OK;
 }
@@ -261,24 +298,11 @@ static Status add_groups(Lanes *lanes, const Segment *segment, const Run *run, c
     Records records = records_of(lanes, segment);
     const Packing *to = run->packings;
     int64_t counts[LISTS] = {segment->header.groups, segment->header.rows};
-    Words words[LISTS];
-    if (counts[HEADS] == counts[BODIES]) {
-        for (int64_t start = 0; start < counts[HEADS]; start += STRIP) {
-            int count = smaller(STRIP, counts[HEADS] - start);
-            for (int list = 0; list < LISTS; list++)
-                TRY(repack(lanes, segment, &records, list, start, count, run, words[list]));
-            scatter_rows(&to[HEADS], words[HEADS], &to[BODIES], words[BODIES], count, buckets + start, cursors);
-        }
-        return OK;
-    }
+    if (run->are_single) return repack(lanes, segment, &records, HEADS, run, buckets, cursors, NULL);
     uint8_t *packed[LISTS];
     for (int list = 0; list < LISTS; list++) {
         SCRATCH(packed[list], &lanes->buffers[PENDING_HEADS + list], counts[list] * to[list].stride);
-        for (int64_t start = 0; start < counts[list]; start += STRIP) {
-            int count = smaller(STRIP, counts[list] - start);
-            TRY(repack(lanes, segment, &records, list, start, count, run, words[list]));
-            store_words(&to[list], words[list], count, packed[list] + start * to[list].stride);
-        }
+        TRY(repack(lanes, segment, &records, list, run, NULL, NULL, packed[list]));
     }
     Groups groups = {counts[HEADS], to[HEADS].stride, to[BODIES].stride, packed[HEADS], packed[BODIES], lengths, buckets};
     scatter_groups(&groups, cursors);
@@ -300,7 +324,7 @@ static bool fit_codes(const Lanes *lanes, Ranges *ranges) {
 }
 
 static Status find_starts(Lanes *lanes, const Pending *pending, Run *run) {
-    Segment *segments = lanes->buffers[SEGMENTS].data;
+    Segment *segments = lanes->buffers[SEGMENTS + pending->are_single].data;
     uint32_t *lengths, *buckets;
     SCRATCH(lengths, &lanes->buffers[LENGTHS], pending->counts[HEADS]);
     SCRATCH(buckets, &lanes->buffers[BUCKETS], pending->counts[HEADS]);
@@ -316,10 +340,10 @@ static Status find_starts(Lanes *lanes, const Pending *pending, Run *run) {
 
 /* Writes the run's records into a slab's room, but does not take it. */
 static Status fill_run(Lanes *lanes, const Pending *pending, Run *run, Slab **slab) {
-    const Segment *segments = lanes->buffers[SEGMENTS].data;
+    const Segment *segments = lanes->buffers[SEGMENTS + pending->are_single].data;
     const uint32_t *lengths = lanes->buffers[LENGTHS].data, *buckets = lanes->buffers[BUCKETS].data;
     int64_t bucket_count = 1 << lanes->bucket_bits;
-    for (int list = 0; list < LISTS; list++) run->packings[list] = packing_for(&pending->ranges[list]);
+    find_packings(pending->ranges, run->are_single = pending->are_single, run->packings);
     TRY(find_room(lanes, lane_offset(run, bucket_count), slab));
     run->records = room_in(*slab);
     Cursor *cursors;
@@ -348,22 +372,26 @@ static Status make_run(Lanes *lanes, Pending *pending) {
     lanes->runs = run;
     lanes->rows += pending->counts[BODIES];
     for (int list = 0; list < LISTS; list++) include_ranges(&lanes->ranges[list], &pending->ranges[list]);
-    *pending = (Pending){0};
+    *pending = (Pending){pending->are_single};
     return OK;
 }
 
 /* Gives the rows that were ever added, and the bytes that the lanes hold now. */
 Status lanes_add(Lanes *lanes, const Unread *chunks, int64_t count, int64_t *held) {
-    Pending pending = {0};
+    Pending kinds[2] = {{false}, {true}};
     for (int64_t i = 0; i < count; i++) {
         Unread unread = chunks[i];
         do {
-            TRY(read_segment(lanes, &unread, &pending));
-            if (pending.counts[BODIES] >= RUN_ROWS || pending.segments == RUN_SEGMENTS)
-                TRY(make_run(lanes, &pending));
+            SegmentHeader header;
+            TRY(read_bytes(&unread, &header, sizeof header));
+            if (header.are_single > true) return MALFORMED;
+            Pending *pending = &kinds[header.are_single];
+            TRY(read_segment(lanes, header, &unread, pending));
+            if (pending->counts[BODIES] >= RUN_ROWS || pending->segments == RUN_SEGMENTS) TRY(make_run(lanes, pending));
         } while (unread.at < unread.end);
     }
-    if (pending.segments) TRY(make_run(lanes, &pending));
+    for (Pending *pending = kinds; pending < kinds + 2; pending++)
+        if (pending->segments) TRY(make_run(lanes, pending));
     held[0] = lanes->rows, held[1] = lanes->bytes;
     return OK;
 }

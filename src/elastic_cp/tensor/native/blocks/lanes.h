@@ -19,6 +19,7 @@ typedef struct Run {
     struct Run *next;
     Packing packings[LISTS];
     int value_type;
+    bool are_single; /* as in segment.h */
     uint8_t *records; /* A bucket has its heads, PADDING, its bodies and PADDING. */
     Start starts[];   /* by bucket, and the end */
 } Run;
@@ -35,7 +36,8 @@ typedef struct {
 } Coder;
 
 /* Scratch memory, first for adding and then for tiling. */
-enum { SEGMENTS, CODES, EXPANDED, PENDING_HEADS, PENDING_BODIES, LENGTHS, BUCKETS, CURSORS, ADDING_BUFFERS };
+enum { SEGMENTS, SINGLES_SEGMENTS, CODES, SINGLES_CODES, EXPANDED };
+enum { PENDING_HEADS = EXPANDED + 1, PENDING_BODIES, LENGTHS, BUCKETS, CURSORS, ADDING_BUFFERS };
 enum { SLOTS = ADDING_BUFFERS, IDS, LABELS, NEXT, PLACES, PLACED, OUT_VALUES, OUT_TEXT, OUT_LENGTHS, BUFFERS };
 
 typedef struct {

@@ -17,6 +17,24 @@ Packing packing_of(const Field *fields, int count) {
     return packing;
 }
 
+void plan_repacking(const Place *from, const Packing *to, uint64_t left_clear, Repacking *plan) {
+    plan->count = plan->read = 0, plan->words = to->words;
+    for (int w = 0; w < to->words; w++) plan->offsets[w] = 0;
+    for (int f = 0; f < to->fields; f++) {
+        Place old = from[f], new = to->places[f];
+        if (!new.mask || left_clear >> f & 1) continue;
+        plan->offsets[new.word] += (old.base - new.base) << new.shift;
+        if (!old.mask) continue;
+        __auto_type move = plan->moves;
+        int shift = new.shift - old.shift;
+        move[plan->count] = (__typeof__(*move)){old.word, new.word, shift};
+        while (move->from != old.word || move->to != new.word || move->shift != shift) move++;
+        plan->count += !move->mask;
+        move->mask |= (old.mask & new.mask) << old.shift;
+        plan->read |= (uint64_t)1 << old.word;
+    }
+}
+
 /* Returns where a group goes, and moves the cursor past it. */
 INLINE Cursor advance(Cursor *cursor, int64_t head_bytes, int64_t body_bytes) {
     Cursor at = *cursor;
@@ -41,34 +59,28 @@ void scatter_groups(const Groups *given, Cursor *cursors) {
     }
 }
 
-/* The second word's offset is given apart, since a store could change the packing for all the compiler knows. */
-INLINE void put_record(const Packing *packing, int count, int64_t second, Words words, int64_t i, uint8_t *record) {
-    memcpy(record, &words[0][i], 8);
-    if (count > 1) memcpy(record + second, &words[1][i], 8);
-    for (int w = 2; w < count; w++) memcpy(record + packing->offsets[w], &words[w][i], 8);
-}
-
-INLINE void put_rows(const Packing *head, Words heads, int head_words, const Packing *body, Words bodies,
-                     int body_words, int count, const uint32_t *destinations, Cursor *cursors) {
-    int64_t head_stride = head->stride, head_second = head->offsets[1];
-    int64_t body_stride = body->stride, body_second = body->offsets[1];
+INLINE void put_rows(const Packing *packing, Words words, int word_count, int count, const uint32_t *destinations,
+                     Cursor *cursors) {
+    /* A store could change the packing, for all the compiler knows. */
+    int64_t stride = packing->stride, second = packing->offsets[1];
     for (int64_t i = 0; i < count; i++) {
-        Cursor *cursor = &cursors[destinations[i]];
-        if (!cursor->heads) continue;
-        Cursor at = advance(cursor, head_stride, body_stride);
-        put_record(head, head_words, head_second, heads, i, at.heads);
-        put_record(body, body_words, body_second, bodies, i, at.bodies);
+        uint8_t **cursor = &cursors[destinations[i]].heads, *record = *cursor;
+        if (!record) continue;
+        *cursor = record + stride;
+        __builtin_prefetch(record + 64, 1);
+        memcpy(record, &words[0][i], 8);
+        if (word_count > 1) memcpy(record + second, &words[1][i], 8);
+        for (int w = 2; w < word_count; w++) memcpy(record + packing->offsets[w], &words[w][i], 8);
     }
 }
 
-void scatter_rows(const Packing *head, Words heads, const Packing *body, Words bodies, int count,
-                  const uint32_t *destinations, Cursor *cursors) {
-    if (head->words == 1 && body->words == 1) /* the usual cases, as constants */
-        put_rows(head, heads, 1, body, bodies, 1, count, destinations, cursors);
-    else if (head->words == 2 && body->words == 1)
-        put_rows(head, heads, 2, body, bodies, 1, count, destinations, cursors);
-    else
-        put_rows(head, heads, head->words, body, bodies, body->words, count, destinations, cursors);
+void scatter_rows(const Packing *packing, Words words, int count, const uint32_t *destinations, Cursor *cursors) {
+    switch (packing->words) { /* the usual cases, as constants */
+        case 1: return put_rows(packing, words, 1, count, destinations, cursors);
+        case 2: return put_rows(packing, words, 2, count, destinations, cursors);
+        case 3: return put_rows(packing, words, 3, count, destinations, cursors);
+        default: return put_rows(packing, words, packing->words, count, destinations, cursors);
+    }
 }
 
 Status records_value_type(const double *values, int64_t count, int64_t *type) {

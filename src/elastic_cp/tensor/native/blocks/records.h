@@ -7,7 +7,7 @@
 
 #include "wide.h"
 
-enum { PADDING = 8, MAX_FIELDS = 40 };
+enum { PADDING = 8, MAX_FIELDS = 40, MAX_PLACES = 49 /* of a head and a body together */ };
 
 /* A field holds its column's number minus `base`. */
 typedef struct {
@@ -25,7 +25,7 @@ typedef struct {
     int fields, words;
     int64_t stride;
     int offsets[MAX_FIELDS]; /* of each word in a record */
-    Place places[MAX_FIELDS];
+    Place places[MAX_PLACES];
 } Packing;
 
 /* A strip of records, by word. */
@@ -44,6 +44,14 @@ PRIVATE Packing packing_of(const Field *fields, int count);
 INLINE void load_words(const Packing *packing, const uint8_t *records, int count, Words words) {
     for (int w = 0; w < packing->words; w++)
         load_strided(records + packing->offsets[w], packing->stride, count, words[w]);
+}
+
+/* `wanted` has a bit for each word. */
+INLINE void load_some_words(const Packing *packing, uint64_t wanted, const uint8_t *records, int count, Words words) {
+    for (; wanted; wanted &= wanted - 1) {
+        int w = __builtin_ctzll(wanted);
+        load_strided(records + packing->offsets[w], packing->stride, count, words[w]);
+    }
 }
 
 INLINE void store_record(const Packing *packing, Words words, int i, uint8_t *record) {
@@ -100,6 +108,39 @@ INLINE void move_fields(Place from, Words read, Place to, Words written, int cou
     for (int i = 0; i < count; i++) out[i] |= (((in[i] >> from.shift & from.mask) + offset) & to.mask) << to.shift;
 }
 
+/* How records get from one packing into another that holds them. Fields that keep their distance move together,
+ * and one sum for each word changes all the bases. */
+typedef struct {
+    int count, words;
+    uint64_t read; /* a bit for each word */
+    uint64_t offsets[MAX_FIELDS];
+    struct {
+        int from, to, shift;
+        uint64_t mask;
+    } moves[MAX_PLACES];
+} Repacking;
+
+/* `from` has a place for each field of `to`. Those with a bit in `left_clear` are for the caller to put. */
+PRIVATE void plan_repacking(const Place *from, const Packing *to, uint64_t left_clear, Repacking *plan);
+
+INLINE void repack_words(const Repacking *plan, Words read, int count, Words written) {
+    for (int w = 0; w < plan->words; w++) {
+        uint64_t *restrict out = written[w], offset = plan->offsets[w];
+        bool is_first = true;
+        for (int m = 0; m < plan->count; m++) {
+            if (plan->moves[m].to != w) continue;
+            const uint64_t *restrict in = read[plan->moves[m].from], mask = plan->moves[m].mask;
+            int left = larger(plan->moves[m].shift, 0), right = larger(-plan->moves[m].shift, 0);
+            if (is_first)
+                for (int i = 0; i < count; i++) out[i] = offset + ((in[i] & mask) >> right << left);
+            else
+                for (int i = 0; i < count; i++) out[i] += (in[i] & mask) >> right << left;
+            is_first = false;
+        }
+        for (int i = 0; is_first && i < count; i++) out[i] = offset;
+    }
+}
+
 typedef struct {
     int64_t count, head_stride, body_stride;
     const uint8_t *heads, *bodies;
@@ -109,9 +150,8 @@ typedef struct {
 /* Appends each group at the cursor of its destination, unless that is NULL. */
 PRIVATE void scatter_groups(const Groups *groups, Cursor *cursors);
 
-/* The same for a strip of groups of one row each, as raw taps are, straight from their words. */
-PRIVATE void scatter_rows(const Packing *head, Words heads, const Packing *body, Words bodies, int count,
-                          const uint32_t *destinations, Cursor *cursors);
+/* The same for a strip of whole rows, straight from their words. */
+PRIVATE void scatter_rows(const Packing *packing, Words words, int count, const uint32_t *destinations, Cursor *cursors);
 
 /* Returns the end of what it wrote. */
 PRIVATE uint8_t *squeeze_records(const Packing *packing, const uint8_t *records, int64_t rows, uint8_t *out);

@@ -31,14 +31,20 @@ typedef struct {
     Share shares[];
 } Measures;
 
+enum { UNSIGNED_32 = -4 /* in place of an item's bytes */ };
+
 INLINE int64_t item_at(const void *items, int item_bytes, int64_t i) {
     if (item_bytes == 1) return ((const uint8_t *)items)[i];
     if (item_bytes == 2) return ((const uint16_t *)items)[i];
+    if (item_bytes == UNSIGNED_32) return ((const uint32_t *)items)[i];
     return item_bytes == 4 ? ((const int32_t *)items)[i] : ((const int64_t *)items)[i];
 }
 
-INLINE void put_items(Place place, Words words, const uint8_t *restrict items, int item_bytes, int count) {
-    for (int i = 0; i < count; i++) put_field(place, words, i, item_at(items, item_bytes, i));
+/* A word's first field brings the `offset`, which takes off the bases of all. */
+INLINE void put_items(Place place, bool is_first, uint64_t offset, Words words, const uint8_t *restrict items,
+                      int item_bytes, int count) {
+    uint64_t *restrict out = words[place.word];
+    for (int i = 0; i < count; i++) out[i] = (is_first ? offset : out[i]) + ((uint64_t)item_at(items, item_bytes, i) << place.shift);
 }
 
 INLINE int64_t find_ends(const void *items, int item_bytes, const uint32_t *parts, int64_t rows, int64_t *ends) {
@@ -90,8 +96,10 @@ VECTORISED static Range range_of(const Column *column, int64_t count) {
         case 1: return RANGE_AS(uint8_t, column->items, count);
         case 2: return RANGE_AS(uint16_t, column->items, count);
         case 4: return RANGE_AS(int32_t, column->items, count);
-        default: return RANGE_AS(int64_t, column->items, count);
     }
+    Range first = RANGE_AS(int64_t, column->items, smaller(count, STRIP)); /* Random ids soon need all the bits. */
+    if ((uint64_t)first.greatest - first.least > INT64_MAX) return (Range){INT64_MIN, INT64_MAX};
+    return RANGE_AS(int64_t, column->items, count);
 }
 
 /* Allows for every row to list its label. */
@@ -114,7 +122,7 @@ static void count_shares(Batch batch, Share *restrict shares) {
 
 /* Fills in `measures`, which is zeroed, and finds the room for each segment and then for scratch. */
 Status scatter_measure(const Batch *batch, Measures *measures, int64_t *room) {
-    int64_t strides[LISTS], all_texts = 0, labels = 0;
+    int64_t all_texts = 0, labels = 0;
     count_shares(*batch, measures->shares);
     for (int list = 0; list < LISTS; list++) {
         Ranges *ranges = &measures->ranges[list];
@@ -133,25 +141,33 @@ Status scatter_measure(const Batch *batch, Measures *measures, int64_t *room) {
             all_texts += bytes;
         }
         set_value_type(ranges, list == HEADS ? UINT8 : batch->value_type);
-        strides[list] = packing_for(ranges).stride;
     }
+    Packing packings[LISTS];
+    find_packings(measures->ranges, !batch->lengths, packings);
     int64_t fixed = sizeof(SegmentHeader) + batch->fields * (RANGE_BYTES + sizeof(TextList)) + 2 * PADDING;
     for (int64_t block = 0; block < batch->block_count; block++) {
         Share share = measures->shares[block];
         room[block] = fixed + smaller(share.text_bytes, all_texts);
-        for (int list = 0; list < LISTS; list++) room[block] += share.counts[list] * strides[list];
+        for (int list = 0; list < LISTS; list++) room[block] += share.counts[list] * packings[list].stride;
         if (!share.counts[HEADS] || !batch->is_wanted[block]) room[block] = 0;
     }
     /* Squeezed, a number takes at worst a byte more, and a column 5. */
     int64_t *scratch = &room[batch->block_count], spare = batch->squeeze ? 2 * batch->fields : 0;
     *scratch = 8 * labels + fixed;
-    for (int list = 0; (batch->lengths || batch->squeeze) && list < LISTS; list++)
-        *scratch += batch->counts[list] * (strides[list] + spare);
+    for (int list = 0; list < LISTS; list++) {
+        int64_t most = batch->lengths ? batch->counts[list] : 0;
+        for (int64_t block = 0; batch->squeeze && block < batch->block_count; block++)
+            most = larger(most, measures->shares[block].counts[list]);
+        *scratch += most * (packings[list].stride + spare);
+    }
     return OK;
 }
 
 VECTORISED static void pack_strip(const Column *columns, const Packing *packing, int64_t start, int count, Words words) {
-    clear_words(packing, count, words);
+    uint64_t offsets[MAX_FIELDS], begun = 0;
+    memset(offsets, 0, packing->words * sizeof *offsets);
+    for (const Place *place = packing->places; place < packing->places + packing->fields; place++)
+        if (place->mask) offsets[place->word] -= place->base << place->shift;
     for (int f = 0; f < packing->fields; f++) {
         Place place = packing->places[f];
         if (!place.mask) continue;
@@ -162,11 +178,14 @@ VECTORISED static void pack_strip(const Column *columns, const Packing *packing,
             look_up(columns[f].recoding, (const uint32_t *)items, count, codes);
             items = (const uint8_t *)codes;
         }
-        switch (columns[f].item_bytes) {
-            case 1: put_items(place, words, items, 1, count); break;
-            case 2: put_items(place, words, items, 2, count); break;
-            case 4: put_items(place, words, items, 4, count); break;
-            default: put_items(place, words, items, 8, count);
+        uint64_t offset = offsets[place.word], is_first = !(begun >> place.word & 1);
+        begun |= (uint64_t)1 << place.word;
+        switch (columns[f].item_bytes == 4 && !place.base ? UNSIGNED_32 : columns[f].item_bytes) { /* as a float's bits are */
+            case UNSIGNED_32: put_items(place, is_first, offset, words, items, UNSIGNED_32, count); break;
+            case 1: put_items(place, is_first, offset, words, items, 1, count); break;
+            case 2: put_items(place, is_first, offset, words, items, 2, count); break;
+            case 4: put_items(place, is_first, offset, words, items, 4, count); break;
+            default: put_items(place, is_first, offset, words, items, 8, count);
         }
     }
 }
@@ -189,12 +208,11 @@ static void deal_out(const Batch *batch, const Packing *head, const Packing *bod
         return scatter_groups(
             &(Groups){groups, head->stride, body->stride, scratch, bodies, batch->lengths, batch->blocks}, cursors);
     }
-    Words heads, bodies;
+    Words words;
     for (int64_t start = 0; start < groups; start += STRIP) {
         int count = smaller(STRIP, groups - start);
-        pack_strip(batch->columns, head, start, count, heads);
-        pack_strip(batch->columns + HEAD_FIELDS, body, start, count, bodies);
-        scatter_rows(head, heads, body, bodies, count, batch->blocks + start, cursors);
+        pack_strip(batch->columns, head, start, count, words);
+        scatter_rows(head, words, count, batch->blocks + start, cursors);
     }
 }
 
@@ -251,7 +269,8 @@ static uint8_t *put_number(uint8_t *out, uint64_t number) {
 /* Segment b begins at `starts[b]` of `out`, and is left out if the next begins there too. */
 Status scatter_write(const Batch *batch, const Measures *measures, const int64_t *starts, uint8_t *out,
                      int64_t *ends, uint8_t *scratch, Cursor *cursors) {
-    Packing packings[LISTS] = {packing_for(&measures->ranges[HEADS]), packing_for(&measures->ranges[BODIES])};
+    Packing packings[LISTS];
+    find_packings(measures->ranges, !batch->lengths, packings);
     uint8_t ranges[(HEAD_FIELDS + MAX_FIELDS) * RANGE_BYTES], *ranges_end = ranges;
     Listing *listings[HEAD_FIELDS + MAX_FIELDS];
     uint64_t ranged = 0;
@@ -283,14 +302,13 @@ Status scatter_write(const Batch *batch, const Measures *measures, const int64_t
         memset(last.heads, 0, PADDING);
         uint8_t *texts = (uint8_t *)memset(last.bodies, 0, PADDING) + PADDING, *end = texts;
         for (int f = 0; f < batch->fields; f++) {
-            int list = f >= HEAD_FIELDS;
+            int list = list_of(packings, f);
             if (batch->columns[f].texts)
-                end = list_texts(&batch->columns[f], listings[f], block + 1, &packings[list],
-                                 packings[list].places[f - first_field(list)],
+                end = list_texts(&batch->columns[f], listings[f], block + 1, &packings[list], *place_of(packings, f),
                                  list == HEADS ? first.heads : first.bodies, counts[list], end);
         }
         SegmentHeader header = {counts[HEADS],     counts[BODIES], texts - first.heads,
-                                batch->vocabulary, ranged,         batch->value_type};
+                                batch->vocabulary, ranged,         batch->value_type, .are_single = !batch->lengths};
         if (batch->squeeze) try_squeezing(&header, packings, first, scratch);
         memcpy(out + starts[block], &header, sizeof header);
         memcpy(out + starts[block] + sizeof header, ranges, ranges_end - ranges);

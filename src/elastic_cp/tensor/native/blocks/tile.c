@@ -74,44 +74,34 @@ INLINE void number_strip(Numbering *numbering, Words packed, int count, int word
     for (int i = 0; i < count; i++) labels[i]--;
 }
 
-/* Moves a strip of records to a packing that holds them. */
-INLINE void convert(const Packing *from, Words read, int from_type, const Packing *to, Words written, int to_type,
-                    int count) {
-    clear_words(to, count, written);
-    for (int f = 0; f < to->fields; f++) {
-        if (!to->places[f].mask) continue;
-        if (f != VALUE || from_type == to_type) {
-            move_fields(from->places[f], read, to->places[f], written, count);
-            continue;
-        }
-        uint64_t numbers[STRIP];
-        get_fields(from->places[f], read, count, numbers);
-        widen_values(numbers, count, from_type, to_type);
-        put_fields(to->places[f], written, count, numbers);
-    }
-}
-
-/* Finds each group's label and length. */
+/* Finds each group's label, and its length unless `lengths` is NULL. */
 VECTORISED static Status number_groups(const Lanes *lanes, int64_t bucket, const Packing *id, Numbering *numbering,
                                        uint32_t *labels, uint32_t *restrict lengths) {
     Words read, packed;
+    Repacking plan;
     for (const Run *run = lanes->runs; run; run = run->next) {
         const Packing *head = &run->packings[HEADS];
-        if (run->next)
-            fetch(lane_of(run->next, bucket).heads,
-                  smaller(lane_size(run->next, bucket).group * head->stride, FETCHED_BYTES));
+        const uint8_t *heads = lane_of(run, bucket).heads;
+        int64_t groups = lane_size(run, bucket).group;
         Place length = head->places[LENGTH];
-        for (int64_t start = 0, groups = lane_size(run, bucket).group; start < groups; start += STRIP) {
+        if (groups) plan_repacking(head->places, id, 0, &plan);
+        for (int64_t start = 0; start < groups; start += STRIP, heads += STRIP * head->stride) {
             int count = smaller(STRIP, groups - start);
-            load_words(head, lane_of(run, bucket).heads + start * head->stride, count, read);
-            for (int i = 0; i < count; i++) lengths[i] = get_field(length, read, i);
-            convert(head, read, UINT8, id, packed, UINT8, count);
+            if (start + count < groups)
+                fetch(heads + count * head->stride, smaller(groups - start - count, STRIP) * head->stride);
+            else if (run->next)
+                fetch(lane_of(run->next, bucket).heads, smaller(lane_size(run->next, bucket).group, STRIP) * head->stride);
+            load_some_words(head, plan.read | (lengths ? (uint64_t)1 << length.word : 0), heads, count, read);
+            for (int i = 0; lengths && i < count; i++) lengths[i] = get_field(length, read, i);
+            repack_words(&plan, read, count, packed);
             TRY(make_room(numbering, count, id->words));
-            if (id->words == 1) /* the usual case, as a constant */
-                number_strip(numbering, packed, count, 1, labels);
-            else
-                number_strip(numbering, packed, count, id->words, labels);
-            labels += count, lengths += count;
+            switch (id->words) { /* the usual cases, as constants */
+                case 1: number_strip(numbering, packed, count, 1, labels); break;
+                case 2: number_strip(numbering, packed, count, 2, labels); break;
+                default: number_strip(numbering, packed, count, id->words, labels);
+            }
+            labels += count;
+            if (lengths) lengths += count;
         }
     }
     return OK;
@@ -120,17 +110,29 @@ VECTORISED static Status number_groups(const Lanes *lanes, int64_t bucket, const
 VECTORISED static void place_bodies(const Lanes *lanes, int64_t bucket, const Packing *to, const uint32_t *places,
                                     int64_t all_rows, uint64_t *restrict placed) {
     Words read, written;
+    Repacking plan;
     for (const Run *run = lanes->runs; run; run = run->next) {
-        const Packing *from = &run->packings[BODIES];
-        if (run->next)
+        const Packing *from = &run->packings[list_of(run->packings, HEAD_FIELDS)];
+        const Place *fields = place_of(run->packings, HEAD_FIELDS);
+        const uint8_t *bodies = run->are_single ? lane_of(run, bucket).heads : lane_of(run, bucket).bodies;
+        int64_t rows = lane_size(run, bucket).row, type = lanes->ranges[BODIES].value_type;
+        bool is_widened = run->value_type != type;
+        if (run->next && !run->next->are_single)
             fetch(lane_of(run->next, bucket).bodies,
                   smaller(lane_size(run->next, bucket).row * from->stride, FETCHED_BYTES));
-        for (int64_t start = 0, rows = lane_size(run, bucket).row; start < rows; start += STRIP) {
+        if (rows) plan_repacking(fields, to, is_widened << VALUE, &plan);
+        for (int64_t start = 0; start < rows; start += STRIP) {
             int count = smaller(STRIP, rows - start);
-            load_words(from, lane_of(run, bucket).bodies + start * from->stride, count, read);
-            convert(from, read, run->value_type, to, written, lanes->ranges[BODIES].value_type, count);
+            load_some_words(from, plan.read | is_widened, bodies + start * from->stride, count, read);
+            repack_words(&plan, read, count, written);
+            if (is_widened) {
+                uint64_t values[STRIP];
+                get_fields(fields[VALUE], read, count, values);
+                widen_values(values, count, run->value_type, type);
+                put_fields(to->places[VALUE], written, count, values);
+            }
             for (int w = 0; w < to->words; w++)
-                for (int i = 0; i < count; i++) placed[w * all_rows + places[i]] = written[w][i];
+                UNROLLED for (int i = 0; i < count; i++) placed[w * all_rows + places[i]] = written[w][i];
             places += count;
         }
     }
@@ -181,14 +183,14 @@ Status tile_make(Lanes *lanes, int64_t bucket, MadeTile *tile, Ranges *ranges) {
     SCRATCH(labels, &buffers[LABELS], groups);
     SCRATCH(lengths, &buffers[LENGTHS], groups);
     TRY(make_room(&numbering, smaller(lanes->last_labels, groups), id.words));
-    TRY(number_groups(lanes, bucket, &id, &numbering, labels, lengths));
+    TRY(number_groups(lanes, bucket, &id, &numbering, labels, groups < rows ? lengths : NULL));
     lanes->last_labels = numbering.count;
     SCRATCH(tile->lengths, &buffers[OUT_LENGTHS], numbering.count);
     SCRATCH(next, &buffers[NEXT], numbering.count);
     SCRATCH(places, &buffers[PLACES], rows + PLACES_AT_ONCE);
     SCRATCH(placed, &buffers[PLACED], rows * body.words);
     memset(next, 0, numbering.count * sizeof *next);
-    for (int64_t i = 0; i < groups; i++) next[labels[i]] += lengths[i];
+    UNROLLED for (int64_t i = 0; i < groups; i++) next[labels[i]] += groups < rows ? lengths[i] : 1;
     memcpy(tile->lengths, next, numbering.count * sizeof *next);
     to_starts(next, numbering.count);
     place_rows(labels, lengths, groups, rows, next, places);

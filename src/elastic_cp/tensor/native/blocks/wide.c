@@ -93,6 +93,29 @@ AVX512 void wide_look_up(const uint32_t *table, const uint32_t *codes, int count
     }
 }
 
+AVX2 bool wide_join_digits(const uint64_t (*letters)[STRIP], const uint64_t *masks, int count, uint64_t *joined,
+                           uint64_t *kinds) {
+    enum { D = 1, U = UPPER_LETTER, L = LOWER_LETTER, ALL = D | U | L };
+#define BY_HALF_BYTE(...) _mm256_broadcastsi128_si256((__m128i)(__v16qi){__VA_ARGS__})
+    __m256i by_low = BY_HALF_BYTE(D, ALL, ALL, ALL, ALL, ALL, ALL, D, D, D), by_high = BY_HALF_BYTE(0, 0, 0, D, U, 0, L);
+    __m256i added = BY_HALF_BYTE(0, 0, 9, 0, 9), fifteen = _mm256_set1_epi8(15), least[2] = {fifteen, fifteen};
+    for (int i = 0; i < count; i += 4) {
+        __m256i digits[2], both = _mm256_loadu_si256((const void *)(kinds + i));
+        for (int half = 0; half < 2; half++) {
+            __m256i some = _mm256_loadu_si256((const void *)(letters[half] + i));
+            __m256i kind = _mm256_shuffle_epi8(by_low, some) & _mm256_shuffle_epi8(by_high, _mm256_srli_epi64(some, 4) & fifteen);
+            digits[half] = _mm256_add_epi8(some & fifteen, _mm256_shuffle_epi8(added, kind));
+            least[half] = _mm256_min_epu8(least[half], kind), both |= kind;
+        }
+        _mm256_storeu_si256((void *)(kinds + i), both);
+        _mm256_storeu_si256((void *)(joined + i), digits[0] | _mm256_slli_epi64(digits[1], 4));
+    }
+    for (int half = 0; half < 2; half++)
+        if (!_mm256_testz_si256(_mm256_cmpeq_epi8(least[half], _mm256_setzero_si256()), _mm256_set1_epi64x(masks[half])))
+            return false;
+    return true;
+}
+
 #define LANES 16
 #define TARGET AVX512
 #define NAMED(name) name##_by_16

@@ -25,6 +25,12 @@ PRIVATE int wide_positions(const uint32_t *flags, int count, uint32_t *positions
 
 PRIVATE void wide_look_up(const uint32_t *table, const uint32_t *codes, int count, uint32_t *found);
 
+/* Joins two words of hexadecimal digits into one, for a multiple of 4 texts, and adds the kinds of their letters to
+ * `kinds`. Bytes outside the masks are 0. Returns false at another letter. */
+enum { UPPER_LETTER = 2, LOWER_LETTER = 4 };
+PRIVATE bool wide_join_digits(const uint64_t (*letters)[STRIP], const uint64_t *masks, int count, uint64_t *joined,
+                              uint64_t *kinds);
+
 /* Finds the flags that are not 0, and returns their number. `positions` has room for WIDE_LANES more. */
 INLINE int positions_of(const uint32_t *flags, int count, uint32_t *restrict positions) {
     if (vector_bits) return wide_positions(flags, count, positions);
