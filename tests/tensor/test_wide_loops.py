@@ -11,6 +11,7 @@ from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.hours import in_quarters
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.scatter.ids import text_ids
+from elastic_cp.tensor.scatter.row_format import RowFormat
 from tests.tensor.samples import batch_of, schema_of
 from tests.tensor.test_blocks import check, random_case
 
@@ -40,11 +41,16 @@ def test_single_events_are_counted_in_slices_of_any_length(any_width, sizes):
 
 
 @pytest.mark.parametrize("length", [7, 8, 9, 15, 16, 17, 32, 36, 40, 41, 64, 80, 81])
-def test_ids_of_one_length_meet_their_equals_among_those_of_many(any_width, length):
+@pytest.mark.parametrize("usual", ["0123456789ABCDEF", "0123456789abcdef"])
+def test_ids_of_one_length_meet_their_equals_among_those_of_many(any_width, length, usual):
     rng = np.random.default_rng(length)
-    alphabets = ["0123456789ABCDEF"] * 300 + ["09", "0123456789abcdef", "0aA", "/:@G`g0", "0\0"] * 4
+    alphabets = [usual, usual, "09"] * 100 + ["09", "0123456789abcdef", "0aA", "/:@G`g0", "0\0"] * 4
     ids = ["".join(rng.choice(np.array([*letters], object), length)) for letters in alphabets]
-    assert np.array_equal(text_ids(pa.array(ids)[1:])[1], Labels.from_strings(ids[1:]).hashes())
+    for grid in (Grid((2**31, 1), 0), Grid((2**31, 1), 0, in_hash_order=True)):
+        parts = text_ids(
+            pa.array(ids)[1:], None, RowFormat.for_rows(schema_of("text", "integer"), grid, 1, 1)
+        ).parts
+        assert np.array_equal(parts, grid.parts(0, Labels.from_strings(ids[1:])))
     batches = [batch_of(own, [0] * len(own), values=np.ones(len(own))) for own in (ids, [*ids, "x"])]
     check([batches], schema_of("text", "integer"), Grid((3, 1), 0))
 
@@ -74,3 +80,21 @@ def test_texts_that_differ_in_one_byte_or_in_length_get_their_own_codes(distinct
     labels, codes = Labels.from_strings(texts).encode()
     assert labels.to_list() == list(dict.fromkeys(texts))
     assert labels.take(codes).to_list() == texts
+
+
+@pytest.mark.parametrize("usual", ["0A1B2C3D4E5", "0a1b2c3d4e5"])
+def test_one_other_letter_among_hexadecimal_ids_is_kept(usual):
+    odd = [usual[: at % 11] + chr(at) + usual[at % 11 + 1 :] for at in range(128)] + [usual[:9] + "é"]
+    others = [f"{usual[:8]}{number:03}" for number in range(255)]
+    batches = [batch_of([*others, own], [0] * 256, values=np.ones(256)) for own in odd]
+    check([batches], schema_of("text", "integer"), Grid((1, 1), 0))
+
+
+@pytest.mark.parametrize("count", [0, 1, 5, 3000, 100_000])
+@pytest.mark.parametrize("as_text", [False, True])
+def test_labels_are_put_in_hash_order_as_numpy_puts_them(count, as_text):
+    labels = Labels(np.random.default_rng(count).integers(-count // 2, count // 2 + 1, count))
+    labels = labels.as_text() if as_text else labels
+    distinct, (ordered, rows) = labels.encode()[0], labels.in_hash_order()
+    assert ordered.equals(distinct.take(distinct.hash_order()))
+    assert ordered.take(rows).equals(labels)

@@ -8,13 +8,16 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.labels import Labels, ranges_of
 from elastic_cp.tensor.source import Batch, Schema
 from elastic_cp.tensor.values import value_bytes
 
 SAMPLE_LABELS = 1024
 HEAVY_LABELS = 16
 VOCABULARY_LABELS, VOCABULARY_BYTES = 1 << 15, 1 << 20
+_RANGES = 1 << 16
 
 
 class Tally(msgspec.Struct, frozen=True, eq=False):
@@ -70,15 +73,11 @@ class Survey(msgspec.Struct, frozen=True, eq=False):
 def survey(batch: Batch, schema: Schema) -> Survey:
     modes = []
     for column, mode in zip(batch.labels, schema.modes, strict=True):
-        labels, codes = encode_column(column)
-        run_codes = np.concatenate([codes[:1], codes[1:][codes[1:] != codes[:-1]]])
-        tally = Tally(labels, np.bincount(codes), np.bincount(run_codes))
-        span = None
-        if labels.text is None and len(labels):
-            span = int(labels.values.min()), int(labels.values.max())
-        modes.append(
-            ModeSurvey(tally.lowest_hashes(), tally.heaviest(), span, mode.declared, _if_few(labels))
-        )
+        tally, span = _tally(column), None
+        if pa.types.is_integer(column.type) and len(column):
+            span = int(as_numpy(column).min()), int(as_numpy(column).max())
+        texts = _if_few(tally.labels) if tally.rows.sum() == len(column) else None
+        modes.append(ModeSurvey(tally.lowest_hashes(), tally.heaviest(), span, mode.declared, texts))
     return Survey(len(batch.values), tuple(modes), value_bytes([batch.values]))
 
 
@@ -130,6 +129,33 @@ def encode_column(column: pa.Array) -> tuple[Labels, Array]:
     used, places = Labels.from_arrow(column.indices).encode()
     labels, codes = Labels.from_arrow(column.dictionary).take(used.values).encode()
     return labels, codes[places]
+
+
+def _tally(column: pa.Array) -> Tally:
+    """Of very many labels, only those that may be of the sample or heavy."""
+    is_coded = pa.types.is_dictionary(column.type)
+    cells = Labels.from_arrow(column.indices if is_coded else column)
+    rows = None if is_coded else _rows_to_tally(cells)
+    labels, codes = (cells if rows is None else cells.take(rows)).encode()
+    counts = np.zeros((2, len(labels)), np.int64)
+    call("columns_tally", codes, rows, len(codes), counts[0], counts[1])
+    return (
+        _add([Tally(Labels.from_arrow(column.dictionary).take(labels.values), *counts)])
+        if is_coded
+        else Tally(labels, *counts)
+    )
+
+
+def _rows_to_tally(cells: Labels) -> Array | None:
+    """Those in the lowest and in the fullest ranges of the hashes, or None for all."""
+    if len(cells) < _RANGES or len(cells.slice(0, _RANGES // 4).encode()[0]) < _RANGES // 8:
+        return None
+    ranges = ranges_of(cells.hashes(), _RANGES)
+    if np.count_nonzero(rows := np.bincount(ranges, minlength=_RANGES)) <= VOCABULARY_LABELS:
+        return None
+    is_chosen = np.cumsum(rows > 0) <= SAMPLE_LABELS
+    is_chosen[np.argpartition(-rows, SAMPLE_LABELS)[:SAMPLE_LABELS]] = True
+    return np.flatnonzero(is_chosen.take(ranges))
 
 
 def _if_few(labels: Labels) -> Labels | None:

@@ -14,7 +14,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, plain_text, text_array
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.hours import in_quarters
-from elastic_cp.tensor.labels import Labels, ranges_of, row_hashes
+from elastic_cp.tensor.labels import Labels, row_hashes
 from elastic_cp.tensor.scatter.ids import integer_ids, listed, text_ids
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.scatter.row_format import Field, RowFormat, Settling
@@ -113,16 +113,11 @@ def _grouped(rows: _Rows, form: RowFormat) -> Groups:
         assert ids is not None
         head, blocks = [Column(), *integer_ids(ids)], grid.parts(grid.slice_mode, Labels(ids))
     else:
-        fields, hashes = text_ids(texts, ids)
-        if grid.bounds is None:
-            blocks = grid.parts_by_hash(grid.slice_mode, hashes)
-        else:
+        fields, blocks, buckets = text_ids(texts, ids, form)
+        if grid.bounds is not None:
             blocks = grid.parts(grid.slice_mode, Labels.from_arrow(texts))[
                 slice(None) if ids is None else ids
             ]
-        buckets = ranges_of(hashes, grid.hash_ranges << form.bucket_bits)
-        if grid.in_hash_order:
-            buckets &= (1 << form.bucket_bits) - 1
         head = [Column(buckets), *fields]
     if isinstance(by_others, np.ndarray):
         blocks = blocks * math.prod(grid.counts[grid.slice_mode + 1 :]) + by_others[: len(blocks)]
@@ -190,7 +185,7 @@ def _body(rows: _Rows, form: RowFormat) -> Iterator[Column]:
     for at in form.key_columns("integer"):
         yield Column(_numbered(batch.keys[at])[0])
     if columns := [decoded(batch.keys[at]) for at in form.key_columns("text")]:
-        yield from text_ids(plain_text(_joined(columns)))[0]
+        yield from text_ids(plain_text(_joined(columns))).fields
 
 
 def _label_column(column: pa.Array, field: Field, form: RowFormat) -> Column:

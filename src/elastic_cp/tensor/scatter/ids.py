@@ -1,5 +1,7 @@
 """Texts that travel in their rows, as numbers. `native/blocks/ids.h` has the format."""
 
+from typing import NamedTuple
+
 import numpy as np
 import pyarrow as pa
 
@@ -8,7 +10,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labels import Labels, coded_if_repeated
-from elastic_cp.tensor.scatter.row_format import ID_WORDS, NO_TEXTS
+from elastic_cp.tensor.scatter.row_format import ID_WORDS, NO_TEXTS, RowFormat
 from elastic_cp.tensor.scatter.segments import Column
 from elastic_cp.tensor.spellings import length_range, text_bytes
 
@@ -17,16 +19,34 @@ _EVEN_LENGTHS = range(8, 16 * ID_WORDS + 1)
 _NOT_LONG = Column(0, NO_TEXTS, 1)
 
 
+class TextIds(NamedTuple):
+    fields: list[Column]
+    parts: Array
+    """Of the slice mode, if that is partitioned by hash."""
+    buckets: Array
+
+
 def integer_ids(numbers: Array) -> list[Column]:
     return [Column(), _NOT_LONG, Column(numbers), *[Column()] * (ID_WORDS - 1)]
 
 
-def text_ids(texts: pa.Array, chosen: Array | None = None) -> tuple[list[Column], Array]:
-    """The fields of the chosen strings or of all, and their hashes."""
+def text_ids(texts: pa.Array, chosen: Array | None = None, form: RowFormat | None = None) -> TextIds:
+    """Of the chosen strings or of all. Without a format, the parts and the buckets are left empty."""
     count, (shortest, longest) = len(texts if chosen is None else chosen), length_range(texts)
-    forms, hashes = np.empty(count, np.uint8), np.empty(count, np.uint64)
+    forms = np.empty(count, np.uint8)
+    parts, buckets = (np.empty(count if form else 0, kind) for kind in (np.uint32, np.uint16))
     words = np.empty((min(ID_WORDS, -(-longest // 8)), count), np.int64)
-    ids = np.array([count, 0, address(forms), address(words), address(hashes)], np.int64)
+    ids = np.array([count, 0, address(forms), address(words), *[0] * 6], np.int64)
+    if form:
+        grid, mode = form.grid, form.grid.slice_mode
+        ids[4:] = (
+            address(parts),
+            address(buckets),
+            mode,
+            grid.counts[mode],
+            grid.in_hash_order,
+            form.bucket_bits,
+        )
     if chosen is None and shortest == longest in _EVEN_LENGTHS:
         call("ids_encode_evenly", text_bytes(texts), longest, ids)
     else:
@@ -37,7 +57,8 @@ def text_ids(texts: pa.Array, chosen: Array | None = None) -> tuple[list[Column]
         codes, own = listed(texts if are_all else texts.take(as_arrow(at if chosen is None else chosen[at])))
         long = Column(numbers := np.zeros(count, np.uint32), own, 1)
         numbers[at] = codes + 1
-    return [Column(forms), long, *map(Column, used), *[Column()] * (ID_WORDS - len(used))], hashes
+    fields = [Column(forms), long, *map(Column, used), *[Column()] * (ID_WORDS - len(used))]
+    return TextIds(fields, parts, buckets)
 
 
 def listed(column: pa.Array) -> tuple[Array, Labels]:

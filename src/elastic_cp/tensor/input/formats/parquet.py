@@ -30,7 +30,8 @@ from elastic_cp.tensor.source import PART_KEY, RANGES_KEY, VALUE_KEY, InputOptio
 
 FEWEST_ROWS_BY_PAGES = 1 << 16
 """Smaller row groups are left to Arrow, which joins them into batches."""
-_SMALL_BATCH_ROWS = 1 << 16
+_SMALL_BATCH_ROWS, _SMALL_FILE_ROWS = 20_000, 1 << 16
+"""A first look takes a usual page of each column, or the whole of a small file."""
 _CACHED_BATCH_ROWS = 1 << 18
 """Numbers are used while they are in the cache. Text needs larger batches, over which its labels repeat."""
 _READ_BUFFER_BYTES = 1 << 16
@@ -113,7 +114,9 @@ class ParquetTable(Table):
             return
         start = sum(map(self._rows_in, range(groups.start)))
         has_text = any(is_text(self.types[name]) for name in names)
-        size = _SMALL_BATCH_ROWS if small else BATCH_ROWS if has_text else _CACHED_BATCH_ROWS
+        size = BATCH_ROWS if has_text else _CACHED_BATCH_ROWS
+        if small:
+            size = _SMALL_FILE_ROWS if self.rows <= _SMALL_FILE_ROWS else _SMALL_BATCH_ROWS
         are_short = len(groups) > 1 and self._rows_in(groups.start) < FEWEST_ROWS_BY_PAGES
         is_native = self._decodes_natively and not (small or are_short)
         chunks = self._described(groups, [name for name in names if is_native or is_text(self.types[name])])

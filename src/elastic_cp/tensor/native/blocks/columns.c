@@ -68,6 +68,16 @@ Status columns_mark_codes(const uint32_t *codes, int64_t count, bool *restrict i
     return OK;
 }
 
+/* Adds up each code's rows, and its runs of neighbouring rows. `rows` are those of the codes, or NULL for all. */
+Status columns_tally(const uint32_t *codes, const int64_t *rows, int64_t count, int64_t *restrict row_counts,
+                     int64_t *restrict run_counts) {
+    for (int64_t i = 0; i < count; i++) {
+        row_counts[codes[i]]++;
+        run_counts[codes[i]] += !i || ((codes[i] != codes[i - 1]) | (rows && rows[i] != rows[i - 1] + 1));
+    }
+    return OK;
+}
+
 Status columns_recode(const uint32_t *codes, int64_t count, const uint32_t *new_codes, uint64_t known,
                       uint32_t *restrict out) {
     for (int64_t i = 0; i < count; i++) {

@@ -1,5 +1,6 @@
 #include "ids.h"
 
+#include "parts.h"
 #include "table.h"
 #include "wide.h"
 
@@ -94,8 +95,23 @@ INLINE void hash_strip(const Strip *strip, uint64_t *restrict hashes) {
 typedef struct {
     int64_t count, word_count; /* Only so many words have been written, since the others are 0 in all ids. */
     uint8_t *forms;
-    uint64_t *words, *hashes; /* The words are by word, with room for the longest text's bytes, up to ID_WORDS. */
+    uint64_t *words; /* by word, with room for the longest text's bytes, up to ID_WORDS */
+    uint32_t *parts; /* NULL for a key, which decides no row's place */
+    uint16_t *buckets;
+    int64_t mode, part_count, in_hash_order, bucket_bits; /* as in grid.py and row_format.py */
 } Ids;
+
+INLINE void place_strip(const Ids *ids, const uint64_t *hashes, int64_t first, int count) {
+    uint32_t *restrict parts = ids->parts + first, part_count = ids->part_count, bits = ids->bucket_bits, mode = ids->mode;
+    uint16_t *restrict buckets = ids->buckets + first;
+    if (ids->in_hash_order) {
+        for (int i = 0; i < count; i++) parts[i] = hash_range(hashes[i], part_count << bits);
+        for (int i = 0; i < count; i++) buckets[i] = parts[i] & ((1u << bits) - 1), parts[i] >>= bits;
+        return;
+    }
+    for (int i = 0; i < count; i++) buckets[i] = (uint32_t)(hashes[i] >> 48) >> (16 - bits);
+    for (int i = 0; i < count; i++) parts[i] = part_by_hash(hashes[i], mode, part_count);
+}
 
 enum { NOT_UPPER = 1, NOT_LOWER = 2 };
 
@@ -164,22 +180,25 @@ INLINE void encode_strip(const Strip *strip, Ids *ids, int64_t first) {
 /* For the chosen labels, or all. */
 VECTORISED Status ids_encode(const Labels *given, const int64_t *chosen, Ids *ids) {
     Labels labels = *given;
+    uint64_t hashes[STRIP];
     Strip strip = {0};
     for (int64_t first = 0; first < ids->count; first += STRIP) {
         strip.count = smaller(STRIP, ids->count - first);
         bool has_long = chosen ? fill(&strip, &labels, chosen, first) : fill(&strip, &labels, NULL, first);
-        hash_strip(&strip, ids->hashes + first);
+        if (ids->parts) hash_strip(&strip, hashes);
         encode_strip(&strip, ids, first);
         for (int64_t i = first; has_long && i < first + strip.count; i++) {
             Text text = text_at(&labels, chosen ? chosen[i] : i);
-            if (text.length > LONGEST_ID) ids->forms[i] = LONG_FORM, ids->hashes[i] = hash_text(text);
+            if (text.length > LONGEST_ID) ids->forms[i] = LONG_FORM, hashes[i - first] = hash_text(text);
         }
+        if (ids->parts) place_strip(ids, hashes, first, strip.count);
     }
     return OK;
 }
 
 /* The same for texts of one length, of 8 to LONGEST_ID bytes, which lie one after another. */
 VECTORISED Status ids_encode_evenly(const uint8_t *text, int64_t length, Ids *ids) {
+    uint64_t hashes[STRIP];
     Strip strip = {.words = 2 * ((length + 15) / 16)};
     bool are_digits = true;
     for (int i = 0; i < STRIP; i++) {
@@ -189,7 +208,7 @@ VECTORISED Status ids_encode_evenly(const uint8_t *text, int64_t length, Ids *id
     for (int64_t first = 0; first < ids->count; first += STRIP) {
         strip.count = smaller(STRIP, ids->count - first);
         fill_evenly(&strip, text + first * length, length);
-        hash_evenly(&strip, length, ids->hashes + first);
+        if (ids->parts) hash_evenly(&strip, length, hashes), place_strip(ids, hashes, first, strip.count);
         are_digits = vector_bits && are_digits && strip.count == STRIP && encode_digits(&strip, length, ids, first);
         if (!are_digits) encode_strip(&strip, ids, first);
     }

@@ -1,4 +1,5 @@
 /* The loops behind labels.py and Grid.parts. */
+#include "parts.h"
 #include "radix.h"
 #include "table.h"
 
@@ -196,11 +197,9 @@ VECTORISED Status labels_ranges_of(const uint64_t *hashes, int64_t count, int64_
     return OK;
 }
 
-/* Hashes again, so that a label's part is independent of its shard, its row, and its part in other modes. */
 VECTORISED Status labels_parts_by_hash(const uint64_t *hashes, int64_t count, int64_t mode, int64_t part_count,
                                        uint32_t *restrict parts) {
-    uint64_t salt = hash_integer(mode);
-    for (int64_t i = 0; i < count; i++) parts[i] = hash_range(hash_integer(hashes[i] ^ salt), part_count);
+    for (int64_t i = 0; i < count; i++) parts[i] = part_by_hash(hashes[i], mode, part_count);
     return OK;
 }
 

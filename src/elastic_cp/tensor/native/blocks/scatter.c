@@ -31,6 +31,7 @@ typedef struct {
     Share shares[];
 } Measures;
 
+enum { ROWS_A_LISTED_BYTE = 6 };
 enum { UNSIGNED_32 = -4 /* in place of an item's bytes */ };
 
 INLINE int64_t item_at(const void *items, int item_bytes, int64_t i) {
@@ -102,6 +103,12 @@ VECTORISED static Range range_of(const Column *column, int64_t count) {
     return RANGE_AS(int64_t, column->items, count);
 }
 
+/* Whether every segment lists all the labels that the vocabulary lacks, which costs less than finding its own. */
+INLINE bool lists_all(const Batch *batch, const Column *column) {
+    int64_t bytes = column->texts->count + column->texts->values[column->texts->count];
+    return column->recoding && ROWS_A_LISTED_BYTE * bytes * batch->block_count <= batch->counts[BODIES];
+}
+
 /* Allows for every row to list its label. */
 static void count_texts(const Batch *batch, const Column *column, int list, Share *shares) {
     for (int64_t group = 0, i = 0; group < batch->counts[HEADS]; group++)
@@ -133,7 +140,7 @@ Status scatter_measure(const Batch *batch, Measures *measures, int64_t *room) {
             ranges->of[f] = range_of(column, batch->counts[list]);
             if (!column->texts || !column->texts->count) continue;
             int64_t bytes = 5 * column->texts->count + column->texts->values[column->texts->count];
-            if (bytes * batch->block_count > batch->counts[list])
+            if (!lists_all(batch, column) && bytes * batch->block_count > batch->counts[list])
                 count_texts(batch, column, list, measures->shares);
             else
                 for (int64_t block = 0; block < batch->block_count; block++) measures->shares[block].text_bytes += bytes;
@@ -221,6 +228,18 @@ typedef struct {
     uint32_t number;  /* there */
 } Listing;
 
+INLINE uint8_t *put_text(uint8_t *at, Text text) {
+    *at++ = smaller(text.length, UINT8_MAX);
+    if (text.length >= UINT8_MAX) at = (uint8_t *)memcpy(at, &text.length, 4) + 4;
+    return (uint8_t *)memcpy(at, text.bytes, text.length) + text.length;
+}
+
+static uint8_t *list_all_texts(const Column *column, uint8_t *out) {
+    out = (uint8_t *)memcpy(out, &(TextList){column->known, column->texts->count}, sizeof(TextList)) + sizeof(TextList);
+    for (int64_t i = 0; i < column->texts->count; i++) out = put_text(out, text_at(column->texts, i));
+    return out;
+}
+
 /* Writes the list of the labels that one field of a segment uses, and renumbers the field to match. */
 VECTORISED static uint8_t *list_texts(const Column *column, Listing *listings, uint32_t segment, const Packing *packing,
                                       Place place, uint8_t *records, int64_t rows, uint8_t *out) {
@@ -238,10 +257,7 @@ VECTORISED static uint8_t *list_texts(const Column *column, Listing *listings, u
             Listing *listing = &listings[number - list.known];
             if (listing->segment != segment) {
                 *listing = (Listing){segment, list.known + list.listed++};
-                Text text = text_at(column->texts, number - list.known);
-                *at++ = smaller(text.length, UINT8_MAX);
-                if (text.length >= UINT8_MAX) at = (uint8_t *)memcpy(at, &text.length, 4) + 4;
-                at = (uint8_t *)memcpy(at, text.bytes, text.length) + text.length;
+                at = put_text(at, text_at(column->texts, number - list.known));
             }
             words[place.word][i] ^= (uint64_t)(number ^ listing->number) << place.shift;
         }
@@ -303,7 +319,9 @@ Status scatter_write(const Batch *batch, const Measures *measures, const int64_t
         uint8_t *texts = (uint8_t *)memset(last.bodies, 0, PADDING) + PADDING, *end = texts;
         for (int f = 0; f < batch->fields; f++) {
             int list = list_of(packings, f);
-            if (batch->columns[f].texts)
+            if (batch->columns[f].texts && lists_all(batch, &batch->columns[f]))
+                end = list_all_texts(&batch->columns[f], end);
+            else if (batch->columns[f].texts)
                 end = list_texts(&batch->columns[f], listings[f], block + 1, &packings[list], *place_of(packings, f),
                                  list == HEADS ? first.heads : first.bodies, counts[list], end);
         }
