@@ -62,4 +62,4 @@ A connection that is closed as starved, though its path was proven, no longer co
 | 111.0 | 58.5 | 1 | 1.82 |
 
 These were other VMs, of which some lacked AVX-512. Whether the longer shuffle is theirs or the code's is not known, since the earlier commit was not run beside it.
-The next attempt should sample the state of the connections that stand still, before any further fix.
+The cause was [in the budget](losses-on-full-links.md).

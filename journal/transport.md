@@ -38,7 +38,7 @@ A TLS connection takes 12 to 15 ms to open, against 1 ms without. We guessed tha
 memory, CPU for both ends: P-256 with an authority 7.5 ms; self-signed P-256 8.5 ms; self-signed Ed25519 8.0 ms.
 `openssl speed` puts the curve arithmetic under 0.5 ms, so the rest is overhead in OpenSSL 3.0.19. We kept P-256, and keep idle
 connections for two minutes. A node that opens and accepts 512 connections spends about 4 s of CPU on it (extrapolated).
-That is a reason to bound how many peers a shuffle touches. Session resumption was not tried.
+That is a reason to bound how many peers a shuffle touches. The cause was [found later](losses-on-full-links.md#what-the-transport-costs): the key exchange that these machines prefer.
 
 ## TLS and the interpreter lock
 
