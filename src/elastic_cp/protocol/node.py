@@ -232,6 +232,7 @@ class Node:
             load.HashFiles: self._reader.hash_files,
             dealing.ListRanges: lambda request: joining.list_ranges(self._holder(request), request),
             dealing.GetRange: lambda request: joining.get_range(self._holder(request), request),
+            dealing.EndWork: self._end_work,
             GetParts: self._parts.get,
             CheckClaims: self._reader.check_claims,
             Render: self._render,
@@ -272,6 +273,11 @@ class Node:
         """The session with the blocks of that layout. Its epoch may have ended."""
         roles = self._roles.get(request.job)
         return roles.session if roles and roles.session.opened.layout_epoch == request.layout_epoch else None
+
+    async def _end_work(self, request: dealing.EndWork) -> None:
+        if (roles := self._roles.get(request.job)) and roles.session.epoch.number < request.before_epoch:
+            roles.session.scope.close()
+            roles.searches.keep_only(())
 
     def _make_leader(self, lease: Lease) -> Leader:
         return Leader(
