@@ -11,9 +11,11 @@ from dataclasses import dataclass
 from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core.ports import Request, Unreachable
 from elastic_cp.protocol.core.refusals import refusal_of
+from elastic_cp.protocol.nodes.heartbeats import Probe
 from tests.simulation.loop import settle
 
 RETRANSMIT_S = 0.3
+PING_BYTES = 60
 
 
 @dataclass
@@ -56,6 +58,7 @@ class Wires:
         self._cuts = []
         self._world = world
         self._random = world.random("network")
+        self._ping_random = world.random("pings")
         self._after = world.scheduler.after
 
     def cut(self, senders, receivers, *, replies_pass=False, urgent_pass=False):
@@ -89,6 +92,24 @@ class Wires:
             if self._random.random() < 0.5:
                 return
         self._carry(flight, None, lambda: self._after(delay_s, self._arrive, flight, self._world.now))
+
+    def ping(self, flight, is_reply=False):
+        """One packet each way, which nothing repeats, and which needs no process."""
+        sender, receiver = (flight.caller.place, flight.callee)[:: -1 if is_reply else 1]
+
+        def arrive():
+            self._after(
+                self.latency_s, *((settle, flight.answer, None) if is_reply else (self.ping, flight, True))
+            )
+
+        if self._blocks(flight, is_reply=is_reply) or self._ping_random.random() < self.weather.lost:
+            return
+        if self.links and sender.machine != receiver.machine:
+            self.links.transmit(
+                ((sender.machine, "out"), (receiver.machine, "in")), PING_BYTES, arrive, lambda: None
+            )
+        else:
+            arrive()
 
     def _carry(self, flight, reply, on_arrival):
         if self.links is None:
@@ -205,6 +226,12 @@ class Network:
         self.place = place
         self._wires = wires
         self._process = process
+
+    async def ping(self, address):
+        self._process.check()
+        answer = self._process.create_future()
+        self._wires.ping(Flight(self, self._wires.by_address[address], address, Probe(), b"", answer))
+        await answer
 
     async def call(self, address, request):
         self._process.check()

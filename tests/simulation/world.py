@@ -116,6 +116,7 @@ class Place:
             declared=Declaration(() if world.one_host else (DataFolder(inputs.top()),)),
             mounts=lambda: world.mounts.table(self.machine),
             speed=self._speed,
+            ping=network.ping,
         )
         self.node = Node(host, counting.numerics(world.center, self.threads.spend))
         world.wires.by_address[self.member.address] = self

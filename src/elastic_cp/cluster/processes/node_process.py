@@ -18,6 +18,7 @@ from elastic_cp import objects, resources
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.server import serve
+from elastic_cp.cluster.ping import ping
 from elastic_cp.cluster.processes.launch import NodePlan
 from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.own_memory import resident_bytes
@@ -111,5 +112,6 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         declared=config.file.declaration(),
         mounts=mounts.table,
         speed=threads.speedometer.read,
+        ping=ping,
         pools=Pools(SpillFolder(Path(me.data_dir, "scratch")), me.memory_bytes, plan.nodes_on_host),
     )

@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, Protocol, TypeVar
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core.pings import Pings
 from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
 from elastic_cp.protocol.core.refusals import refusal_of
 from elastic_cp.protocol.core.tasks import abandon, now
@@ -68,6 +69,7 @@ class Peers:
     def __init__(self, host: Host, handle: Callable[[Request[Any]], Awaitable[Any]]) -> None:
         self._host = host
         self._handle = handle
+        self.pings = Pings(host.ping)
         self._failing: dict[object, str] = {}
         self._avoided: dict[str, asyncio.Task[None]] = {}
         self.on_gone: Callable[[], None] = lambda: None

@@ -18,6 +18,7 @@ import math
 import random
 from collections.abc import Callable
 
+from elastic_cp.protocol.core.pings import Vanished
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
@@ -30,6 +31,8 @@ from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S
 RENEW_EVERY_S = 0.5
 LEASE_IF_GONE_S = 1.25
 """When the leader's process is known to be gone, the lease only has to rule out a misleading refusal."""
+LEASE_IF_VANISHED_S = 0.7
+"""One renewal is missed, so it is not merely the path to the leader that is cut."""
 LOOK_EVERY_S = 0.25
 RAREST_LOOKS_S = 4.0
 DEPOSED_S = 60.0
@@ -150,6 +153,11 @@ class Election:
             return -stood_still_s
         if isinstance(failure, Unreachable) and failure.gone:
             return LEASE_IF_GONE_S - stood_still_s
+        if (
+            isinstance(failure, Vanished)
+            and (lease_s := LEASE_IF_VANISHED_S + self._slack_s()) < pulse.silence_s / 2
+        ):
+            return lease_s - stood_still_s
         if isinstance(failure, Refused):
             return LEASE_IF_GONE_S + self._slack_s() - stood_still_s
         if not pulse.fit_to_lead and following.silent_s < INTERVAL_S + GRACE_S:
@@ -177,7 +185,8 @@ class Election:
     async def _lead(self, lease: Lease, revision: int) -> None:
         following = self._following
         has_ended = isinstance(following.failure, Unreachable) and following.failure.gone
-        is_lost = (has_ended or following.silent_s >= following.pulse.silence_s) and following.lease != lease
+        is_silent = isinstance(following.failure, Vanished) or following.silent_s >= following.pulse.silence_s
+        is_lost = (has_ended or is_silent) and following.lease != lease
         predecessor = following.lease.leader if following.lease and is_lost else None
         leader = self._make_leader(lease)
         self.leader, self._led_in = leader, lease.term

@@ -15,6 +15,7 @@ from collections.abc import Awaitable
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.pings import Vanished
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.tasks import Signal, every, first, now
@@ -34,6 +35,7 @@ from elastic_cp.protocol.nodes.twins import NameTaken
 
 GRACE_S = 0.5
 """An answer that is this much later than the next heartbeat is overdue."""
+PING_AFTER_S = 0.1
 GATHER_S = 0.05
 """News from below waits this long for more."""
 
@@ -63,6 +65,9 @@ class Following:
         self._heard_at = self._given_at = -math.inf
         self._leaders_followed = 0
         self._answered: Lease | None = None
+        self._reached: Lease | None = None
+        """Its holder has answered a heartbeat, and has not called since one failed."""
+        self._is_in_doubt = False
         self._silent_parent: str | None = None
         self._lines: tuple[Line, ...] = ()
         self._serial = random.Random(me.incarnation).getrandbits(48)
@@ -98,7 +103,7 @@ class Following:
 
     def calm_for_s(self) -> float:
         """For how much longer the leader is beyond doubt."""
-        if self.lease is None or self.failure or not self.pulse.fit_to_lead:
+        if self.lease is None or self.failure or self._is_in_doubt or not self.pulse.fit_to_lead:
             return 0.0
         return max(0.0, INTERVAL_S + GRACE_S - self.silent_s)
 
@@ -124,6 +129,8 @@ class Following:
         """The parent's call stands for a heartbeat, as long as all is well."""
         from_leader = request.sender is None
         self._take(request.pulse, from_leader=from_leader)
+        if isinstance(self.failure, Vanished):  # Only the way to it is cut.
+            self.failure, self._reached = Unreachable(str(self.failure)), None
         is_well = not from_leader and request.sender == self.above and not self._is_out_of_touch()
         if is_well and self._pause and not self._pause.expired():
             self._pause.reschedule(now() + INTERVAL_S + TICK_S / 2)
@@ -182,16 +189,29 @@ class Following:
         failure = None
         try:
             # A slow answer is not given up on at once: a busy machine may need this long to connect.
-            await self._beat(lease.leader.address, self.pulse.patience_s / 3, to_leader=True)
+            beat = self._beat(lease.leader.address, self.pulse.patience_s / 3, to_leader=True)
+            is_in_line = self.pulse.successor and self._reached == lease and not self.leads
+            await (first(beat, self._fail_if_vanished(lease.leader)) if is_in_line else beat)
         except (Refused, Unreachable, TimeoutError) as error:
             failure = error
+        finally:
+            self._is_in_doubt = False
         if lease != self.lease:
             return
         if failure and not self.failure:
             log.info("no answer from the leader %s (%s)", lease.leader.id, str(failure) or "timed out")
         elif self.failure and not failure:
             log.info("the leader %s answers", lease.leader.id)
-        self.failure = failure
+        self.failure, self._reached = failure, self._reached if failure else lease
+
+    async def _fail_if_vanished(self, leader: Member) -> None:
+        def doubt() -> None:
+            self._is_in_doubt = True
+            self.trouble.notify()
+
+        await asyncio.sleep(PING_AFTER_S)
+        await self._peers.pings.until_silent(leader.address, doubt)
+        raise Vanished("its machine answers no ping")
 
     async def _beat(self, address: str, timeout_s: float, *, to_leader: bool) -> None:
         heartbeat = self._heartbeat(self._acknowledged.pop((address, to_leader), None), to_leader=to_leader)

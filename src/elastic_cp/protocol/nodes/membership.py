@@ -2,7 +2,7 @@
 
 Silence is measured on a clock that runs only while the leader itself does, so a paused or starved leader
 blames nobody. Most nodes are heard by way of the tree, and their neighbours in it give a second opinion.
-A wrong verdict costs time, never safety.
+A machine whose kernel answers no ping is not waited for. A wrong verdict costs time, never safety.
 
 A group whose heartbeats come on time and bring no news is steady, and costs as much as one node.
 """
@@ -18,6 +18,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.mesh import Mesh, arrange
+from elastic_cp.protocol.core.placement import by_machine
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.core.tasks import Signal, first
@@ -42,6 +43,7 @@ PATIENCE_S = 4.0
 PATIENCE_PER_NODE_S, MOST_PATIENCE_S = 1 / 128, 12.0
 ROUND_S = INTERVAL_S + 2 * TICK_S
 """In which every heartbeat is due."""
+OVERDUE_S = INTERVAL_S + TICK_S / 2
 CONGESTED_SHARE = 0.1
 """When more of the nodes than this are late together, the cause is more likely load than death."""
 CONGESTED_PATIENCE = 3.0
@@ -249,6 +251,20 @@ class Membership:
         if presence is not None and presence.member == member:
             presence.gone_at = self.clock
             self._lose(presence, "its process has ended")
+
+    def overdue(self) -> dict[str, list[Member]]:
+        """By machine, the nodes of those of which none is heard. If most are so, the leader is at fault."""
+        late = {*self.silent_for(OVERDUE_S), *(p.member for p in self._watched.values() if p.alive is None)}
+        if not late or self._one_host:
+            return {}
+        heard = {p.member.machine for p in self.nodes.values() if p.alive and p.member not in late}
+        silent = {own[0].machine: own for own in by_machine(list(late)) if own[0].machine not in heard}
+        return silent if len(silent) <= len(heard) else {}
+
+    def vanished(self, machine: str) -> None:
+        for member in self.overdue().get(machine, ()):
+            self.nodes[member.id].gone_at = self.clock
+            self._lose(self.nodes[member.id], "its machine answers no ping")
 
     def stop_expecting(self, member: Member) -> None:
         """The leader had waited for it in vain before it began to lead."""

@@ -1,0 +1,106 @@
+"""A machine whose kernel is silent is not waited for. A busy one, and one behind a long queue, still is."""
+
+import asyncio
+
+import pytest
+
+from elastic_cp.protocol.core.pings import Pings
+from elastic_cp.protocol.jobs import election
+from tests.simulation.scenarios import followers, play, training, written
+from tests.simulation.world import World
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("lost", "limit_s"), [("a worker", 1.6), ("a third", 1.9), ("the leader", 2.0)])
+def test_the_job_soon_runs_again(lost, limit_s, seed):
+    async def story(world):
+        job = await training(world, exchanges=30)
+        await asyncio.sleep(world.random("phase").random())
+        places = {"a worker": followers(world)[:1], "a third": followers(world)[:2]}.get(lost, [world.leader])
+        began = world.now
+        for place in places:
+            place.lose_power()
+        ids = {place.id for place in places}
+        await world.when(written(lambda new: new.state == "running" and ids.isdisjoint(new.workers)))
+        assert world.now - began < limit_s
+        await world.control.cancel(job)
+        for place in places:
+            place.start()
+
+    play(story, World(seed, 6))
+
+
+async def undisturbed(world, fault):
+    job = await training(world, exchanges=100)
+    before = world.records[job].epoch, world.lease
+    await fault()
+    assert (world.records[job].epoch, world.lease) == before, "the job was disturbed"
+    await world.control.cancel(job)
+
+
+async def pause_briefly(world):
+    async def fault():
+        for place in (followers(world)[0], world.leader):
+            world.scheduler.after(1.3, place.pause())
+            await asyncio.sleep(3)
+
+    await undisturbed(world, fault)
+
+
+def test_a_busy_node_is_waited_for():
+    play(pause_briefly, World(0, 6))
+
+
+def isolate(world, place):
+    others = [each for each in world.places if each is not place]
+    return world.wires.cut([place], others)
+
+
+async def lose_touch_twice(world):
+    world.scheduler.after(1.5, isolate(world, followers(world)[0]))
+    await asyncio.sleep(4)
+
+    async def fault():
+        world.scheduler.after(1.3, isolate(world, followers(world)[1]))
+        await asyncio.sleep(4)
+
+    await undisturbed(world, fault)
+
+
+def test_a_hasty_verdict_is_not_repeated():
+    play(lose_touch_twice, World(0, 6))
+
+
+async def cut_one_from_the_leader(world):
+    lease, mend = world.lease, world.wires.cut(followers(world)[:1], [world.leader])
+    await asyncio.sleep(20)
+    assert world.lease == lease, "the lead was taken"
+    mend()
+
+
+def test_a_node_that_alone_misses_the_leader_leaves_it_the_lease():
+    play(cut_one_from_the_leader, World(0, 6))
+
+
+# Planted bugs.
+
+
+def test_pings_whose_answers_are_ignored(plant):
+    @plant(Pings, "_is_answered")
+    async def deaf(*_):
+        await asyncio.sleep(0.3)
+
+    with pytest.raises(AssertionError, match="disturbed"):
+        play(pause_briefly, World(0, 6))
+
+
+def test_a_leader_that_learns_nothing_from_a_return(plant):
+    plant(Pings, "note_delay")(lambda *_: None)
+    with pytest.raises(AssertionError, match="disturbed"):
+        play(lose_touch_twice, World(0, 6))
+
+
+def test_a_successor_that_waits_for_no_renewal(monkeypatch):
+    monkeypatch.setattr(election, "LEASE_IF_VANISHED_S", 0.0)
+    with pytest.raises(AssertionError, match="taken"):
+        play(cut_one_from_the_leader, World(0, 6))
