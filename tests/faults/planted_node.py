@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.access.rendering import Render
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
-from elastic_cp.protocol.load import loading
-from elastic_cp.protocol.load.messages import Deliver
+from elastic_cp.protocol.load import shuffling
+from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.storage.messages import Located, Put
 from elastic_cp.protocol.train import messages as m
@@ -85,22 +85,20 @@ class StaleRecall(WithoutVersions):
         return await super().handle(request)
 
 
-class WithTwins(Node):
-    """Collects twins from the first epoch on."""
+class KeptChunks(Node):
+    """Keeps what it reads from the first epoch on."""
 
     def __init__(self, host):
-        loading.TWINS_AFTER_FAILURES = 0
+        shuffling.FAILURES_EXPECTED_AFTER = 0
         super().__init__(host)
 
 
-class EmptyTwins(WithTwins):
-    """A twin gets its receipts without their rows."""
+class EmptyChunks(KeptChunks):
+    """It keeps the receipts without their rows."""
 
-    async def handle(self, request):
-        if isinstance(request, Deliver):
-            parcels = (replace(each, chunk=None) if each.block < 0 else each for each in request.parcels)
-            request = replace(request, parcels=tuple(parcels))
-        return await super().handle(request)
+    def __init__(self, host):
+        Drafts.keep = lambda drafts, split: drafts.kept.append(split._replace(chunks={}))
+        super().__init__(host)
 
 
 class OneCopy(Node):

@@ -51,11 +51,11 @@ def test_a_planted_bug_in_the_recovery_is_caught(tmp_path, bug, rule):
     assert rule in played.findings.broken
 
 
-@pytest.mark.parametrize("node", ["WithTwins", "EmptyTwins"])
-def test_a_twin_takes_a_lost_blocks_place_and_one_without_its_rows_is_caught(tmp_path, node):
+@pytest.mark.parametrize("node", ["KeptChunks", "EmptyChunks"])
+def test_kept_chunks_fill_a_lost_block_and_those_without_their_rows_are_caught(tmp_path, node):
     options = {"entry": planted_node.ENTRY, "environment": {"FAULTS_PLANT": node}}
-    with scenario(tmp_path, 4, planted=node == "EmptyTwins", **options) as played:
+    with scenario(tmp_path, 4, planted=node == "EmptyChunks", **options) as played:
         played.bed.set_trap("Build", "kill")
         played.finish(played.submit())
     assert "kill at Build" in played.findings.faults
-    assert ("a partial tensor is never fitted" in played.findings.broken) == (node == "EmptyTwins")
+    assert ("a partial tensor is never fitted" in played.findings.broken) == (node == "EmptyChunks")

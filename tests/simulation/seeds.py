@@ -6,7 +6,7 @@ import contextlib
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.core import mesh, tree
 from elastic_cp.protocol.epochs import allocation
-from elastic_cp.protocol.load import gridding, loading, shuffler
+from elastic_cp.protocol.load import gridding, shuffler, shuffling
 from elastic_cp.protocol.search import teams
 from elastic_cp.protocol.train import routes
 from tests.simulation import inputs, users
@@ -56,7 +56,7 @@ def make_world(seed, log=None):
     if seed % 7 in (1, 4):
         world.limits += narrow_tree(2 if seed % 7 == 1 else 3)
     if seed % 11 < 3:
-        world.limits.append((loading, "TWINS_AFTER_FAILURES", seed % 11))
+        world.limits.append((shuffling, "FAILURES_EXPECTED_AFTER", seed % 11))
     if seed % 13 < 3:
         world.limits.append((gridding, "NODES_A_SPARE", 3))
     if seed % 5 == 4 and len(world.places) > 6:

@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.load import loading, shuffler, shuffling
+from elastic_cp.protocol.load import shuffler, shuffling
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.nodes import membership
 from elastic_cp.protocol.storage import inventory
@@ -304,17 +304,17 @@ def test_a_begun_piece_that_is_sent_again_from_its_start(plant):
 
 
 @pytest.mark.usefixtures("_slow_reading")
-def test_a_load_without_twins(monkeypatch):
-    monkeypatch.setattr(loading, "TWINS_AFTER_FAILURES", 1000)
+def test_a_load_whose_readers_keep_nothing(monkeypatch):
+    monkeypatch.setattr(shuffling, "FAILURES_EXPECTED_AFTER", 1000)
     with pytest.raises(AssertionError, match="never ends"):
         play(lose_a_block_in_every_reading, World(0, BLOCKS))
 
 
 @pytest.mark.usefixtures("_slow_reading")
-def test_a_twin_that_is_sent_the_receipts_without_the_rows(plant):
-    @plant(shuffler.Shuffler, "_take")
-    def empty(take, self, parcels):
-        return take(self, [replace(each, chunk=None) if each.block < 0 else each for each in parcels])
+def test_a_reader_that_keeps_the_receipts_without_the_rows(plant):
+    @plant(Drafts, "keep")
+    def empty(keep, drafts, split):
+        keep(drafts, split._replace(chunks={}))
 
     assert_caught("loading: found", lose_a_block_in_every_reading, BLOCKS)
 

@@ -91,7 +91,7 @@ class Roles:
         shuffler = Shuffler(session, reader, drafts)
         of_keys = Shuffler(session, reader, drafts.of_keys)
 
-        def shuffler_for(request: load.Prepare | load.Shuffle | load.Deliver) -> Shuffler:
+        def shuffler_for(request: load.Prepare | load.Shuffle | load.Resend | load.Deliver) -> Shuffler:
             return of_keys if request.of_keys else shuffler
 
         labeller = Labeller(session, shuffler, drafts)
@@ -105,6 +105,7 @@ class Roles:
             Confirm: _acknowledge,
             load.SurveyPiece: shuffler.survey_piece,
             load.Deliver: lambda request: shuffler_for(request).deliver(request),
+            load.GetVocabularies: shuffler.get_vocabularies,
             load.GetSuperseded: of_keys.get_superseded,
             load.ReadStamps: lambda request: notes.read_stamps(reader, request.paths),
             load.FindRewritten: lambda _: notes.find_rewritten(reader, drafts.notes, drafts.of_keys.notes),
@@ -133,11 +134,12 @@ class Roles:
         self._once: dict[type, tuple[Handler, tuple[str, ...]]] = {
             load.Prepare: (lambda request: shuffler_for(request).prepare(request), ("of_keys",)),
             load.Shuffle: (lambda request: shuffler_for(request).shuffle(request), ("of_keys", "bundle")),
+            load.Resend: (lambda each: shuffler_for(each).resend(each), ("of_keys", "split", "blocks")),
             load.CountLabels: (shuffler.count_labels, ()),
             load.SaveDictionaries: (labeller.save_dictionaries, ()),
             load.Build: (labeller.build, ()),
             load.Rebuild: (labeller.rebuild, ()),
-            load.EndLoading: (labeller.end_loading, ()),
+            load.EndLoading: (labeller.end_loading, ("keeps_chunks",)),
             load.MeasureBaseline: (labeller.measure_baseline, ()),
             load.FetchBlocks: (keeping.fetch_blocks, ()),
             load.SaveBlock: (keeping.save_block, ("block", "attempt")),

@@ -16,6 +16,9 @@ class Drafted(msgspec.Struct, frozen=True):
     run: int
     grid: Grid
     receipts: dict[int, Receipts]
+    vocabulary_hash: int = 0
+    has_chunks: bool = False
+    """That it has read, and kept to send them again."""
 
 
 class AsOf(msgspec.Struct, frozen=True, array_like=True):

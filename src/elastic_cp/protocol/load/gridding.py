@@ -2,11 +2,15 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
+from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.datasets import TileFile
+from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.allocation import block_count
@@ -16,18 +20,21 @@ from elastic_cp.protocol.listing.readers import in_turns
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import room, shuffling
 from elastic_cp.protocol.load.fixed_modes import fixed_modes, grid_beside
+from elastic_cp.protocol.load.newcomers import KEPT_GRID_SHARE
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.tensor import needs
 from elastic_cp.tensor.grid import Grid, choose_grid, threads_for
 from elastic_cp.tensor.input.unknown.matching import masked_modes
 from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.scatter.receipts import Receipts
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored.columns import range_grid
 from elastic_cp.tensor.survey import Survey, estimate_sizes, merge_surveys
 
 SURVEYED_PIECES = 32
-KEPT_GRID_SHARE = 0.75
-"""A load goes on with its grid unless that has less than this share of the blocks it could have now."""
+FINE_BLOCKS_A_NODE, FINE_BLOCK_ROWS, MOST_FINE_BLOCKS = 4, 1_000_000, 512
+BUILT_WEIGHT = 0.2
+"""What is left to do for a block that has all its rows, as a share of what a lost one needs."""
 NODES_A_SPARE = 64
 """One in so many gets no block, the leader first. A lost block would else halve some survivor's speed."""
 
@@ -45,15 +52,82 @@ def resume(view: View, inputs: Inputs) -> Grid | None:
     is_cut_anew = (members.slow or members.roster.leaving) and not view.spec.grid
     most = len(view.workers) if is_cut_anew else math.inf
     grid = max(
-        (each for each in drafted if least <= each.blocks * each.threads <= most),
+        (
+            each
+            for each in drafted
+            if least <= each.blocks * each.threads <= most or _is_fine(view, inputs, each)
+        ),
         key=lambda g: len(drafted[g]),
         default=None,
     )
     if grid is not None:
         held = {block: list(nodes) for block, nodes in drafted[grid].items()}
         view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {})
+        if _is_fine(view, inputs, grid):
+            _spread_the_lost(view, grid, drafted[grid])
         check_least_room(view, inputs, grid)
     return grid
+
+
+def finer(view: View, inputs: Inputs, grid: Grid) -> Grid | None:
+    """With several blocks a node, a lost node's can be built again on as many. They are joined to train."""
+    count = _fine_count(view, inputs, grid)
+    if not count or _is_fine(view, inputs, grid) or not shuffling.expects_failures(view):
+        return None
+    return Grid(
+        tuple(count if mode == grid.slice_mode else 1 for mode in range(len(grid.counts))), grid.slice_mode
+    )
+
+
+def place_finer(view: View, inputs: Inputs, grid: Grid, found: Survey) -> Grid:
+    """In the place of a grid that is placed, if there is cause and room for one."""
+    rows, before = shuffling.rows_of(inputs), view.blocks
+    if fine := finer(view, inputs, grid):
+        extent = needs.average_extent(found, estimate_sizes(found, rows), rows, fine, inputs.schema.key)
+        view.blocks = placement.place_blocks(fine.blocks, view.workers, {}, {})
+        if _fits_twice(view, needs.block_memory(extent, fine, view.spec.settings)):
+            return fine
+    view.blocks = before
+    return grid
+
+
+def _fine_count(view: View, inputs: Inputs, grid: Grid) -> int:
+    """0 unless the job's blocks could be joined again."""
+    spec, workers = view.spec, len(view.workers)
+    count = min(FINE_BLOCKS_A_NODE * workers, shuffling.rows_of(inputs) // FINE_BLOCK_ROWS, MOST_FINE_BLOCKS)
+    is_plain = not (spec.grid or grid.bounds or grid.in_hash_order) and grid.threads == 1
+    is_exact = loss_named(spec.settings.loss).closed_form or spec.settings.only_given
+    has_private_slices = grid.counts[grid.slice_mode] == grid.blocks
+    return count if is_plain and is_exact and has_private_slices and count >= 2 * workers else 0
+
+
+def _is_fine(view: View, inputs: Inputs, grid: Grid) -> bool:
+    return 0 < _fine_count(view, inputs, grid) < 2 * grid.blocks
+
+
+def _fits_twice(view: View, memory: needs.Memory) -> bool:
+    """A node may come to have twice its share of the blocks."""
+    return room.all_fits(
+        view, [replace(memory, kept=2 * memory.building, fitting=2 * memory.fitting)] * len(view.blocks)
+    )
+
+
+def _spread_the_lost(view: View, grid: Grid, drafts: Mapping[int, Mapping[Member, Receipts]]) -> None:
+    """By the work that each node has left, and not by its blocks."""
+    left, counts, lost = dict.fromkeys(placement.spread(view.workers), 0.0), Counter[Member](), []
+    for block, node in enumerate(view.blocks):
+        if receipts := drafts.get(block, {}).get(node):
+            left[node] += BUILT_WEIGHT if receipts.are_complete() else 1.0
+            counts[node] += 1
+        else:
+            lost.append(block)
+    for block in lost:
+        node = min(
+            (each for each in left if counts[each] < 2 * grid.blocks / len(left)), key=left.__getitem__
+        )
+        view.blocks[block] = node
+        left[node] += 1.0
+        counts[node] += 1
 
 
 async def survey(view: View, inputs: Inputs) -> Survey | None:

@@ -125,7 +125,7 @@ class Labeller:
         built = await self._finish(
             request.sharding, dict(zip(files, loaded, strict=True)), request.expected, request.unobserved
         )
-        self._drafts.clear()
+        self._drafts.clear(keeps_chunks=True)
         return built
 
     async def measure_baseline(self, request: m.MeasureBaseline) -> list[Baseline]:
@@ -139,9 +139,11 @@ class Labeller:
             lambda: [measure(request.problem, index, held.block, held.margins) for index, held in blocks]
         )
 
-    async def end_loading(self, _: m.EndLoading) -> None:
+    async def end_loading(self, request: m.EndLoading) -> None:
         self._ended = True
-        for held in (self._drafts, self._drafts.of_keys, self._dictionaries, self._offers):
+        for drafts in (self._drafts, self._drafts.of_keys):
+            drafts.clear(keeps_chunks=request.keeps_chunks)
+        for held in (self._dictionaries, self._offers):
             held.clear()
         self._changed.notify()
         self._session.host.release_memory()

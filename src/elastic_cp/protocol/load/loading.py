@@ -31,8 +31,6 @@ from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.source import Schema
 
-TWINS_AFTER_FAILURES = 3
-
 
 async def load(view: View, inputs: Inputs) -> None:
     """Goes on from what earlier epochs left on the nodes. Ends with the layout in the ledger."""
@@ -165,25 +163,15 @@ async def _fill_blocks(view: View, inputs: Inputs) -> Grid:
     writer.enter("survey")
     await check_readers(view, inputs.sources)
     vocabularies: dict[int, Labels] = {}
-    if (grid := gridding.resume(view, inputs)) is None:
+    grid = gridding.resume(view, inputs)
+    if grid is None or gridding.finer(view, inputs, grid):
         if (survey := await gridding.survey(view, inputs)) is None:
             raise judging.no_entries(view, inputs)
-        grid = gridding.place_grid(view, inputs, survey)
+        grid = gridding.place_finer(view, inputs, grid or gridding.place_grid(view, inputs, survey), survey)
         vocabularies = gridding.vocabularies(view, grid, survey)
     writer.enter("shuffle")
-    await shuffling.shuffle(view, inputs, grid, range(grid.blocks), _twins(view, inputs, grid), vocabularies)
+    await shuffling.shuffle(view, inputs, grid, range(grid.blocks), vocabularies=vocabularies)
     return grid
-
-
-def _twins(view: View, inputs: Inputs, grid: Grid) -> list[Member]:
-    """A lost block costs a whole reading, so failures that come faster would hold the load for ever."""
-    if view.writer.losses() < TWINS_AFTER_FAILURES:
-        return []
-    twins, least = (
-        shuffling.place_twins(view, grid),
-        needs.least_memory(shuffling.rows_of(inputs), grid, view.spec.settings),
-    )
-    return [] if room.memory_shortage(view, [least] * grid.blocks, twins) else twins
 
 
 async def _plan_shards(view: View, grid: Grid, rows: int) -> Sharding:

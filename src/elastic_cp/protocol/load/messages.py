@@ -19,6 +19,7 @@ from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.blocks.opening import Tally
 from elastic_cp.tensor.dictionary import Dictionary, Offer
 from elastic_cp.tensor.grid import Sharding
+from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.needs import Extent
 from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.chunks import Chunk
@@ -43,8 +44,14 @@ class HashFiles(Request[list[str]], frozen=True):
     sources: tuple[Source, ...]
 
 
-class Prepare(Request[None], frozen=True, dict=True):
-    """Readies a node to read pieces and to collect its blocks."""
+class GetVocabularies(Request[dict[int, Labels]], frozen=True):
+    """Those with which the node's drafts were begun."""
+
+    epoch: Epoch
+
+
+class Prepare(Request[list[tuple[Stretch, ...]]], frozen=True, dict=True):
+    """Readies a node to read pieces and to collect its blocks. Answered with the rows that it has kept."""
 
     epoch: Epoch
     run: int
@@ -62,6 +69,7 @@ class Prepare(Request[None], frozen=True, dict=True):
     """Whether a file whose inode changes is judged by its rows."""
     is_direct: bool = False
     """Whether rows go straight to their blocks, and not by way of the mesh."""
+    keeps_chunks: bool = False
 
     @functools.cached_property
     def _unpacked(self) -> tuple[dict[int, str], Mesh, list[str]]:
@@ -69,7 +77,7 @@ class Prepare(Request[None], frozen=True, dict=True):
 
     @property
     def destinations(self) -> dict[int, str]:
-        """The address for each block or twin that is wanted. Other blocks' entries are passed over."""
+        """The address for each block that is wanted. Other blocks' entries are passed over."""
         return self._unpacked[0]
 
     @property
@@ -105,6 +113,16 @@ class Shuffle(Request[int], frozen=True):
     blocks: tuple[int, ...] | None
     """Those that lack these rows. None: all that are to be built."""
     of_keys: bool = False
+
+
+class Resend(Request[None], frozen=True):
+    """Answered once rows that the node has kept have reached these blocks."""
+
+    epoch: Epoch
+    split: int
+    """Their place in its answer to `Prepare`."""
+    blocks: tuple[int, ...]
+    of_keys: bool
 
 
 class GetSuperseded(Request[Superseded], frozen=True):
@@ -209,6 +227,8 @@ class EndLoading(Request[None], frozen=True):
     """The layout is committed, so what was kept to repeat a step of loading can go."""
 
     epoch: Epoch
+    keeps_chunks: bool = False
+    """Until the blocks are stored."""
 
 
 class MeasureBaseline(Request[list[Baseline]], frozen=True):

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import bounds, placement
-from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import KEPT_VERSIONS, Layout, Manifest
 from elastic_cp.protocol.epochs.messages import Opened
 from elastic_cp.protocol.epochs.view import Hindrance, View
@@ -44,27 +43,22 @@ def bundles_at_once(view: View) -> dict[str, int]:
     return {host: int(has / BUNDLE_BYTES) for host, has in host_memory(view).items()}
 
 
-def _by_host(
-    view: View, by_block: Sequence[needs.Memory], twins: Sequence[Member] = ()
-) -> dict[str, list[list[needs.Memory]]]:
+def _by_host(view: View, by_block: Sequence[needs.Memory]) -> dict[str, list[list[needs.Memory]]]:
     """For each of a host's nodes, what its blocks need."""
     by_host: dict[str, dict[str, list[needs.Memory]]] = defaultdict(dict)
     for node in view.members:
         by_host[node.host][node.id] = []
-    for node, memory in zip([*view.blocks, *twins], [*by_block, *by_block], strict=False):
+    for node, memory in zip(view.blocks, by_block, strict=False):
         by_host[node.host][node.id].append(memory)
     return {host: list(nodes.values()) for host, nodes in by_host.items()}
 
 
-def memory_shortage(view: View, by_block: Sequence[needs.Memory], twins: Sequence[Member] = ()) -> str | None:
-    """Why the hosts' memory cannot hold what the placed blocks cannot spill, if so. Else it is reserved.
-
-    Nothing is spilled for the sake of twins.
-    """
-    by_host, reserved = _by_host(view, by_block, twins), {}
+def memory_shortage(view: View, by_block: Sequence[needs.Memory], *, spills: bool = True) -> str | None:
+    """Why the hosts' memory cannot hold what the placed blocks cannot spill, if so. Else it is reserved."""
+    by_host, reserved = _by_host(view, by_block), {}
     for host, has in host_memory(view).items():
         wanted = least = needs.host_bytes(by_host[host], has)
-        if wanted > has and not twins:
+        if wanted > has and spills:
             least = needs.host_bytes([[each.least() for each in node] for node in by_host[host]], has)
         if least > has:
             return f"it needs {_amount(least)} of memory on {host}, which has {_amount(has, math.floor)}"

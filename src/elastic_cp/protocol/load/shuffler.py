@@ -16,11 +16,12 @@ from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.bundle import Bundle
-from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.load.drafts import Drafts, Split
 from elastic_cp.protocol.load.post import Post
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.input.reading import Joined
+from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.needs import Extent, split_rows
 from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.chunks import split
@@ -35,6 +36,8 @@ ABSORB_BYTES = 2 << 20
 """Chunks wait until there is this much, since each trip to a thread begins with empty caches."""
 MOST_WAITING_ABSORBS = 8
 """Only then do senders wait too. Otherwise each would always wait for the busiest of its peers."""
+MOST_KEPT_SHARE = 0.25
+"""Of a node's memory."""
 
 
 class Shuffler:
@@ -66,7 +69,7 @@ class Shuffler:
         await self._check_upload(request.source)
         return await self._reader.watched(request.source.name, first_batch)
 
-    async def prepare(self, request: m.Prepare) -> None:
+    async def prepare(self, request: m.Prepare) -> list[tuple[Stretch, ...]]:
         pool = self._session.pool_for_loading(request.form.grid, request.form.rows)
         self._drafts.prepare(request, self._session.host.me.address, pool)
         post = Post[m.Parcel](
@@ -77,6 +80,14 @@ class Shuffler:
         )
         self._prepared = request, post
         self._has_plan.notify()
+        return [each.stretches for each in self._drafts.kept]
+
+    async def get_vocabularies(self, _: m.GetVocabularies) -> dict[int, Labels]:
+        return self._drafts.vocabularies
+
+    async def resend(self, request: m.Resend) -> None:
+        _, post = await self._state()
+        await post.send(self._drafts.kept[request.split].parcels(request.blocks))
 
     async def shuffle(self, request: m.Shuffle) -> int:
         plan, post = await self._state()
@@ -106,20 +117,29 @@ class Shuffler:
         def with_stamp(stretch: Stretch) -> Stretch:
             return replace(stretch, stamp=stamp_hashes(stretch.piece, notes.stamps.get(paths[stretch.piece])))
 
-        def split_next(on_step: OnStep) -> list[m.Parcel]:
+        keeps = plan.keeps_chunks and self._drafts.kept_bytes < MOST_KEPT_SHARE * self._session.pool.budget
+
+        def split_next(on_step: OnStep) -> Split:
+            def unless_ended(name: str) -> None:
+                on_step(name)
+                if self._session.scope.closed:
+                    raise Refused("stale", "the epoch has ended")
+
             noted: dict[int, Stretch] = {}
-            wanted = [max(block, ~block) for block in blocks]
-            chunks = split(bundle.take(rows, noted, on_step), form, wanted, squeeze=plan.squeeze)
-            stretches = tuple(map(with_stamp, noted.values()))
-            return [m.Parcel(block, stretches, chunks.get(max(block, ~block))) for block in blocks]
+            batches = bundle.take(rows, noted, unless_ended)
+            chunks = split(batches, form, None if keeps else blocks, squeeze=plan.squeeze)
+            return Split(tuple(map(with_stamp, noted.values())), chunks)
 
         while not bundle.is_read:
             async with self._reading:
                 with span("read"):
-                    parcels = await self._reader.watched("the input", split_next, plan.read_patience_s)
+                    made = await self._reader.watched("the input", split_next, plan.read_patience_s)
+            if keeps and made.stretches:
+                self._drafts.keep(made)
+            parcels = made.parcels(blocks)
             with span("send", bytes=sum(len(each.chunk) for each in parcels if each.chunk is not None)):
                 await post.send(parcels)
-            del parcels
+            del parcels, made
         # A node that falls behind with its own blocks holds up every sender, so it asks for no more to read.
         for draft in list(self._drafts.by_block.values()):
             while draft.waiting_bytes >= ABSORB_BYTES and not draft.receipts.are_complete():
@@ -154,7 +174,7 @@ class Shuffler:
 
     async def _take(self, parcels: list[m.Parcel]) -> None:
         for parcel in parcels:
-            if (draft := self._drafts.get(parcel.block)) is None:
+            if (draft := self._drafts.by_block.get(parcel.block)) is None:
                 raise Refused("stale", f"block {parcel.block} is already loaded")
             was_complete = draft.receipts.are_complete()
             draft.accept(parcel.stretches, parcel.chunk)

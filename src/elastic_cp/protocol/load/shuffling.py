@@ -15,7 +15,10 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.late_pieces import UnderWay
-from elastic_cp.protocol.load.room import bundles_at_once
+from elastic_cp.protocol.load.newcomers import leave_for_newcomers
+from elastic_cp.protocol.load.resending import Resending
+from elastic_cp.protocol.load.room import bundles_at_once, memory_shortage
+from elastic_cp.tensor import needs
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.scatter.receipts import Owed, Receipts, owed
@@ -29,6 +32,9 @@ BUNDLES_IN_FLIGHT = 2
 ROWS_FOR_A_CONNECTION = 2000
 """Between two nodes. Fewer go by way of the mesh, whose connections are open already."""
 MOST_DIRECT_NODES = 256
+FAILURES_EXPECTED_AFTER = 1
+KEPT_ROW_BYTES = 20
+"""Of a raw tap in a chunk."""
 MOST_REREADS = 2
 """For the inodes' change times alone. After them, the nodes compare the rows."""
 
@@ -63,14 +69,40 @@ def drafted(view: View, of_keys: bool = False) -> dict[Grid, dict[int, dict[Memb
     return found
 
 
-def place_twins(view: View, grid: Grid) -> list[Member]:
-    """For each block a second node: one that has a draft of it, or else the next on another machine."""
-    drafts, order = drafted(view)[grid], placement.spread(view.workers)
-    following = dict(zip(order, order[1:] + order[:1], strict=True))
+def have_chunks(view: View) -> list[Member]:
+    """The nodes that have kept any from earlier epochs."""
     return [
-        next((other for other in drafts[block] if other != node and other in following), following[node])
-        for block, node in enumerate(view.blocks)
+        node
+        for node, own in view.opened.items()
+        if any(each and each.has_chunks for each in (own.drafts, own.key_drafts))
     ]
+
+
+def expects_failures(view: View) -> bool:
+    """After one, unless it came so late that the load will soon be over anyway."""
+    receipts = (own for grid in drafted(view).values() for nodes in grid.values() for own in nodes.values())
+    return view.writer.losses() >= FAILURES_EXPECTED_AFTER + any(own.are_complete() for own in receipts)
+
+
+def _keeps_chunks(view: View, grid: Grid, rows: int) -> bool:
+    """Otherwise a lost block costs a whole reading, so failures could hold the load for ever."""
+    if view.writer.record.layout or not expects_failures(view):
+        return False
+    least, chunks = needs.least_memory(rows, grid, view.spec.settings), KEPT_ROW_BYTES * rows // grid.blocks
+    memory = replace(least, building=least.building + chunks)
+    return not memory_shortage(view, [memory] * grid.blocks, spills=False)
+
+
+async def _earlier_vocabularies(view: View, grid: Grid) -> dict[int, Labels] | None:
+    """Rows that travel without any suit all blocks."""
+    found = {
+        drafts.vocabulary_hash: node
+        for node, opened in view.opened.items()
+        if (drafts := opened.drafts) and (drafts.run, drafts.grid) == (view.writer.record.reading, grid)
+    }
+    if len(found) == 1 and 0 not in found:
+        return await view.call(found.popitem()[1], m.GetVocabularies(view.epoch))
+    return {} if found else None
 
 
 async def shuffle(
@@ -78,14 +110,16 @@ async def shuffle(
     inputs: Inputs,
     grid: Grid,
     blocks: Sequence[int],
-    twins: Sequence[Member] = (),
+    _: tuple[()] = (),
     vocabularies: dict[int, Labels] | None = None,
 ) -> None:
     """Completes the placed blocks."""
     pieces, rows = len(pieces_of(inputs)), rows_of(inputs)
+    if (earlier := await _earlier_vocabularies(view, grid)) is not None:
+        vocabularies = earlier
     form = replace(RowFormat.for_rows(inputs.schema, grid, pieces, rows), vocabularies=vocabularies or {})
     placed = {block: view.blocks[block] for block in blocks}
-    placed |= {~block: node for block, node in enumerate(twins) if node != placed[block]}
+    keeps = _keeps_chunks(view, grid, rows)
     holders: dict[int, Member] = {}
     if form.settling == Settling.ADD_EQUALS and _lacking(view, form, placed):
         begun = drafted(view, of_keys=True)
@@ -93,29 +127,31 @@ async def shuffle(
         keys = RowFormat.for_keys(inputs.schema, count, pieces, rows)
         spare = itertools.cycle(view.blocks)
         holders = {block: next(iter(begun[keys.grid][block]), next(spare)) for block in range(count)}
-        await _complete(view, inputs, keys, holders, [])
-    await _complete(view, inputs, form, placed, sorted({node.address for node in holders.values()}))
+        await _complete(view, inputs, keys, holders, [], keeps=keeps)
+    await _complete(
+        view, inputs, form, placed, sorted({node.address for node in holders.values()}), keeps=keeps
+    )
 
 
 def _lacking(view: View, form: RowFormat, placed: Mapping[int, Member]) -> list[Owed]:
     drafts = drafted(view, form.is_of_keys)[form.grid]
     receipts = {
-        name: drafts[max(name, ~name)].get(node) or Receipts.none(form.pieces)
-        for name, node in placed.items()
+        block: drafts[block].get(node) or Receipts.none(form.pieces) for block, node in placed.items()
     }
-    # Nothing is read for twins alone.
-    is_done = all(own.are_complete() for name, own in receipts.items() if name >= 0)
-    return [] if is_done else list(owed(form.pieces, receipts))
+    return list(owed(form.pieces, receipts))
 
 
 async def _complete(
-    view: View, inputs: Inputs, form: RowFormat, placed: Mapping[int, Member], key_holders: list[str]
+    view: View,
+    inputs: Inputs,
+    form: RowFormat,
+    placed: Mapping[int, Member],
+    key_holders: list[str],
+    *,
+    keeps: bool,
 ) -> None:
     """Pieces go to whichever node is free and can read them."""
     spec, pieces, work = view.spec, pieces_of(inputs), _lacking(view, form, placed)
-    queues_of = _queues(view, pieces, work)
-
-    view.go_on("loading")
     prepare = m.Prepare(
         view.epoch,
         view.writer.record.reading,
@@ -128,7 +164,13 @@ async def _complete(
         compares=view.writer.record.rereads >= MOST_REREADS,
         is_direct=form.rows >= ROWS_FOR_A_CONNECTION * len(view.members) ** 2
         and len(view.members) <= MOST_DIRECT_NODES,
+        keeps_chunks=keeps,
     )
+    resending = Resending(
+        view, await view.each(have_chunks(view), lambda _: prepare), work, of_keys=form.is_of_keys
+    )
+    queues_of = _queues(view, pieces, work := resending.unread)
+    view.go_on("loading")
 
     sizes = [source.file.rows / source.file.pieces for source, _ in pieces]
     unordered = total_rows = max(1.0, sum(sizes[each.piece] for each in work))
@@ -152,13 +194,19 @@ async def _complete(
         async with room[node.host]:
             for queue in queues_of[node]:
                 while queue:
-                    with under_way.reading(node, request := next_request(queue)):
+                    request = next_request(queue)
+                    await resending.after(order.number for order in request.orders if order.start)
+                    with under_way.reading(node, request):
                         rows = await view.call(node, request)
                     read += rows
                     view.writer.done = min(1.0, read / total_rows)
 
     feeding = (feed(node) for _ in range(BUNDLES_IN_FLIGHT) for node in queues_of)
-    await both(view.each(view.members, lambda _: prepare), first(every(feeding), under_way.leave_the_late()))
+    leaving = leave_for_newcomers(
+        view, lambda: (read + total_rows - unordered) / 2 / total_rows if work else 1.0
+    )
+    sending = first(every([resending.run(), *feeding]), under_way.leave_the_late(), leaving)
+    await both(view.each(view.members, lambda _: prepare), sending)
 
 
 def _queues(
