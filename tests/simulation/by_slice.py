@@ -46,6 +46,7 @@ def _numerics(world, witness, spend):
         _BLOCK_NUMERICS(witness, spend),
         make_replica=lambda problem, _, block, margins: Replica(world, problem, block, spend),
         make_controller=Controller,
+        make_searcher=lambda problem, *samples: Searcher(problem, samples[-1], spend),
     )
 
 
@@ -88,6 +89,12 @@ class Replica:
                     _by_slice(self._problem), SLICES[row[0]], block, self._world.center, lambda _: None
                 )
             yield self._slices[at], [row[None], *factors[1:]]
+
+
+class Searcher(counting.Searcher):
+    def __init__(self, problem, margins, spend):
+        """Its samples may have stand-ins."""
+        self._problem, self._margins, self._spend = problem, margins, spend
 
 
 class Controller(counting.Controller):

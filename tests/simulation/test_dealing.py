@@ -7,11 +7,12 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.dealing import deal
 from elastic_cp.protocol.node import Node
+from elastic_cp.protocol.search import stand_ins
 from elastic_cp.protocol.train import messages as train
 from elastic_cp.protocol.train import resuming
 from elastic_cp.tensor import ranges
 from elastic_cp.tensor.ranges import Range, size_of
-from tests.simulation import users
+from tests.simulation import inputs, users
 from tests.simulation.by_slice import SLICES, dealing
 from tests.simulation.checkers import Violation
 from tests.simulation.faults import Faults
@@ -70,22 +71,62 @@ def test_a_block_without_a_copy_is_read_again_shared_out_and_stored(kind):
     play_dealing(story)
 
 
-def slow_from(kind, is_leader=False):
+@pytest.mark.parametrize(
+    ("kind", "slowness", "role"),
+    [("RunTrial", 5, None), ("Work", 5, "leads"), ("ScoreBlock", 20, "has input"), ("Work", 20, None)],
+)
+def test_a_slow_machine_hands_its_block_out_unless_reading_it_again_is_quicker(kind, slowness, role):
     async def story(world, deals):
-        slow = world.leader if is_leader else followers(world)[0]
+        slow = world.leader if role == "leads" else followers(world)[0]
+        if role == "has input":
+            world.input_holders = [[slow.machine]] + [[world.leader.machine]] * (inputs.FILE_COUNT - 1)
         job = await users.submit(world, exchanges=20, method="sync", period_ms=600)
-        await world.when(request(kind), lambda _: setattr(slow, "slowness", 20))
+        await world.when(request(kind), lambda _: setattr(slow, "slowness", slowness))
         read_again = world.when(request("Shuffle"))
         await finished(world, job, 25)
         *_, dealt = deals.values()
-        assert slow not in dealt and is_even(dealt) and not read_again.done()
+        assert slow not in dealt and is_even(dealt)
+        assert read_again.done() == (slowness == 20 and not role)
 
-    return story
+    play_dealing(story)
 
 
-@pytest.mark.parametrize(("kind", "is_leader"), [("RunTrial", False), ("Work", True), ("ScoreBlock", False)])
-def test_a_slow_machine_hands_its_block_out(kind, is_leader):
-    play_dealing(slow_from(kind, is_leader))
+def test_a_search_goes_on_without_the_samples_of_a_block_that_is_away(monkeypatch):
+    async def story(world, _):
+        common, lost = {}, followers(world)[0]
+
+        def note(seen):
+            if request("RunTrial")(seen):
+                common[seen.place] = seen.detail.request.setting.validation
+
+        world.watchers.append(note)
+        job = await users.submit(world)
+        await world.when(request("GetPackedExcerpt", at=lost), lambda _: lost.kill())
+        world.wires.delays.append(lambda flight: flight.kind == "Shuffle" and 2.0)
+        await world.when(written(lambda record: any(each.models for each in record.searches.values())))
+        rebuilt = world.when(request("Shuffle"))
+        await finished(world, job)
+        assert rebuilt.done() and len({cuts for place, cuts in common.items() if place is not lost}) == 1
+
+    monkeypatch.setattr(stand_ins, "LEAST_ENTRIES", 0)
+    play_dealing(story)
+
+
+@pytest.mark.parametrize("is_known", [False, True])
+def test_an_export_does_not_wait_for_a_slow_holder(is_known):
+    async def story(world, _):
+        slow, job = followers(world)[0], await users.submit(world, exchanges=2)
+        await finished(world, job)
+        world.wires.delays.append(lambda flight: flight.kind == "Render" and flight.callee is slow and 2.5)
+        asked = world.when(request("Render", at=slow))
+        if is_known:
+            slow.slowness = 5
+            await finished(world, await users.submit(world))
+        await asyncio.wait_for(users.export(world, job), 1)
+        await asyncio.sleep(3)
+        assert asked.done() != is_known
+
+    play_dealing(story, machines=8)
 
 
 async def double(world, deals):

@@ -1,6 +1,7 @@
 """Which ranges are in the nodes' memory, and who gives each to whom."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import TypeAlias
@@ -11,8 +12,15 @@ from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.dealing import messages as m
 from elastic_cp.protocol.epochs.view import Recover, View
+from elastic_cp.protocol.listing.readers import is_at_hand
 from elastic_cp.protocol.load import copies
+from elastic_cp.protocol.windows.versions import job_inputs
 from elastic_cp.tensor.ranges import Range, Stock
+
+ALWAYS_IN_TIME = 1 / 8
+"""Of the usual speed. Such a machine hands its block out while the others search."""
+PIECES = 16
+"""Of a block that comes from a machine which was left, and may yet be lost."""
 
 Holdings: TypeAlias = list[tuple[Member, tuple[Range, ...]]]
 """The blocks in the nodes' memory, the better sources first."""
@@ -46,17 +54,38 @@ async def find(view: View, layout: Layout) -> Holdings:
     unstored = set(missing(layout, found)).difference(copies.stored_on(view))
     if layout.grid.in_hash_order or not unstored:
         return found
+    least_speed = await _least_speed(view)
+
+    def is_in_time(node: Member) -> bool:
+        return members.slow.get(node.machine, 1.0) >= least_speed
 
     async def ask_outside(node: Member) -> None:
         asking = ask(view.cluster.peers, node.address, request, members.patience_s)
         left.extend((node, held) for held in await members.while_alive(node, asking) or ())
 
     request = m.ListRanges(view.epoch.job, layout.epoch)
-    outside = (node for node in members.alive() if node not in view.opened)
+    outside = (node for node in members.alive() if node not in view.opened and is_in_time(node))
     await every(
         ask_outside(node) for node in outside if members.is_slow(node) or members.roster.is_drained(node)
     )
-    return found + [(node, tuple(each for each in held if each.block in unstored)) for node, held in left]
+    wanted = ((node, each) for node, held in left for each in held if each.block in unstored)
+    return found + [(node, _in_pieces(layout, each)) for node, each in wanted if is_in_time(node)]
+
+
+async def _least_speed(view: View) -> float:
+    """Below it the input is read again sooner. To hand a block out takes about as long as to build it."""
+    seconds = view.writer.record.seconds
+    if not (view.cluster.members.slow and seconds.get("build")):
+        return 0.0
+    can_read = all(is_at_hand(view, source) for source in (await job_inputs(view)).sources)
+    return can_read * min(seconds["build"] / copies.reading_s(view.writer.record), ALWAYS_IN_TIME)
+
+
+def _in_pieces(layout: Layout, held: Range) -> tuple[Range, ...]:
+    step = math.ceil(sizes(layout)[held.block] / PIECES)
+    return tuple(
+        Range(held.block, at, min(at + step, held.stop)) for at in range(held.start, held.stop, step)
+    )
 
 
 class Giving:

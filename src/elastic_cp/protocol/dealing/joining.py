@@ -1,7 +1,10 @@
 """A node's side of a deal: handing out ranges of what it holds, and joining its own into one block."""
 
+import asyncio
+import contextlib
 import itertools
 import statistics
+from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
@@ -18,6 +21,9 @@ from elastic_cp.protocol.load.keeping import StoredBlock, save_runs
 from elastic_cp.tensor.labels import offsets_of
 from elastic_cp.tensor.ranges import Range, place_in
 
+ASKED_AT_ONCE = 2
+"""Ranges, of one node."""
+
 
 async def list_ranges(session: Session | None, _: m.ListRanges) -> tuple[tuple[Range, ...], ...]:
     return tuple(held.ranges for held in session.holdings()) if session else ()
@@ -33,15 +39,18 @@ async def get_range(session: Session | None, request: m.GetRange) -> StoredBlock
         part = _part(held, request.range)
         return StoredBlock.of(part) if request.squeeze else StoredBlock(part.block, part.margins, part.spans)
 
-    return await session.threads.quick(cut)
+    async with session.giving if request.squeeze else contextlib.nullcontext():
+        return await session.threads.quick(cut)
 
 
 async def join_ranges(session: Session, request: m.JoinRanges) -> None:
     for block, sources in request.blocks.items():
-        joined = await _gathered(session, sources)
+        joined = await _gathered(session, sources, keeps=True)
         if request.ranges:
             session.spare, session.blocks = session.holdings(), {}
         session.blocks[block] = replace(joined, ranges=request.ranges)
+    if not request.ranges:
+        session.spare = []
 
 
 async def drop_ranges(session: Session, request: m.DropRanges) -> None:
@@ -58,14 +67,21 @@ async def save_ranges(session: Session, request: m.SaveRanges) -> dict[int, Stor
     return await save_runs(session, await _gathered(session, request.sources), request.save)
 
 
-async def _gathered(session: Session, sources: m.Sources) -> HeldBlock:
+async def _gathered(session: Session, sources: m.Sources, *, keeps: bool = False) -> HeldBlock:
+    """With `keeps`, what has come need not come again if the epoch ends."""
+    turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(ASKED_AT_ONCE))
+
     async def fetch(source: m.HeldRange) -> HeldBlock:
         request = m.GetRange(session.epoch.job, session.opened.layout_epoch, source.range, source.is_distant)
         try:
-            stored = await session.peers.press(source.address, request)
+            async with turns[source.address]:
+                stored = await session.peers.press(source.address, request)
         except Unreachable as error:  # The loss of a node outside the view ends no epoch.
             raise Refused("missing", f"a part of block {source.range.block} is out of reach") from error
-        return await session.threads.quick(stored.held)
+        held = replace(await session.threads.quick(stored.held), ranges=(source.range,))
+        if keeps and source.address != session.host.me.address:
+            session.spare.append(held)
+        return held
 
     parts = await every(map(fetch, sources.ranges))
     return await session.threads.quick(lambda: _joined(parts, sources.shard))

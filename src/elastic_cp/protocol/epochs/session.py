@@ -1,5 +1,6 @@
 """What the roles of one node share during one epoch of one job."""
 
+import asyncio
 import functools
 import math
 from collections.abc import Callable
@@ -86,6 +87,8 @@ class Session:
     spare: list[HeldBlock] = field(default_factory=list)
     """Ranges that the node holds only to hand them out, or to join them anew."""
     scope: Scope = field(default_factory=Scope)
+    giving: asyncio.Lock = field(default_factory=asyncio.Lock, init=False)
+    """Held while a range is squeezed. With many threads at work, a slow node would miss its heartbeats."""
     share_done: float = field(default=0.0, init=False)
     """Of the range of a dataset that it is opening or writing."""
     paces: list[float] = field(default_factory=list, init=False)

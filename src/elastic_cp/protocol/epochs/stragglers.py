@@ -45,12 +45,20 @@ async def _end_work_that_was_left(view: View) -> None:
 
 
 async def _measure(view: View) -> None:
-    members = view.cluster.members
+    members, me = view.cluster.members, view.cluster.host.me
     gap_s = max(ASK_EVERY_S, ASK_EVERY_S_A_NODE * len(view.members))
     while True:
         await asyncio.sleep(gap_s)
         found, late = await _speeds(view.down, view.members, 0.0, gap_s)
         members.speeds.note(found, members.clock)
+        if (
+            view.writer.record.layout
+            and me in found
+            and members.speeds.latest.get(me.machine, 1) < PLAINLY_SLOW
+        ):
+            await _name(
+                view, {me.machine: members.speeds.latest[me.machine]}
+            )  # Its trials would be slow too.
         doubted = {node.machine for node in members.usable() if lags(view, node)}
         if len(late) == 1:  # It may be too slow to answer in time. If several are, the cause is the load.
             doubted |= late
@@ -78,7 +86,17 @@ async def _judge(view: View, machines: list[str]) -> None:
     failed = sorted(speeds.judged(members.slow, shares).keys() - members.slow.keys())
     if failed := [name for name in failed if shares[name] > PLAINLY_SLOW]:
         shares = {name: shares[name] for name in shares if name not in failed} | await _try(view, failed)
+    await _name(view, shares)
+
+
+async def _name(view: View, shares: dict[str, float]) -> None:
+    members, me = view.cluster.members, view.cluster.host.me
+    was_slow = members.is_slow(me)
     members.set_slow(speeds.judged(members.slow, shares))
+    if not was_slow and me in view.cluster.allocation.passed_over(view.epoch.job):
+        members.speeds.leader_slow_at, request = now(), EndWork(view.epoch.job, view.epoch.number + 1)
+        own = (node for node in view.workers if node.machine == me.machine)
+        await every(ask(view.cluster.peers, node.address, request, members.patience_s) for node in own)
 
 
 async def _try(view: View, machines: list[str]) -> dict[str, float]:

@@ -35,6 +35,7 @@ from elastic_cp.protocol.train.versions import Versions
 from elastic_cp.protocol.windows.versions import job_inputs
 
 MOST_FRUITLESS_EPOCHS = 10
+HANDING_OVER_S = 5.0
 _ZONES = "zones: "
 _SPREAD = f"{_ZONES}files are saved in two again"
 
@@ -74,6 +75,7 @@ class Attempt:
 
     async def look(self) -> None:
         """Opens the epoch, and finds the job's input or its stored files."""
+        await self._let_the_lead_go()
         await self.view.open()
         if layout := self._writer.record.layout:
             return restoring.require_files(self.view, layout)
@@ -84,6 +86,18 @@ class Attempt:
             self.inputs = self._changing.inputs if self._changing else await job_inputs(self.view)
 
     async def fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
+        try:
+            await self._fit(earned, on_running)
+        except Refused:
+            await self._let_the_lead_go()  # Its own nodes have stopped work for that.
+            raise
+
+    async def _let_the_lead_go(self) -> None:
+        """A leader that has just turned slow hands over the sooner, the less else it does."""
+        if (left_s := self.view.cluster.members.speeds.leader_slow_at + HANDING_OVER_S - now()) > 0:
+            await asyncio.sleep(left_s)
+
+    async def _fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
         view, writer = self.view, self._writer
         await self._note_zones()
         if self._changing:
@@ -157,8 +171,9 @@ class Attempt:
                 self.is_searching = True
                 await searching.search(view, layout, blocks_back)
                 self.is_searching = False
-                await pacing.before_training()
             await blocks_back.wait()
+            if not (resumed or earned):
+                await pacing.before_training()
             start = resumed or await restoring.serve(
                 view, layout, resuming.from_the_ledger(self._writer.record, layout, deal), deal
             )

@@ -11,6 +11,7 @@ from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import UNSAVED
 from elastic_cp.protocol.dealing.deal import can_deal
 from elastic_cp.protocol.epochs.view import View, some
+from elastic_cp.protocol.load.copies import reading_s
 from elastic_cp.protocol.nodes.speeds import described
 
 WAITED_SHARE = 0.25
@@ -77,7 +78,7 @@ def _reading_s(view: View) -> float:
     record = view.writer.record
     if record.layout is None:
         return view.writer.seconds() - record.seconds.get("list", 0.0)
-    return sum(record.seconds.get(phase, 0.0) for phase in ("shuffle", "labels", "build"))
+    return reading_s(record)
 
 
 def _burden(view: View, slow: list[Member]) -> float:

@@ -98,7 +98,8 @@ async def bring_back(view: View, layout: Layout, skipped: Collection[int] = ()) 
         return
 
     async def store_the_others() -> None:
-        await _store(view, [block for block, node in enumerate(view.blocks) if block in wanted[node]])
+        if _has_failed(view):
+            await _store(view, [block for block, node in enumerate(view.blocks) if block in wanted[node]])
         await asyncio.Event().wait()
 
     # The survivors have time for it, and another failure then need not cost another reading.
@@ -136,7 +137,7 @@ async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) 
         (node for node in view.members if layout.epoch == view.epoch.number or view.opened[node].drafts),
         lambda _: m.EndLoading(view.epoch),
     )
-    has_failed = any(event.kind == "failure" for event in view.writer.record.events)
+    has_failed = _has_failed(view)
     if placement.share_a_host(view.members) and not has_failed:
         return
     if not has_failed:
@@ -149,15 +150,21 @@ async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) 
 async def _until_copies_pay(view: View) -> None:
     """They insure the load, and slow the fit. A fit that ends this soon is at risk for less long without."""
     record, members = view.writer.record, view.cluster.members
-    after_s = UNINSURED_SHARE * sum(
-        record.seconds.get(phase, 0.0) for phase in ("shuffle", "labels", "build")
-    )
+    after_s = UNINSURED_SHARE * reading_s(record)
     if all(source.machines is None for source in (await job_inputs(view)).sources):
         after_s = max(after_s, COPY_AFTER_S)
     await first(
         asyncio.sleep(min(after_s, LONGEST_UNINSURED_S) - record.fit_seconds),
         members.changed.until(lambda: any(map(members.roster.is_drained, members.alive()))),
     )
+
+
+def reading_s(record: JobRecord) -> float:
+    return sum(record.seconds.get(phase, 0.0) for phase in ("shuffle", "labels", "build"))
+
+
+def _has_failed(view: View) -> bool:
+    return any(event.kind == "failure" for event in view.writer.record.events)
 
 
 def _layout(view: View) -> Layout:

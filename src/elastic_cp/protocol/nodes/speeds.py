@@ -33,6 +33,9 @@ class Speeds:
         self._latest: dict[str, tuple[Member, float]] = {}
         self._lagged_at: dict[str, float] = {}
         self._tried_at: dict[str, float] = {}
+        self.latest: dict[str, float] = {}
+        """By machine: its share of the usual speed at ordinary work."""
+        self.leader_slow_at = -math.inf
         self.paces: dict[Member, float] = {}
         """Of those that have lately trained at an unusual pace, over the usual one."""
 
@@ -45,6 +48,7 @@ class Speeds:
         latest = dict(self._latest.values())
         if len({node.machine for node in latest}) >= LEAST_MACHINES:
             for machine, share in shares(speeds, latest).items():
+                self.latest[machine] = share
                 self._lagged_at[machine] = now if share < SLOW_SHARE else -math.inf
 
     def lags(self, machine: str, now: float) -> bool:
