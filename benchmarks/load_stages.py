@@ -72,7 +72,9 @@ def main() -> None:
             return placed
 
         with stage("scatter"):
-            chunks = split(iter(read, None), form, squeeze=args.squeeze)
+            chunks = split(
+                iter(read, None), form, squeeze=args.squeeze, expected_rows=file.rows // file.pieces
+            )
         sent += sum(map(len, chunks.values()))
         for _, some in itertools.groupby(chunks, lambda block: 8 * block // args.blocks):
             with stage("lanes and tiles"):

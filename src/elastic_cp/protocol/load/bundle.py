@@ -69,6 +69,7 @@ class Bundle:
                 yield placed if is_new else placed.only(placed.rows() >= had)
                 stretches[order.number] = Stretch(order.number, start, self._reached)
                 self.rows += self._reached - had
+            del placed
 
     def _take_run(self, run: Sequence[ReadOrder], joined: Joined, stretches: dict[int, Stretch]) -> Placed:
         numbers = [order.number for order in run]

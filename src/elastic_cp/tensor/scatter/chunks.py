@@ -1,7 +1,6 @@
 """Cuts batches into chunks, one for each block that gets rows."""
 
 import math
-from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple, TypeAlias
 
@@ -18,7 +17,7 @@ from elastic_cp.tensor.labels import Labels, row_hashes
 from elastic_cp.tensor.scatter.ids import integer_ids, listed, text_ids
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.scatter.row_format import Field, RowFormat, Settling
-from elastic_cp.tensor.scatter.segments import Column, Groups, segments
+from elastic_cp.tensor.scatter.segments import Column, Groups, GrowingChunks, add_segments
 from elastic_cp.tensor.source import Batch
 from elastic_cp.tensor.values import VALUE_TYPES, value_bytes
 
@@ -40,17 +39,26 @@ class _Rows(NamedTuple):
 
 
 def split(
-    batches: Iterable[Placed], form: RowFormat, wanted: Sequence[int] | None = None, *, squeeze: bool = False
+    batches: Iterable[Placed],
+    form: RowFormat,
+    wanted: Sequence[int] | None = None,
+    *,
+    squeeze: bool = False,
+    expected_rows: int = 0,
 ) -> dict[int, Chunk]:
-    """The chunks by block. Each batch is packed and let go while it is still in the cache."""
+    """The chunks by block. Each batch is let go before the next is read, which can then take its memory."""
     is_wanted = np.full(form.grid.blocks, wanted is None)
     is_wanted[list(wanted or ())] = True
-    by_block = defaultdict(list)
-    for placed in batches:
+    chunks = GrowingChunks(form.grid.blocks, expected_rows)
+
+    def add(placed: Placed) -> None:
         for rows in filter(lambda rows: len(rows.batch.values), _rows_to_send(placed, form)):
-            for block, segment in segments(_grouped(rows, form), form, is_wanted, squeeze=squeeze).items():
-                by_block[block].append(segment)
-    return {block: np.concatenate(by_block[block]) for block in sorted(by_block)}
+            add_segments(chunks, _grouped(rows, form), form, is_wanted, squeeze=squeeze)
+
+    for placed in batches:
+        add(placed)
+        del placed
+    return chunks.finish()
 
 
 def _rows_to_send(placed: Placed, form: RowFormat) -> Iterator[_Rows]:

@@ -54,6 +54,7 @@ def of_piece(batches: Iterable[Batch], number: int, within_file: int) -> Iterato
     for batch in batches:
         yield Placed(batch, number, row, number - within_file)
         row += batch.rows_read
+        del batch
 
 
 def of_run(joined: Joined, numbers: Sequence[int]) -> Placed:

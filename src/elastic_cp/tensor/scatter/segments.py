@@ -9,8 +9,10 @@ import numpy as np
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import RANGES_WORDS, call
-from elastic_cp.tensor.labels import Labels, offsets_of
+from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.scatter.row_format import HEAD, RowFormat
+
+_MOST_EXPECTED_BATCHES = 24
 
 
 class Column(NamedTuple):
@@ -32,8 +34,41 @@ class Groups(NamedTuple):
     blocks: Array
 
 
-def segments(groups: Groups, form: RowFormat, is_wanted: Array, *, squeeze: bool) -> dict[int, Array]:
-    """By block. They are views of one buffer."""
+class GrowingChunks:
+    """One for each block. Segments are written where they will be sent from."""
+
+    def __init__(self, blocks: int, expected_rows: int) -> None:
+        self._buffers: dict[int, Array] = {}
+        self._addresses, self._used, self._sizes = np.zeros((3, blocks), np.int64)
+        self._expected_rows = expected_rows
+
+    def ends(self, room: Array, rows: int) -> Array:
+        """Makes that room for a batch, and gives where it is, or 0 for none."""
+        batches = min(max(0, self._expected_rows) // rows + 1, _MOST_EXPECTED_BATCHES)
+        self._expected_rows -= rows
+        sizes = self._used + np.maximum(self._used // 2, batches * (room + room // 16))
+        short = np.flatnonzero(self._used + room > self._sizes)
+        for block, used, size in zip(
+            short.tolist(), self._used[short].tolist(), sizes[short].tolist(), strict=True
+        ):
+            larger = np.empty(size, np.uint8)
+            if used:
+                larger[:used] = self._buffers[block][:used]
+            self._buffers[block], self._addresses[block], self._sizes[block] = larger, address(larger), size
+        return np.where(room > 0, self._addresses + self._used, 0)
+
+    def move_to(self, ends: Array) -> None:
+        np.subtract(ends, self._addresses, out=self._used, where=ends != 0)
+
+    def finish(self) -> dict[int, Array]:
+        for block, buffer in self._buffers.items():
+            buffer.resize(self._used[block], refcheck=False)
+        return dict(sorted(self._buffers.items()))
+
+
+def add_segments(
+    chunks: GrowingChunks, groups: Groups, form: RowFormat, is_wanted: Array, *, squeeze: bool
+) -> None:
     arrays = [None if isinstance(each.numbers, int) else plain(each.numbers) for each in groups.columns]
     texts = [ctypes.c_void_p() if each.texts is None else each.texts.pointer() for each in groups.columns]
     described = np.array(
@@ -56,8 +91,6 @@ def segments(groups: Groups, form: RowFormat, is_wanted: Array, *, squeeze: bool
 
     measures, room = np.zeros(2 * RANGES_WORDS + 3 * blocks, np.int64), np.empty(blocks + 1, np.int64)
     call("scatter_measure", batch, measures, room)
-    starts, ends = offsets_of(room[:-1]), np.empty(blocks, np.int64)
-    out, scratch = np.empty(starts[-1], np.uint8), np.empty(room[-1], np.uint8)
-    call("scatter_write", batch, measures, starts, out, ends, scratch, np.empty((blocks, 2), np.int64))
-    bounds = enumerate(zip(starts.tolist(), ends.tolist(), strict=False))
-    return {block: out[start:end] for block, (start, end) in bounds if start < end}
+    ends, scratch = chunks.ends(room[:-1], len(values)), np.empty(room[-1], np.uint8)
+    call("scatter_write", batch, measures, ends, scratch, np.empty((blocks, 2), np.int64))
+    chunks.move_to(ends)

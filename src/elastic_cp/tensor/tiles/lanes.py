@@ -8,7 +8,7 @@ import numpy as np
 
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.bindings import PADDING_BYTES, RANGES_WORDS, call, fresh_bytes, native_array
+from elastic_cp.tensor.bindings import call, fresh_bytes
 from elastic_cp.tensor.labels import Labels, NativeLabels
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import HEAD, RowFormat
@@ -24,7 +24,7 @@ class _MadeTile(ctypes.Structure):
         ("labels", NativeLabels),
         ("lengths", ctypes.c_void_p),
         ("rows", ctypes.c_int64),
-        ("stride", ctypes.c_int64),
+        ("ends", ctypes.c_int64 * 5),
     )
 
 
@@ -68,26 +68,15 @@ class Lanes:
 
     def tile(self, bucket: int, slabs: _Slabs | None = None) -> Tile | None:
         """Of the bucket's lane, if that has rows."""
-
-        def room(count: int) -> Array:
-            return slabs.take(count) if slabs else np.empty(count, np.uint8)
-
-        def kept(array: Array) -> Array:
-            copy = room(array.nbytes).view(array.dtype)
-            copy[:] = array
-            return copy
-
-        made, ranges = _MadeTile(), np.empty(RANGES_WORDS, np.int64)
-        call("tile_make", self._native, bucket, ctypes.byref(made), ranges)
+        call("tile_make", self._native, bucket, ctypes.byref(made := _MadeTile()))
         if not made.rows:
             return None
-        records = room(made.rows * made.stride + PADDING_BYTES)
-        call("tile_write_records", self._native, made.rows, records)
-        found = made.labels.borrowed()
-        labels = Labels(kept(found.values), None if found.text is None else kept(found.text))
-        return Tile(
-            labels, kept(native_array(made.lengths, len(labels), np.uint32)), made.rows, ranges, records
-        )
+        ends = made.ends[:]
+        memory = slabs.take(ends[-1]) if slabs else np.empty(ends[-1], np.uint8)
+        call("tile_write", self._native, ctypes.byref(made), memory)
+        ranges, values, lengths, records, text = (memory[part] for part in map(slice, [0, *ends], ends))
+        labels = Labels(values.view(np.int64), text if made.labels.text else None)
+        return Tile(labels, lengths.view(np.uint32), made.rows, ranges.view(np.int64), records)
 
     def empty(self) -> list[Tile | None]:
         """Makes a tile of each bucket's lane, and forgets the rows."""

@@ -59,6 +59,8 @@ def batches(
             yield dataclasses.replace(
                 batch, others={name: some.kept_of(chunk.columns[others[name]]) for name in also}
             )
+            del some, batch
+        del chunk, named  # The next can then take their memory.
 
 
 def _no_labels(modes: Sequence[Mode]) -> list[pa.Array]:

@@ -129,6 +129,7 @@ class ParquetTable(Table):
             for columns in read(stream, groups, names, coded, size):
                 yield Chunk(dict(zip(names, columns, strict=True)), partial(_place, start))
                 start += len(columns[0])
+                del columns
             if start != sum(map(self._rows_in, range(groups.stop))):  # Arrow skips pages of unknown kinds.
                 raise pa.ArrowInvalid(_OTHER_ROWS)
 

@@ -153,8 +153,14 @@ PRIVATE void scatter_groups(const Groups *groups, Cursor *cursors);
 /* The same for a strip of whole rows, straight from their words. */
 PRIVATE void scatter_rows(const Packing *packing, Words words, int count, const uint32_t *destinations, Cursor *cursors);
 
+/* How each field was last squeezed. It begins zeroed, and can serve several lists of like records. */
+typedef struct {
+    int rows_left, of[MAX_PLACES];
+} Choices;
+
 /* Returns the end of what it wrote. */
-PRIVATE uint8_t *squeeze_records(const Packing *packing, const uint8_t *records, int64_t rows, uint8_t *out);
+PRIVATE uint8_t *squeeze_records(const Packing *packing, const uint8_t *records, int64_t rows, Choices *choices,
+                                 uint8_t *out);
 /* Returns the end of what it read, or NULL if that is malformed. PADDING must follow `end`. */
 PRIVATE const uint8_t *expand_records(const Packing *packing, const uint8_t *at, const uint8_t *end,
                                       int64_t rows, uint8_t *records);

@@ -268,9 +268,10 @@ VECTORISED static uint8_t *list_texts(const Column *column, Listing *listings, u
 }
 
 /* Squeezes a segment's records where they lie, unless that makes them larger. */
-static void try_squeezing(SegmentHeader *header, const Packing *packings, Cursor records, uint8_t *scratch) {
-    uint8_t *end = squeeze_records(&packings[HEADS], records.heads, header->groups, scratch);
-    end = memset(squeeze_records(&packings[BODIES], records.bodies, header->rows, end), 0, PADDING);
+static void try_squeezing(SegmentHeader *header, const Packing *packings, Cursor records, Choices *choices,
+                          uint8_t *scratch) {
+    uint8_t *end = squeeze_records(&packings[HEADS], records.heads, header->groups, &choices[HEADS], scratch);
+    end = memset(squeeze_records(&packings[BODIES], records.bodies, header->rows, &choices[BODIES], end), 0, PADDING);
     if (end + PADDING - scratch >= (int64_t)header->record_bytes) return;
     header->is_squeezed = true;
     header->record_bytes = end + PADDING - scratch;
@@ -282,9 +283,9 @@ static uint8_t *put_number(uint8_t *out, uint64_t number) {
     return (uint8_t *)memcpy(out + 1, &number, *out) + *out;
 }
 
-/* Segment b begins at `starts[b]` of `out`, and is left out if the next begins there too. */
-Status scatter_write(const Batch *batch, const Measures *measures, const int64_t *starts, uint8_t *out,
-                     int64_t *ends, uint8_t *scratch, Cursor *cursors) {
+/* Appends a segment to each block's chunk, and moves its end, unless that is NULL. */
+Status scatter_write(const Batch *batch, const Measures *measures, uint8_t **ends, uint8_t *scratch, Cursor *cursors) {
+    Choices choices[LISTS] = {0};
     Packing packings[LISTS];
     find_packings(measures->ranges, !batch->lengths, packings);
     uint8_t ranges[(HEAD_FIELDS + MAX_FIELDS) * RANGE_BYTES], *ranges_end = ranges;
@@ -303,14 +304,15 @@ Status scatter_write(const Batch *batch, const Measures *measures, const int64_t
     }
     int64_t head_stride = packings[HEADS].stride, body_stride = packings[BODIES].stride;
     for (int64_t block = 0; block < batch->block_count; block++) {
-        uint8_t *heads = out + starts[block] + sizeof(SegmentHeader) + (ranges_end - ranges);
+        cursors[block] = (Cursor){0};
+        if (!ends[block]) continue;
+        uint8_t *heads = ends[block] + sizeof(SegmentHeader) + (ranges_end - ranges);
         uint8_t *bodies = heads + measures->shares[block].counts[HEADS] * head_stride + PADDING;
-        cursors[block] = starts[block] < starts[block + 1] ? (Cursor){heads, bodies} : (Cursor){0};
+        cursors[block] = (Cursor){heads, bodies};
     }
     deal_out(batch, &packings[HEADS], &packings[BODIES], scratch, cursors);
 
     for (int64_t block = 0; block < batch->block_count; block++) {
-        ends[block] = starts[block];
         if (!cursors[block].heads) continue;
         const int64_t *counts = measures->shares[block].counts;
         Cursor last = cursors[block];
@@ -327,11 +329,11 @@ Status scatter_write(const Batch *batch, const Measures *measures, const int64_t
         }
         SegmentHeader header = {counts[HEADS],     counts[BODIES], texts - first.heads,
                                 batch->vocabulary, ranged,         batch->value_type, .are_single = !batch->lengths};
-        if (batch->squeeze) try_squeezing(&header, packings, first, scratch);
-        memcpy(out + starts[block], &header, sizeof header);
-        memcpy(out + starts[block] + sizeof header, ranges, ranges_end - ranges);
+        if (batch->squeeze) try_squeezing(&header, packings, first, choices, scratch);
+        memcpy(ends[block], &header, sizeof header);
+        memcpy(ends[block] + sizeof header, ranges, ranges_end - ranges);
         memmove(first.heads + header.record_bytes, texts, end - texts);
-        ends[block] = first.heads + header.record_bytes + (end - texts) - out;
+        ends[block] = first.heads + header.record_bytes + (end - texts);
     }
     return OK;
 }

@@ -2,12 +2,13 @@
 #include "lanes.h"
 
 enum { FETCHED_BYTES = 4096 };
+enum { RANGES_PART, VALUES_PART, LENGTHS_PART, RECORDS_PART, TEXT_PART, PARTS }; /* the widest types first */
 
 /* Mirrored in tiles/lanes.py. It points into scratch memory. */
 typedef struct {
     Labels labels;
     uint32_t *lengths;
-    int64_t rows, stride;
+    int64_t rows, ends[PARTS]; /* in the tile's memory */
 } MadeTile;
 
 /* A hash table of ids, each packed into `words` words. A bucket has few enough for it to stay in the cache. */
@@ -164,8 +165,8 @@ static Status spell_labels(Lanes *lanes, const Packing *id, int64_t count, Label
     return OK;
 }
 
-/* Makes all of a tile but its records, for which the caller then finds room. */
-Status tile_make(Lanes *lanes, int64_t bucket, MadeTile *tile, Ranges *ranges) {
+/* Makes a tile in scratch memory. The caller then finds room for it. */
+Status tile_make(Lanes *lanes, int64_t bucket, MadeTile *tile) {
     Buffer *buffers = lanes->buffers;
     int64_t groups = 0, rows = 0;
     for (const Run *run = lanes->runs; run; run = run->next)
@@ -173,9 +174,8 @@ Status tile_make(Lanes *lanes, int64_t bucket, MadeTile *tile, Ranges *ranges) {
     if (rows > INT32_MAX) return TOO_MANY_ROWS;
     Ranges of_ids = lanes->ranges[HEADS];
     of_ids.of[LENGTH] = (Range){0, 0};
-    *ranges = lanes->ranges[BODIES];
-    Packing id = packing_for(&of_ids), body = packing_for(ranges);
-    *tile = (MadeTile){.rows = rows, .stride = body.stride};
+    Packing id = packing_for(&of_ids), body = packing_for(&lanes->ranges[BODIES]);
+    *tile = (MadeTile){.rows = rows};
 
     Numbering numbering = {&buffers[SLOTS], &buffers[IDS]};
     uint32_t *labels, *lengths, *next, *places;
@@ -195,11 +195,21 @@ Status tile_make(Lanes *lanes, int64_t bucket, MadeTile *tile, Ranges *ranges) {
     to_starts(next, numbering.count);
     place_rows(labels, lengths, groups, rows, next, places);
     place_bodies(lanes, bucket, &body, places, rows, placed);
-    return spell_labels(lanes, &id, numbering.count, &tile->labels);
+    TRY(spell_labels(lanes, &id, numbering.count, &tile->labels));
+    int64_t count = numbering.count, bytes[PARTS] = {sizeof(Ranges), (count + lanes->has_text_ids) * sizeof(int64_t),
+                                                     count * sizeof(uint32_t), rows * body.stride + PADDING,
+                                                     tile->labels.values[count]};
+    for (int64_t part = 0, end = 0; part < PARTS; part++) tile->ends[part] = end += bytes[part];
+    return OK;
 }
 
 /* Of the tile that was made last. */
-VECTORISED Status tile_write_records(const Lanes *lanes, int64_t rows, uint8_t *records) {
+VECTORISED Status tile_write(const Lanes *lanes, const MadeTile *tile, uint8_t *memory) {
+    const void *parts[PARTS] = {&lanes->ranges[BODIES], tile->labels.values, tile->lengths, NULL, tile->labels.text};
+    for (int64_t part = 0, start = 0; part < PARTS; start = tile->ends[part++])
+        if (parts[part]) memcpy(memory + start, parts[part], tile->ends[part] - start);
+    uint8_t *records = memory + tile->ends[RECORDS_PART - 1];
+    int64_t rows = tile->rows;
     Packing body = packing_for(&lanes->ranges[BODIES]);
     const uint64_t *placed = lanes->buffers[PLACED].data;
     Words words;
