@@ -25,6 +25,7 @@ class Bundle:
         sends_keys: bool,
     ) -> None:
         self.rows = 0
+        self._all_rows = sum(order.source.file.rows // order.source.file.pieces for order in orders)
         self._unread = [
             (order, of_piece(read(order), order.number, order.piece)) for order in reversed(orders)
         ]
@@ -38,6 +39,11 @@ class Bundle:
     @property
     def is_read(self) -> bool:
         return not self._unread
+
+    @property
+    def rows_left(self) -> int:
+        """Roughly."""
+        return self._all_rows - self.rows
 
     def take(self, rows: int, stretches: dict[int, Stretch], on_step: OnStep) -> Iterator[Placed]:
         """Notes in `stretches`, by piece, which rows these are."""

@@ -32,6 +32,8 @@ from elastic_cp.tensor.survey import Survey, survey
 SPLIT_ROWS = 2_000_000
 """With text. Integers wait in far less memory, so a whole bundle of them makes one message for each peer."""
 INTEGER_SPLITS = 3
+PEERS_A_SPLIT = 48
+"""Among more, text waits longer too, since a message costs as much as reading 10,000 rows."""
 ABSORB_BYTES = 2 << 20
 """Chunks wait until there is this much, since each trip to a thread begins with empty caches."""
 MOST_WAITING_ABSORBS = 8
@@ -94,8 +96,7 @@ class Shuffler:
         for order in request.orders:
             await self._check_upload(order.source)
         form, notes, blocks = plan.form, self._drafts.notes, request.blocks or tuple(plan.destinations)
-        has_text = any(mode.kind == "text" for mode in (*form.schema.modes, *form.schema.key))
-        rows = min(SPLIT_ROWS, split_rows(self._session.pool.budget)) * (1 if has_text else INTEGER_SPLITS)
+        rows = self._rows_a_split(plan)
         how = form.schema, plan.options, plan.loss
 
         def read(order: m.ReadOrder) -> Iterator[Batch]:
@@ -127,7 +128,8 @@ class Shuffler:
 
             noted: dict[int, Stretch] = {}
             batches = bundle.take(rows, noted, unless_ended)
-            chunks = split(batches, form, None if keeps else blocks, squeeze=plan.squeeze)
+            wanted, expected = None if keeps else blocks, min(rows, bundle.rows_left)
+            chunks = split(batches, form, wanted, squeeze=plan.squeeze, expected_rows=expected)
             return Split(tuple(map(with_stamp, noted.values())), chunks)
 
         while not bundle.is_read:
@@ -159,6 +161,13 @@ class Shuffler:
         if not settled:
             raise Refused("stale", "loading has ended")
         return Superseded.union(each.of_pieces(request.pieces) for each in settled)
+
+    def _rows_a_split(self, plan: m.Prepare) -> int:
+        schema, room = plan.form.schema, split_rows(self._session.pool.budget)
+        if all(mode.kind != "text" for mode in (*schema.modes, *schema.key)):
+            return min(SPLIT_ROWS, room) * INTEGER_SPLITS
+        splits = min(max(1, len(set(plan.destinations.values())) / PEERS_A_SPLIT), INTEGER_SPLITS)
+        return room if room < SPLIT_ROWS else int(SPLIT_ROWS * splits)
 
     async def _superseded(self, plan: m.Prepare, orders: Sequence[m.ReadOrder]) -> Superseded:
         request = m.GetSuperseded(plan.epoch, tuple(order.number for order in orders))
