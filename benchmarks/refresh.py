@@ -35,6 +35,7 @@ class Weekly:
     def add(self) -> float:
         args, week = self._args, self._folder / f"week-{len(self.taps):03}"
         options = ["--raw", "--riders", args.riders, "--week", len(self.taps), *ROUGH * args.key]
+        options += ["--stations", args.stations]
         generated(week, *options, parts=max(1, len(os.sched_getaffinity(0)) // 4))
         self.taps.append(sum(json.loads(path.read_text())["taps"] for path in week.glob("_totals*.json")))
         os.sync()
@@ -111,6 +112,7 @@ def main() -> None:
     parser.add_argument("folder", type=lambda text: Path(text).resolve())
     parser.add_argument("--refreshes", type=int, default=1)
     parser.add_argument("--riders", type=int, default=22_000_000)
+    parser.add_argument("--stations", type=int, default=12_000)
     parser.add_argument("--weeks", type=int, default=8, help="in the window")
     parser.add_argument("--key", action="store_true", help="with late, repeated and corrected rows")
     parser.add_argument("--cold", action="store_true", help="drop the dataset from the page cache too")

@@ -12,12 +12,28 @@
 enum { MOST_VECTORS = MOST_WIDTH / LANES, CACHE_LINE_FLOATS = 16 };
 
 enum { AHEAD = 64 };          /* Entries, whose rows are asked for. */
+enum { LONG_RUN = 8 };        /* As in kernel.py. */
 enum { EXACT_ENTRIES = 192 }; /* Fit the buffer at any width, and 255 * 128 of each sum to less than 2^24. */
 
 /* An entry below this part of its row changes no fit that could be measured. */
 static const float NEGLIGIBLE = 1e-4f;
 /* Below 1, so that a row which one step would settle does not swing back and forth. */
 static const float OVERSHOOT = 0.8f;
+
+/* Runs a statement with `n` as a constant for the common ranks. */
+#define WITH_VECTORS(...)                                    \
+    switch (s->width / LANES) {                              \
+    case 1: { enum { n = 1 }; __VA_ARGS__; break; }          \
+    case 2: { enum { n = 2 }; __VA_ARGS__; break; }          \
+    case 3: { enum { n = 3 }; __VA_ARGS__; break; }          \
+    case 4: { enum { n = 4 }; __VA_ARGS__; break; }          \
+    case 6: { enum { n = 6 }; __VA_ARGS__; break; }          \
+    case 8: { enum { n = 8 }; __VA_ARGS__; break; }          \
+    default: { const int64_t n = s->width / LANES; __VA_ARGS__; } \
+    }
+
+/* A loop over entries has a function to itself, and so all the registers. */
+#define APART static TARGET __attribute__((noinline))
 
 INLINE int64_t index_at(const void *indices, int wide, int64_t place) {
     return wide ? ((const uint32_t *)indices)[place] : ((const uint16_t *)indices)[place];
@@ -44,12 +60,13 @@ INLINE void read_amounts(const struct state *s, int64_t first, int64_t count, fl
     *(vector *)(amounts + count) = splat(0);
 }
 
-/* For a mode whose rows outgrow the level-2 cache: asks for what the scatter and the next slice will need. */
-INLINE void prefetch(const vector *counts_row, const vector *next_row, int64_t n) {
-    for (int64_t v = 0; v < n; v += CACHE_LINE_FLOATS / LANES) {
-        __builtin_prefetch(counts_row + v, 1, 2);
-        __builtin_prefetch(next_row + v, 0, 2);
-    }
+/* For a mode whose rows outgrow the level-2 cache. */
+INLINE void prefetch(const vector *row, int64_t n) {
+    for (int64_t v = 0; v < n; v += CACHE_LINE_FLOATS / LANES) __builtin_prefetch(row + v, 0, 2);
+}
+
+INLINE vector *first_of_mode(const struct state *s, float *rows, int mode) {
+    return row_at((vector *)rows, s->first_row[mode], s->width / LANES);
 }
 
 INLINE void multiply_rows(const struct state *s, int64_t first, int64_t count, int64_t n, int64_t modes,
@@ -57,8 +74,8 @@ INLINE void multiply_rows(const struct state *s, int64_t first, int64_t count, i
     const vector *rows[MOST_MODES], *counts[MOST_MODES];
     int large[MOST_MODES];
     for (int m = 0; m < modes; m++) {
-        rows[m] = (const vector *)s->rows + s->first_row[m] * n;
-        counts[m] = s->counts ? (const vector *)s->counts + s->first_row[m] * n : rows[m];
+        rows[m] = first_of_mode(s, s->rows, m);
+        counts[m] = s->counts ? first_of_mode(s, s->counts, m) : rows[m];
         large[m] = s->large[m];
     }
     const void *indices = s->indices;
@@ -67,69 +84,77 @@ INLINE void multiply_rows(const struct state *s, int64_t first, int64_t count, i
     for (int64_t e = first; e < first + count; e++, product += n) {
         vector p[MOST_VECTORS];
         EACH(v) p[v] = splat(1);
-#pragma GCC unroll 3
+#pragma GCC unroll 4
         for (int m = 0; m < modes; m++) {
-            int64_t place = e * modes + m, row = index_at(indices, wide, place) * n;
-            EACH(v) p[v] *= rows[m][row + v];
-            if (large[m]) prefetch(counts[m] + row, rows[m] + index_at(indices, wide, place + ahead) * n, n);
+            const int64_t place = e * modes + m, index = index_at(indices, wide, place);
+            const vector *row = row_at(rows[m], index, n);
+            EACH(v) p[v] *= row[v];
+            if (!large[m]) continue;
+            prefetch(counts[m] + index * n, n);
+            prefetch(rows[m] + index_at(indices, wide, place + ahead) * n, n);
         }
         EACH(v) product[v] = p[v];
     }
 }
 
 /* The usual case of `multiply_rows`: three narrow indices, of which only the first may be of a large mode. */
-INLINE void multiply_three(const struct state *s, int64_t first, int64_t count, int64_t n) {
-    const vector *outer = (const vector *)s->rows, *middle = outer + s->first_row[1] * n;
-    const vector *inner = outer + s->first_row[2] * n, *counts = s->counts ? (const vector *)s->counts : outer;
+INLINE void multiply_three(const struct state *s, int64_t first, int64_t count, int64_t n, int large, int counting) {
+    const vector *outer = (const vector *)s->rows, *middle = first_of_mode(s, s->rows, 1);
+    const vector *inner = first_of_mode(s, s->rows, 2), *counts = (const vector *)s->counts;
     const uint16_t *index = (const uint16_t *)s->indices + 3 * first, *end = index + 3 * count;
-    const int64_t large = s->large[0], ahead = first + count + AHEAD <= s->starts[s->slices] ? 3 * AHEAD : 0;
+    const int64_t ahead = first + count + AHEAD <= s->starts[s->slices] ? 3 * AHEAD : 0;
     for (int64_t at = 0; at < 3 * count; at += 32) __builtin_prefetch(index + 16 * AHEAD + at);
     for (vector *product = (vector *)s->products; index < end; index += 3, product += n) {
-        const int64_t a = index[0] * n, b = index[1] * n, c = index[2] * n;
+        const vector *a = row_at(outer, index[0], n), *b = row_at(middle, index[1], n), *c = row_at(inner, index[2], n);
+        if (large && counting) prefetch(row_at(counts, index[0], n), n);
+        if (large) prefetch(row_at(outer, index[ahead], n), n);
         vector p[MOST_VECTORS];
-        EACH(v) p[v] = outer[a + v] * middle[b + v] * inner[c + v];
-        if (large) prefetch(counts + a, outer + index[ahead] * n, n);
+        EACH(v) p[v] = b[v] * c[v] * a[v];
         EACH(v) product[v] = p[v];
     }
 }
 
 /* The entries of a run differ only in the middle one of three shared modes, as a rider's taps at one station
  * and on one fare do. It takes the other two rows once. */
-INLINE uint32_t run_of(const uint16_t *index) { return index[0] | (uint32_t)index[2] << 16; }
+INLINE int is_of_run(const uint16_t *index, uint16_t outer, uint16_t inner) {
+    return index[0] == outer && index[2] == inner;
+}
 
 INLINE void multiply_runs(const struct state *s, int64_t first, int64_t count, int64_t n) {
-    const vector *outer = (const vector *)s->rows, *middle = outer + s->first_row[1] * n;
-    const vector *inner = outer + s->first_row[2] * n, *counts = s->counts ? (const vector *)s->counts : outer;
+    const vector *outer = (const vector *)s->rows, *middle = first_of_mode(s, s->rows, 1);
+    const vector *inner = first_of_mode(s, s->rows, 2), *counts = s->counts ? (const vector *)s->counts : outer;
     const uint16_t *index = (const uint16_t *)s->indices + 3 * first, *end = index + 3 * count;
-    const int64_t ahead = first + 2 * count <= s->starts[s->slices] ? 3 * count : 0;
+    for (int64_t at = 0; at < 3 * count; at += 32) __builtin_prefetch(index + 16 * AHEAD + at);
+    if (first + count + AHEAD <= s->starts[s->slices])
+        for (int64_t e = AHEAD; e < AHEAD + count; e += LONG_RUN) prefetch(outer + index[3 * e] * n, n);
     vector *product = (vector *)s->products;
     while (index < end) {
+        const uint16_t one = index[0], other = index[2];
+        const vector *a = row_at(outer, one, n), *c = row_at(inner, other, n);
         vector common[MOST_VECTORS];
-        EACH(v) common[v] = outer[index[0] * n + v] * inner[index[2] * n + v];
-        for (int64_t v = 0; v < n; v += CACHE_LINE_FLOATS / LANES) __builtin_prefetch(counts + index[0] * n + v, 1, 2);
-        const uint32_t run = run_of(index);
+        EACH(v) common[v] = a[v] * c[v];
+        prefetch(counts + one * n, n);
         do {
-            const vector *row = middle + index[1] * n, *next = outer + index[ahead] * n;
+            const vector *row = row_at(middle, index[1], n);
             EACH(v) product[v] = common[v] * row[v];
-            for (int64_t v = 0; v < n; v += CACHE_LINE_FLOATS / LANES) __builtin_prefetch(next + v, 0, 2);
             product += n, index += 3;
-        } while (index < end && run_of(index) == run);
+        } while (index < end && is_of_run(index, one, other));
     }
 }
 
 INLINE void add_runs(struct state *s, int64_t first, int64_t count, const vector *own, int64_t n) {
-    vector *outer = (vector *)s->counts, *middle = outer + s->first_row[1] * n, *inner = outer + s->first_row[2] * n;
+    vector *outer = (vector *)s->counts, *middle = first_of_mode(s, s->counts, 1), *inner = first_of_mode(s, s->counts, 2);
     const uint16_t *index = (const uint16_t *)s->indices + 3 * first, *end = index + 3 * count;
     const vector *product = (const vector *)s->products;
     const float *ratio = s->ratios;
     vector weights[MOST_VECTORS];
     EACH(v) weights[v] = own[v];
     while (index < end) {
-        vector sums[MOST_VECTORS], *one = outer + index[0] * n, *other = inner + index[2] * n;
+        const uint16_t one = index[0], other = index[2];
+        vector sums[MOST_VECTORS];
         EACH(v) sums[v] = splat(0);
-        const uint32_t run = run_of(index);
         do {
-            vector *row = middle + index[1] * n;
+            vector *row = row_at(middle, index[1], n);
             const float scale = *ratio++;
             EACH(v) {
                 vector part = product[v] * scale * weights[v];
@@ -137,21 +162,30 @@ INLINE void add_runs(struct state *s, int64_t first, int64_t count, const vector
                 row[v] += part;
             }
             product += n, index += 3;
-        } while (index < end && run_of(index) == run);
-        EACH(v) one[v] += sums[v];
-        EACH(v) other[v] += sums[v];
+        } while (index < end && is_of_run(index, one, other));
+        vector *a = row_at(outer, one, n), *c = row_at(inner, other, n);
+        EACH(v) a[v] += sums[v];
+        EACH(v) c[v] += sums[v];
     }
+}
+
+INLINE void multiply(const struct state *s, int64_t first, int64_t count, int64_t n) {
+    const int is_usual = s->modes == 3 && !s->wide_indices && !s->large[1] && !s->large[2];
+    if (s->long_runs) multiply_runs(s, first, count, n);
+    else if (is_usual && s->large[0] && s->counts) multiply_three(s, first, count, n, 1, 1);
+    else if (is_usual && s->large[0]) multiply_three(s, first, count, n, 1, 0);
+    else if (is_usual) multiply_three(s, first, count, n, 0, 0);
+    else if (s->modes == 3 && !s->wide_indices) multiply_rows(s, first, count, n, 3, 0);
+    else if (s->modes == 4 && !s->wide_indices) multiply_rows(s, first, count, n, 4, 0);
+    else if (s->modes == 2) multiply_rows(s, first, count, n, 2, s->wide_indices);
+    else multiply_rows(s, first, count, n, s->modes, s->wide_indices);
 }
 
 /* Buffers the values of some entries, and the products of their shared rows. Entries are then taken LANES
  * at a time: those past the end have no amount, so their stale products count for nothing. */
-INLINE void gather(const struct state *s, int64_t first, int64_t count, int64_t n) {
+APART void gather(const struct state *s, int64_t first, int64_t count) {
     read_amounts(s, first, count, 1 / s->unit);
-    if (s->long_runs) multiply_runs(s, first, count, n);
-    else if (s->modes == 3 && !s->wide_indices && !s->large[1] && !s->large[2]) multiply_three(s, first, count, n);
-    else if (s->modes == 3 && !s->wide_indices) multiply_rows(s, first, count, n, 3, 0);
-    else if (s->modes == 2) multiply_rows(s, first, count, n, 2, s->wide_indices);
-    else multiply_rows(s, first, count, n, s->modes, s->wide_indices);
+    WITH_VECTORS(multiply(s, first, count, n))
 }
 
 /* The model at LANES buffered entries. */
@@ -196,33 +230,39 @@ INLINE void add_counts(struct state *s, int64_t first, int64_t count, const vect
         counts[m] = threaded && !queued[m] ? apart : (vector *)s->counts + s->first_row[m] * n;
         if (threaded && !queued[m]) apart += (s->first_row[m + 1] - s->first_row[m]) * n;
     }
-    const void *indices = s->indices;
-    const vector *products = (const vector *)s->products;
-    const float *ratios = s->ratios;
-    for (int64_t e = 0; e < count; e++) {
+    const void *indices = (const char *)s->indices + first * modes * (wide ? 4 : 2);
+    const vector *product = (const vector *)s->products;
+    vector weights[MOST_VECTORS];
+    EACH(v) weights[v] = own[v];
+    for (const float *ratio = s->ratios, *end = ratio + count; ratio < end; ratio++, product += n) {
         vector part[MOST_VECTORS];
-        EACH(v) part[v] = products[e * n + v] * ratios[e] * own[v];
+        EACH(v) part[v] = rounded(product[v] * *ratio * weights[v]);
+#pragma GCC unroll 4
         for (int m = 0; m < modes; m++) {
-            const int64_t row = index_at(indices, wide, (first + e) * modes + m);
-            if (threaded && queued[m]) queue(s, s->first_row[m] + row, part, n);
-            else EACH(v) counts[m][row * n + v] += part[v];
+            const int64_t index = index_at(indices, wide, m);
+            vector *row = row_at(counts[m], index, n);
+            if (threaded && queued[m]) queue(s, s->first_row[m] + index, part, n);
+            else EACH(v) row[v] += part[v];
         }
+        indices = (const char *)indices + modes * (wide ? 4 : 2);
     }
 }
 
-/* Shares each buffered value among the components, and adds the parts to its rows' counts. */
-INLINE void scatter(struct state *s, int64_t first, int64_t count, const vector *own, int64_t n) {
-    s->unspilled += count;
-    if (s->tally) {
-        add_counts(s, first, count, own, n, s->modes, s->wide_indices, 1);
-        if (s->unspilled > APART_ENTRIES) hand_in(s);
-        return;
-    }
-    if (s->long_runs) add_runs(s, first, count, own, n);
+INLINE void add_parts(struct state *s, int64_t first, int64_t count, const vector *own, int64_t n) {
+    if (s->tally) add_counts(s, first, count, own, n, s->modes, s->wide_indices, 1);
+    else if (s->long_runs) add_runs(s, first, count, own, n);
     else if (s->modes == 3 && !s->wide_indices) add_counts(s, first, count, own, n, 3, 0, 0);
+    else if (s->modes == 4 && !s->wide_indices) add_counts(s, first, count, own, n, 4, 0, 0);
     else if (s->modes == 2) add_counts(s, first, count, own, n, 2, s->wide_indices, 0);
     else add_counts(s, first, count, own, n, s->modes, s->wide_indices, 0);
-    if (room_in_counts(s) < 0) spill(s);
+}
+
+/* Shares each buffered value among the components, and adds the parts to its rows' counts. */
+APART void scatter(struct state *s, int64_t first, int64_t count, const vector *own) {
+    s->unspilled += count;
+    WITH_VECTORS(add_parts(s, first, count, own, n))
+    if (s->tally && s->unspilled > APART_ENTRIES) hand_in(s);
+    if (!s->tally && room_in_counts(s) < 0) spill(s);
 }
 
 INLINE float total(const vector *row, int64_t n) {
@@ -276,7 +316,7 @@ INLINE void find_growth(struct state *s, int64_t first, int64_t end, int gathere
     EACH(v) growth[v] = splat(0);
     for (int64_t piece = first; piece < end; piece += s->buffered) {
         int64_t count = smaller(end - piece, s->buffered);
-        if (!gathered || end - first > s->buffered) gather(s, piece, count, n);
+        if (!gathered || end - first > s->buffered) gather(s, piece, count);
         find_ratios(s, count, row, n);
         add_growth(s, count, growth, n);
     }
@@ -330,8 +370,8 @@ INLINE void fit_own_row(struct state *s, int64_t slice, vector *own, vector *bef
         float onward = step > 0 && !settled ? OVERSHOOT : 0, lift = mass * (float)s->slice_floor;
         if (step > 1 && !settled) onward = stride(before, growth, last_row, last_growth, n) - 1;
         EACH(v) {
-            const vector rise = -larger(1 - growth[v], splat(-1));
-            const vector further = larger(-larger(-onward * rise, splat(-OVERSHOOT)), splat(-OVERSHOOT));
+            const vector rise = lesser(growth[v] - 1, splat(1));
+            const vector further = larger(lesser(onward * rise, splat(OVERSHOOT)), splat(-OVERSHOOT));
             own[v] = larger(own[v] * (1 + further), lift * rise);
             last_row[v] = before[v], last_growth[v] = growth[v];
         }
@@ -355,10 +395,10 @@ INLINE void visit_slice(struct state *s, int64_t slice, int64_t n) {
     for (int64_t piece = first; piece < end; piece += s->buffered) {
         int64_t count = smaller(end - piece, s->buffered);
         if (end - first > s->buffered) {
-            gather(s, piece, count, n);
+            gather(s, piece, count);
             find_ratios(s, count, before, n);
         }
-        scatter(s, piece, count, before, n);
+        scatter(s, piece, count, before);
     }
 }
 
@@ -373,7 +413,7 @@ INLINE double slice_likelihood(struct state *s, int64_t slice, float guard, int 
     for (int64_t piece = first; piece < end; piece += EXACT_ENTRIES) {
         int64_t count = smaller(end - piece, EXACT_ENTRIES);
         const vector *products = (const vector *)s->products + (gathered ? (piece - first) * n : 0);
-        if (!gathered) gather(s, piece, count, n);
+        if (!gathered) gather(s, piece, count);
         read_amounts(s, piece, count, 1);
         vector doublings = splat(0), rest = splat(0), exponent;
         for (int64_t e = 0; e < count; e += LANES) {
@@ -400,7 +440,7 @@ INLINE double gauge_slice(struct state *s, int64_t slice, int64_t n) {
     double loss = sum(cost);
     for (int64_t piece = first; piece < end; piece += s->buffered) {
         int64_t count = smaller(end - piece, s->buffered);
-        if (!s->most_inner || end - first > s->buffered) gather(s, piece, count, n);
+        if (!s->most_inner || end - first > s->buffered) gather(s, piece, count);
         for (int64_t e = 0; e < count; e += LANES) {
             vector model = predict((const vector *)s->products + e * n, own, n);
             loss -= sum(*(const vector *)(s->amounts + e) * logarithm(model * (float)(1 / s->row_scale) + 1e-37f));
@@ -413,15 +453,7 @@ INLINE double gauge_slice(struct state *s, int64_t slice, int64_t n) {
 
 static TARGET void visit(struct state *s, const void *none, int64_t first, int64_t end, double *sums) {
     (void)none, (void)sums;
-    switch (s->width / LANES) {
-    case 1: EACH_SLICE visit_slice(s, slice, 1); break;
-    case 2: EACH_SLICE visit_slice(s, slice, 2); break;
-    case 3: EACH_SLICE visit_slice(s, slice, 3); break;
-    case 4: EACH_SLICE visit_slice(s, slice, 4); break;
-    case 6: EACH_SLICE visit_slice(s, slice, 6); break;
-    case 8: EACH_SLICE visit_slice(s, slice, 8); break;
-    default: EACH_SLICE visit_slice(s, slice, s->width / LANES);
-    }
+    WITH_VECTORS(EACH_SLICE visit_slice(s, slice, n))
 }
 
 static TARGET void likelihood(struct state *s, const void *details, int64_t first, int64_t end, double *sums) {

@@ -32,8 +32,41 @@ INLINE vector widened(const uint8_t *bytes) {
 
 /* Returns b where either is NaN. */
 INLINE vector larger(vector a, vector b) {
+#if LANES == 16
+    return _mm512_max_ps(a, b);
+#elif LANES == 8
+    return _mm256_max_ps(a, b);
+#else
     mask take_a = a > b;
     return (vector)(((mask)a & take_a) | ((mask)b & ~take_a));
+#endif
+}
+
+/* Likewise. */
+INLINE vector lesser(vector a, vector b) {
+#if LANES == 16
+    return _mm512_min_ps(a, b);
+#elif LANES == 8
+    return _mm256_min_ps(a, b);
+#else
+    return -larger(-a, -b);
+#endif
+}
+
+/* The address is put in a register of its own. Compilers would work it out again for each of the row's vectors,
+ * which takes more instructions than the arithmetic does. */
+INLINE vector *row_at(const vector *rows, uint64_t index, int64_t n) {
+    vector *row = (vector *)rows + index * n;
+    __asm__("" : "+r"(row));
+    return row;
+}
+
+/* Keeps a product from being fused into each of the sums that it goes to, which costs a copy for each. */
+INLINE vector rounded(vector product) {
+#if LANES > 4
+    __asm__("" : "+v"(product));
+#endif
+    return product;
 }
 
 INLINE vector magnitude(vector a) { return (vector)((mask)a & INT32_MAX); }
@@ -83,10 +116,14 @@ INLINE vector sum_each(const vector v[LANES]) {
 }
 
 INLINE float sum(vector v) {
+#if LANES == 16
+    return _mm512_reduce_add_ps(v);
+#elif LANES == 8
+    __m128 quad = _mm256_castps256_ps128(v) + _mm256_extractf128_ps(v, 1);
+    quad += _mm_movehl_ps(quad, quad);
+    return quad[0] + quad[1];
+#else
     v = add_floats(v, v);
-    v = add_floats(v, v);
-#if LANES > 4
-    for (int quads = LANES / 4; quads > 1; quads /= 2) v = add_quads(v, v);
+    return add_floats(v, v)[0];
 #endif
-    return v[0];
 }
