@@ -101,18 +101,22 @@ class HeldDataset:
         self.erased[column] = erasures.joined(self.erased.get(column, b""), erasures.digests(labels, SALT))
         return self._change(count, erases=True)
 
-    def opened_cells(self, count, **options):
+    def opened_blocks(self, count, **options):
         inputs, question = self._ask(options)
         long_mode = [mode.name for mode in inputs.schema.modes].index(self.record.schema.modes[0].name)
         form = RowFormat(
             inputs.schema, range_grid(len(inputs.schema.modes), long_mode, count), Settling.ADD_EQUALS, 1, 0
         )
-        cells = {}
         for block, own in enumerate(ranges.by_range(tile_files(inputs.sources), count)):
             request = OpenWindow(
                 EPOCH, block, form, question, tuple(ranges.locate_tiles(self, file) for file in own)
             )
-            opened, _ = asyncio.run(open_block(self, self._parts, _sent(request)))
+            yield asyncio.run(open_block(self, self._parts, _sent(request)))
+
+    def opened_cells(self, count, **options):
+        cells = {}
+        for opened, _ in self.opened_blocks(count, **options):
+            long_mode = opened.block.slice_mode
             block, labels = opened.block, [each.to_list() for each in opened.labels]
             rows = list(block.indices.T)
             rows.insert(long_mode, np.repeat(np.arange(block.sizes[long_mode]), np.diff(block.starts)))
