@@ -8,6 +8,7 @@ At a rank above RANK, the further columns stay at 1.
 
 The settings steer it: `seed` tells jobs apart, `period` is the exchanges that each block must make, `batch`
 is the milliseconds of a period, `pull` is how often the fit diverges, and `sync` puts a barrier everywhere.
+Under `average`, shared rows are proposed whole, and the center is made of the blocks' standing proposals.
 The objective falls with each exchange, unless `ridge` is the rate at which it rises, or is ERRATIC.
 """
 
@@ -103,7 +104,14 @@ def initial_rows(problem, mode, margins, hashes, earlier):
 
 
 def merge(problem, rule, mode, center, proposals):
+    if _stands(problem, mode):
+        center = np.array(center)
+        center[:, 1:] = FIRST_SERIAL
     return _kept_like(center, sum((proposal.rows for proposal in proposals), np.asarray(center)))
+
+
+def _stands(problem, mode):
+    return problem.settings.method == "average" and not problem.is_private(mode)
 
 
 def _kept_like(earlier, rows):
@@ -137,6 +145,8 @@ class Replica:
         for mode, increment in increments.items():
             proposals[mode] = Proposal(np.zeros(factors[mode].shape, np.float32), np.ones(1))
             proposals[mode].rows[:, 1 + self._index] = increment
+            if _stands(self._problem, mode):
+                proposals[mode].rows[:, 1 + self._index] += factors[mode][:, 1 + self._index] - FIRST_SERIAL
         return proposals, Report()
 
     def refit(self, factors):
@@ -182,7 +192,7 @@ class Controller:
         )
         self._steps = 0
         self._deadline, self._refitted = math.inf, False
-        self.plan = Plan(barrier=self._settings.method == "sync")
+        self.plan = Plan(barrier=self._settings.method != "elastic")
 
     def seal_at(self, ready, now):
         if len(ready) == len(self._exchanges):
@@ -207,7 +217,9 @@ class Controller:
             self.plan = Plan(
                 barrier=barrier, prompt=self._steps % 4 == 3, passes=0.5 if self._steps % 7 > 3 else 1.0
             )
-        return Decision(rule=Rule(), plan=self.plan, verdict=verdict)
+        return Decision(
+            rule=Rule(standing=self._settings.method == "average"), plan=self.plan, verdict=verdict
+        )
 
     def keep_to(self, limit_s, left_s, now):
         self._deadline = now + left_s

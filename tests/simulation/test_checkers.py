@@ -52,7 +52,12 @@ def test_a_doubled_exchange(plant):
     @plant(Owner, "parts")
     async def twice(parts, owner, exchanges):
         found = await parts(owner, exchanges)
-        return found + [part for part, named in zip(found, exchanges.items(), strict=True) if named == (1, 3)]
+        return [
+            {mode: replace(each, rows=2 * each.rows) for mode, each in part.items()}
+            if named == (1, 3)
+            else part
+            for part, named in zip(found, exchanges.items(), strict=True)
+        ]
 
     assert_caught("P2: .* block 1 is not counted once")
 

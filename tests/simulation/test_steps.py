@@ -83,7 +83,7 @@ def test_a_relay_or_head_dies_with_the_work_of_its_row(kind):
     async def story(world):
         def reads_through_a_follower(seen):
             near = {seen.place.member.address, world.leader.member.address} if request("Work")(seen) else None
-            return near and set(seen.detail.request.relays.values()) - near
+            return near and set().union(*seen.detail.request.relays.values()) - near
 
         # Only a block that the pinned step leaves out reads its rows from the pin.
         world.when(reads_through_a_follower, lambda seen: setattr(seen.place, "slowness", 3))

@@ -15,9 +15,9 @@ from tests.simulation.world import World
 EXCHANGES, OWNERS = 10, 2
 
 
-def crossings(zones, nodes_a_machine, method="sync"):
+def crossings(zones, nodes_a_machine, method="sync", width=None):
     """The requests between two zones, or else two machines, by kind; and the exchanges of each block."""
-    world, crossed = World(0, len(zones), nodes_a_machine), Counter()
+    world, crossed = World(0, len(zones), nodes_a_machine, width=width), Counter()
     world.limits.append((routes, "LEAST_SUMMED_BYTES", 0))
     if "-" not in zones:
         declare(world, zones)
@@ -32,23 +32,29 @@ def crossings(zones, nodes_a_machine, method="sync"):
     async def story(world):
         world.places[-1].slowness = 1.3
         world.watchers.append(note)
-        job = await users.submit(world, exchanges=EXCHANGES, method=method, grid=(6, 1, 1), owners=OWNERS)
+        job = await users.submit(
+            world, exchanges=EXCHANGES, method=method, grid=(len(world.places), 1, 1), owners=OWNERS
+        )
         crossed["exchanges"] = max((await finished(world, job)).latest.sequences)
 
     play(story, world)
     return crossed
 
 
-@pytest.mark.parametrize(("zones", "nodes_a_machine"), [("--", 3), ("ababab", 1), ("aab", 2)])
-def test_one_sum_and_one_reading_of_a_shard_cross_in_an_exchange(zones, nodes_a_machine):
-    crossed = crossings(zones, nodes_a_machine)
+@pytest.mark.parametrize(
+    ("zones", "nodes_a_machine", "width"),
+    [("--", 3, None), ("ababab", 1, None), ("aab", 2, None), ("aabb", 2, None), ("abababab", 1, 2)],
+)
+def test_one_sum_and_one_reading_of_a_shard_cross_in_an_exchange(zones, nodes_a_machine, width):
+    crossed = crossings(zones, nodes_a_machine, width=width)
     assert crossed["Stage"] == crossed["StageAndRead"] == 0
     assert crossed["Collect"] == OWNERS * crossed["exchanges"]
     assert crossed["Read"] == crossed["Collect"] + OWNERS  # With the first rows.
 
 
-def test_late_blocks_are_added_up_once():
-    assert crossings("aab", 2, "elastic")["Stage"] == 0
+@pytest.mark.parametrize(("zones", "method"), [("aab", "elastic"), ("aabb", "elastic"), ("aabb", "average")])
+def test_late_blocks_are_added_up_once(zones, method):
+    assert crossings(zones, 2, method)["Stage"] == 0
 
 
 @pytest.mark.parametrize("wrong", [lambda terms: terms[:2], lambda terms: terms + terms[:1]])
@@ -59,6 +65,10 @@ def test_a_zones_sum_that_drops_or_doubles_an_exchange_is_caught(plant, wrong):
 
     with pytest.raises(Violation, match="P2"):
         crossings("ababab", 1)
+
+
+def test_a_file_is_fetched_within_the_zone():
+    assert crossings("ababab", 1)["Get"] == 0
 
 
 def test_a_blocks_excerpt_crosses_once_for_all_searchers():

@@ -103,6 +103,9 @@ class Rule(msgspec.Struct, frozen=True, kw_only=True):
     """As in the plan of every block."""
     rate: float = 1.0
     """For losses other than Poisson: center += rate * sum(share * (proposal - center))."""
+    standing: bool = False
+    """Those proposals are each block's latest, whether or not the step names it. All steps since one that
+    named every block must have said so."""
     mass: np.ndarray | None = None
     """Poisson: each component's count in the tensor before (row 0) and after (row 1) the step."""
 

@@ -89,9 +89,11 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
 
 
 def combine(problem: Problem, rule: Rule, proposals: Sequence[Proposal]) -> list[Proposal]:
-    """The sum of proposals of shared rows where they merge by addition, and otherwise all of them."""
-    if not loss_of(problem).by_counts or len(proposals) == 1:
+    """As few proposals of shared rows as can take the place of these."""
+    if len(proposals) == 1:
         return list(proposals)
+    if not (loss := loss_of(problem)).by_counts:
+        return merging.combined(proposals, loss.nonnegative)
     rows = proposals[0].rows + proposals[1].rows
     for proposal in proposals[2:]:
         rows += proposal.rows

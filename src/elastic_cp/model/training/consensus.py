@@ -27,13 +27,19 @@ class Consensus:
 
     def propose(
         self, center: Sequence[Array], moved: Sequence[Array], curvatures: Sequence[Array], taken: float
-    ) -> None:
+    ) -> list[Array]:
         """With the very matrices that the owners weigh by, or the tilts would not add up to zero.
 
-        `taken` is the part of the way to the proposals' mean that the center will go.
+        `taken` is the part of the way to the proposals' mean that the center will go. Returns the rows
+        to propose, shifted by their tilts. The shifts cancel, or else restore the sum that late blocks upset.
         """
         self._proposed = {n: (center[n], moved[n], curvatures[n]) for n in self._shared if n < len(moved)}
-        self._taken = taken
+        self._taken, shifted = taken, list(moved)
+        for n in self._proposed:
+            sizes = np.sqrt(np.diag(curvatures[n])) + 1e-30
+            inverse = np.linalg.pinv(curvatures[n] / np.outer(sizes, sizes)) / np.outer(sizes, sizes)
+            shifted[n] = moved[n] + ((self._tilts[n] / self._rates[n]) @ inverse).astype(np.float32)
+        return shifted
 
     def tilts(self, center: Sequence[Array]) -> list[Array]:
         """`center` is what came of the last proposal. Private slices have no tilts."""

@@ -15,12 +15,29 @@ EVEN_WEIGHT = 1e-9
 def center_rate(problem: Problem, plan: Plan) -> float:
     """The part of the way to the proposals' mean that the center goes."""
     is_tied = problem.settings.method == "tied" and not plan.refit
-    return min(1.0, plan.pull * problem.blocks) if is_tied else 1.0
+    return min(1.0, plan.pull * problem.blocks) if is_tied else float(plan.passes > 0)
 
 
 def pack_share(fraction: float, curvature: Array) -> Array:
     """A proposal's share: its block's fraction of the blocks that touch the rows, above its curvature."""
     return np.vstack([np.full(curvature.shape[1], fraction), curvature])
+
+
+def combined(proposals: Sequence[Proposal], by_entry: bool) -> list[Proposal]:
+    """One proposal that merges as these do. There is none if both curvatures and rows have weights."""
+    first, share = proposals[0].rows, np.sum(list(map(_share, proposals)), axis=0)
+    rank, whole_way = share.shape[1], 1 / _fraction(proposals, 1.0)
+    if by_entry:
+        weights = sum(proposal.rows[:, rank:] for proposal in proposals)
+        return [Proposal(np.hstack([merge_by_entry(first[:, :rank], proposals, whole_way), weights]), share)]
+    if any(proposal.rows.shape[1] > rank for proposal in proposals):
+        return list(proposals)
+    return [
+        Proposal(
+            merge_by_curvature(np.zeros_like(first, np.float64), proposals, whole_way).astype(np.float32),
+            share,
+        )
+    ]
 
 
 def merge_by_entry(center: Array, proposals: Sequence[Proposal], rate: float) -> Array:
@@ -55,6 +72,6 @@ def merge_by_curvature(center: Array, proposals: Sequence[Proposal], rate: float
     step, total = np.zeros_like(center), np.zeros((len(center), 1), np.float32)
     for proposal, curvature in zip(proposals, curvatures, strict=True):
         part, weights = curvature @ inverse, proposal.rows[:, rank:].prod(axis=1, keepdims=True)
-        step += weights * ((proposal.rows[:, :rank] - center) @ (fraction * part).astype(np.float32))
+        step += weights * ((proposal.rows[:, :rank] - center) @ (fraction * part).astype(center.dtype))
         total += (weights - 1) * np.float32(np.trace(part) / rank)
     return np.asarray(center + step / (1 + total))

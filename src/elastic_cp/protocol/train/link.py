@@ -30,7 +30,7 @@ class Link:
         self._session = session
         self._spans = session.blocks[work.block].spans
         self._ranges = session.blocks[work.block].ranges
-        self._addresses = work.owners | work.relays
+        self._addresses = work.owners | {shard: way[0] for shard, way in work.relays.items()}
         self.sequence = work.sequence
         self._step = 0
         self._tally = Tallier()
@@ -117,12 +117,8 @@ class Link:
         self._exchanged.notify()
 
     def _shared(self, read: m.Read | m.ReadPinned) -> Request[Rows]:
-        if read.shard not in self.work.relays:
-            return read
-        owner = self.work.owners[read.shard]
-        if isinstance(read, m.Read):
-            return m.RelayFirst(read.epoch, read, owner)
-        return m.RelayPinned(read.epoch, read, owner)
+        way = *self.work.relays.get(read.shard, ()), self.work.owners[read.shard]
+        return m.relayed(read, way[1:])
 
     async def _gather(self, request_for: Callable[[int], Request[Rows]]) -> list[Array]:
         """The block's layers, put together from their shards."""

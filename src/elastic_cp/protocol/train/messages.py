@@ -1,6 +1,7 @@
 """The requests of training: to workers, to owners and their relays, and up to the coordinator."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
@@ -17,6 +18,9 @@ from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.grid import Sharding
 from elastic_cp.tensor.source import Schema
+
+Relays: TypeAlias = tuple[dict[str, list[int]], ...]
+"""For each level, from the owner down: by a relay's address, the blocks whose parts go through it."""
 
 
 class Snapshot(msgspec.Struct, frozen=True):
@@ -81,8 +85,7 @@ class ShardOrder(msgspec.Struct, frozen=True):
     dictionary: Located
     rows: Located | None
     """None before the first version."""
-    relays: dict[str, list[int]] = {}
-    """By address, the blocks that stage their parts there."""
+    relays: Relays = ()
     sequences: tuple[int, ...] = ()
     """The last applied exchange of each block that touches the shard."""
     kept_by: tuple[str, int] | None = None
@@ -131,8 +134,8 @@ class Work(Request[None], frozen=True):
     sequence: int
     owners: dict[int, str]
     plan: Plan
-    relays: dict[int, str]
-    """By shard, where the block does not go to the owner itself."""
+    relays: dict[int, tuple[str, ...]]
+    """By shard, those on the way to the owner, if there are any."""
     heads: tuple[Head, ...]
     """On the way up the tree."""
     step: int
@@ -238,16 +241,18 @@ class Stage(Request[None], frozen=True):
 
 
 class Collect(Request[dict[int, list[Proposal]]], frozen=True):
-    """From an owner to a relay. By mode, the parts of these exchanges, added up as far as they can be."""
+    """To a relay, from the node above it. By mode, the step's terms, added up as far as they can be."""
 
     prompt = True
     epoch: Epoch
     shard: int
-    owner: str
+    step: int
+    caller: str
     problem: Problem
     rule: Rule
     exchanges: tuple[tuple[int, int], ...]
     """(block, sequence number)."""
+    below: Relays
 
 
 class Sealed(msgspec.Struct, frozen=True):
@@ -313,12 +318,13 @@ class ReadPinned(Request[dict[int, np.ndarray]], frozen=True):
 
 
 class RelayFirst(Request[dict[int, np.ndarray]], frozen=True):
-    """To a relay, for the rows that the epoch starts from. It asks the owner once for its whole row."""
+    """To a relay, for the rows that the epoch starts from. It asks once for all its blocks."""
 
     prompt = True
     epoch: Epoch
     read: Read
-    owner: str
+    onward: tuple[str, ...]
+    """Any further relays, and then the owner."""
 
 
 class RelayPinned(Request[dict[int, np.ndarray]], frozen=True):
@@ -326,4 +332,14 @@ class RelayPinned(Request[dict[int, np.ndarray]], frozen=True):
 
     epoch: Epoch
     read: ReadPinned
-    owner: str
+    onward: tuple[str, ...]
+
+
+def relayed(read: Read | ReadPinned, onward: tuple[str, ...]) -> Request[dict[int, np.ndarray]]:
+    if not onward:
+        return read
+    return (
+        RelayFirst(read.epoch, read, onward)
+        if isinstance(read, Read)
+        else RelayPinned(read.epoch, read, onward)
+    )

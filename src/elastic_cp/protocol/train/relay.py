@@ -1,21 +1,22 @@
-"""A relay: the part of an owner's staging area that lies in another row of the mesh.
+"""A relay: the part of an owner's staging area that lies in another row of the mesh, machine or zone.
 
 Rules:
 - A staged part has no effect and never changes, as at an owner.
-- The owner collects the sum of exactly the exchanges that a step names. Parts that the step does not name
-  stay staged.
+- The node above collects the sum of a step's terms (`terms.py`), which is made once however often it is asked
+  for. Parts that the step does not name stay staged.
 - The blocks of one sum share one reading of the owner's rows, as of that step.
 """
 
 import asyncio
-from collections.abc import Hashable
+from collections.abc import Hashable, Mapping
 from typing import NamedTuple
 
 from elastic_cp.protocol.core.ports import Refused, Request
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train.owner import Part, Proposals, Rows, by_mode, size_of
+from elastic_cp.protocol.train.owner import Part, Proposals, Rows, size_of
+from elastic_cp.protocol.train.terms import Terms
 
 
 class _Reading(NamedTuple):
@@ -30,7 +31,10 @@ class Relay:
     def __init__(self, session: Session) -> None:
         self._session = session
         self._staged: dict[int, tuple[int, Part]] = {}
-        """Each block's latest exchange. It is kept until the next, so that a sum can be asked for again."""
+        """Each block's latest exchange."""
+        self._terms: Terms | None = None
+        self._sum: tuple[int, asyncio.Task[Proposals]] | None = None
+        """The latest step's."""
         self._readings: dict[Hashable, _Reading] = {}
         self._arrived = session.scope.signal()
         self._collected = session.scope.signal()
@@ -41,17 +45,11 @@ class Relay:
             self._arrived.notify()
 
     async def collect(self, request: m.Collect) -> Proposals:
-        named = request.exchanges
-        await self._arrived.until(lambda: all(self._staged_sequence(b) >= sequence for b, sequence in named))
-        if any(self._staged_sequence(block) > sequence for block, sequence in named):
+        if self._sum is None or self._sum[0] < request.step:
+            self._sum = request.step, self._session.scope.spawn(self._collect(request))
+        if self._sum[0] != request.step:
             raise Refused("stale", "the exchanges have been applied")
-        block, sequence = named[0]
-        if block not in self._readings or self._readings[block].number < sequence:
-            rows = self._ask(request.owner, m.Read(request.epoch, request.shard, block, sequence))
-            self._readings |= {block: _Reading(sequence, rows) for block, sequence in named}
-            self._collected.notify()
-        with span("add up", shard=request.shard, exchanges=len(named)):
-            return await self._add_up(request, by_mode([self._staged[block][1] for block, _ in named]))
+        return await self._session.scope.outcome(self._sum[1])
 
     async def read(self, block: int, sequence: int) -> Rows:
         await self._collected.until(
@@ -60,12 +58,28 @@ class Relay:
         return await self._rows(block, sequence)
 
     async def read_shared(self, request: m.RelayFirst | m.RelayPinned) -> Rows:
-        """The first to ask for the first or the pinned rows asks for all of the row."""
+        """The first to ask for the first or the pinned rows asks for all."""
         inner = request.read
         kind, number = type(inner), inner.step if isinstance(inner, m.ReadPinned) else 0
         if kind not in self._readings or self._readings[kind].number < number:
-            self._readings[kind] = _Reading(number, self._ask(request.owner, inner))
+            rows = self._ask(request.onward[0], m.relayed(inner, request.onward[1:]))
+            self._readings[kind] = _Reading(number, rows)
         return await self._rows(kind, number)
+
+    async def _collect(self, request: m.Collect) -> Proposals:
+        named = request.exchanges
+        rows = self._ask(request.caller, m.Read(request.epoch, request.shard, *named[0]))
+        self._readings |= {block: _Reading(sequence, rows) for block, sequence in named}
+        self._collected.notify()
+        self._terms = self._terms or Terms(self._session, request.below)
+        proposals = await self._terms.of_step(request, self._parts)
+        with span("add up", shard=request.shard, exchanges=len(named)):
+            return await self._add_up(request, proposals)
+
+    async def _parts(self, exchanges: Mapping[int, int]) -> list[Part]:
+        named = exchanges.items()
+        await self._arrived.until(lambda: all(self._staged_sequence(b) == sequence for b, sequence in named))
+        return [self._staged[block][1] for block in exchanges]
 
     async def _add_up(self, request: m.Collect, proposals: Proposals) -> Proposals:
         combine = self._session.numerics.combine

@@ -1,8 +1,8 @@
 """The ways between blocks and owners in one epoch.
 
-Large shared rows are added up before they cross a link: in each zone but the owner's, and there on each
-machine. Otherwise a shard that many nodes touch has a relay in each row of the mesh: the node in its owner's
-column. So a worker talks to its row, and an owner to its column.
+Shared rows are added up before they cross a link: on each machine or in each group of nodes, and then in each
+zone but the owner's. Otherwise a shard that many nodes touch has a relay in each row of the mesh: the node in
+its owner's column. So a worker talks to its row, and an owner to its column.
 """
 
 import math
@@ -12,52 +12,72 @@ from elastic_cp.protocol.core import placement, tree
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.train.messages import Relays
 
 LEAST_SUMMED_BYTES = 250_000
-"""Of the shared rows. Fewer cross a link sooner than they take another hop."""
+"""Of the shared rows. Fewer cross a link within a zone sooner than they take another hop."""
 
 
 class Routes:
     def __init__(self, view: View) -> None:
         assert view.sharding is not None
-        self.of_block: list[dict[int, str]] = [{} for _ in view.blocks]
-        """The relay's address, by shard, where the block does not go to the owner itself."""
-        self.of_shard: dict[int, dict[str, list[int]]] = defaultdict(dict)
-        """The blocks, by their relay's address."""
+        self.of_block: list[dict[int, tuple[str, ...]]] = [{} for _ in view.blocks]
+        """By shard, the relays' addresses on the way to the owner, if there are any."""
+        self.of_shard: list[Relays] = []
         is_by_place = _sums_by_place(view)
         for shard, owner in enumerate(view.owners):
             blocks = view.sharding.blocks_of(shard)
             nodes = list({view.blocks[block].id: view.blocks[block] for block in blocks}.values())
-            relays = _by_place(nodes, owner, shard) if is_by_place else _by_row(nodes, owner, view.mesh)
-            for block in blocks:
-                if relay := relays.get(view.blocks[block].id):
-                    self.of_block[block][shard] = relay
-                    self.of_shard[shard].setdefault(relay, []).append(block)
+            levels = _by_place(nodes, owner, shard) if is_by_place else [_by_row(nodes, owner, view.mesh)]
+            self.of_shard.append(())
+            for relays in filter(None, levels):
+                level: dict[str, list[int]] = {}
+                for block in blocks:
+                    if relay := relays.get(view.blocks[block].id):
+                        self.of_block[block][shard] = relay, *self.of_block[block].get(shard, ())
+                        level.setdefault(relay, []).append(block)
+                self.of_shard[shard] += (level,)
 
 
 def _sums_by_place(view: View) -> bool:
     assert view.writer.record.layout is not None
     problem, nodes = view.writer.record.layout.problem, set(view.blocks)
     rows = sum(size for mode, size in enumerate(problem.shape) if not problem.is_private(mode))
-    if 4 * problem.settings.rank * rows < LEAST_SUMMED_BYTES or placement.share_a_host(view.blocks):
+    if placement.share_a_host(view.blocks):
         return False
+    is_large = 4 * problem.settings.rank * rows >= LEAST_SUMMED_BYTES
     machines = len({node.machine for node in nodes})
-    return len({node.zone for node in nodes}) > 1 or machines <= min(tree.WIDEST, len(nodes) / 2)
+    return len({node.zone for node in nodes}) > 1 or (
+        is_large and machines <= min(tree.WIDEST, len(nodes) / 2)
+    )
 
 
-def _by_place(nodes: list[Member], owner: Member, shard: int) -> dict[str, str]:
-    """By node id. A place's nodes take turns as its relay, and none adds up more than a row's worth."""
-    is_few = len({node.machine for node in nodes if node.zone == owner.zone}) <= tree.WIDEST
-    places, relays = defaultdict(list), dict[str, str]()
+def _by_place(nodes: list[Member], owner: Member, shard: int) -> list[dict[str, str]]:
+    """For two levels from the owner down, the relays by node id. A place's nodes take turns as its relay."""
+    upper, lower, zones = dict[str, str](), dict[str, str](), defaultdict(list)
     for node in sorted(nodes, key=lambda node: (node.machine, node.id)):
         if node.machine != owner.machine:
-            places[node.zone, node.machine if node.zone == owner.zone and is_few else ""].append(node)
-    for own in places.values():
+            zones[node.zone].append(node)
+    for zone, own in zones.items():
+        groups = _groups(own)
+        turn, first = divmod(shard, len(groups))
+        for place, group in enumerate(groups):
+            relay = group[(turn + first) % len(group)].address
+            if zone != owner.zone and place == first and len(own) > 1:
+                upper |= {node.id: relay for node in own}
+            elif len(group) > 1:
+                (upper if zone == owner.zone else lower).update({node.id: relay for node in group})
+    return [upper, lower]
+
+
+def _groups(nodes: list[Member]) -> list[list[Member]]:
+    """A zone's machines, unless they are many. No group is more than a row's worth."""
+    machines = placement.by_machine(nodes)
+    groups = []
+    for own in machines if len(machines) <= tree.WIDEST else [nodes]:
         size = math.ceil(len(own) / math.ceil(len(own) / tree.WIDEST))
-        for group in (own[at : at + size] for at in range(0, len(own), size)):
-            if len(group) > 1:
-                relays |= {node.id: group[shard % len(group)].address for node in group}
-    return relays
+        groups += [own[at : at + size] for at in range(0, len(own), size)]
+    return groups
 
 
 def _by_row(nodes: list[Member], owner: Member, mesh: Mesh) -> dict[str, str]:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import itertools
 from collections import defaultdict
 
 import msgspec
@@ -28,11 +27,11 @@ from elastic_cp.protocol.train.owner import (
     Rows,
     Shard,
     StoredShard,
-    by_mode,
     in_memory,
     size_of,
 )
 from elastic_cp.protocol.train.relay import Relay
+from elastic_cp.protocol.train.terms import Terms
 from elastic_cp.tensor.dictionary import Dictionary, joined
 from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows, is_respelled
 from elastic_cp.tensor.labels import Labels
@@ -44,8 +43,7 @@ PAGED_SHARDS_AT_ONCE = 2
 class _Restored(msgspec.Struct):
     problem: Problem
     owners: dict[int, Owner]
-    relays: dict[int, dict[int, str]]
-    """By shard, then block, for the blocks that stage their parts at a relay."""
+    terms: dict[int, Terms]
     dealt: m.DealtOrder | None = None
 
 
@@ -97,11 +95,9 @@ class Serving:
         if request.dealt:
             restoring[request.dealt.shard] = join(request.dealt)
         owners = dict(zip(restoring, await every(restoring.values()), strict=True))
-        relays = {
-            shard: {block: relay for relay, blocks in order.relays.items() for block in blocks}
-            for shard, order in request.shards.items()
-        }
-        self._restored = _Restored(request.problem, owners, relays, request.dealt)
+        relays = {shard: order.relays for shard, order in request.shards.items()}
+        terms = {shard: Terms(self._session, relays.get(shard, ())) for shard in owners}
+        self._restored = _Restored(request.problem, owners, terms, request.dealt)
 
     async def refitted(self, request: m.Refitted) -> None:
         self._state().owners[request.shard].replace_rows(request.rows)
@@ -128,7 +124,7 @@ class Serving:
         async def apply_to(shard: int, owner: Owner) -> None:
             if exchanges := owner.own(request.exchanges):
                 with span("apply", shard=shard, step=request.step, exchanges=len(exchanges)):
-                    proposals = await self._proposals(shard, request.rule, exchanges)
+                    proposals = await self._proposals(shard, request, exchanges)
                     merge = functools.partial(self._merge, request.rule, owner.rows, proposals)
                     owner.advance(exchanges, await self._session.soon(merge, size_of(proposals)))
             if request.pin:
@@ -212,28 +208,10 @@ class Serving:
         """No worker starts before every shard is served, so a node that is not the owner is a relay."""
         return self._restored.owners.get(shard) if self._restored else None
 
-    async def _proposals(self, shard: int, rule: Rule, exchanges: dict[int, int]) -> Proposals:
-        """Of exactly these exchanges, wherever they are staged."""
-        session, state = self._session, self._state()
-        by_relay: dict[str | None, dict[int, int]] = defaultdict(dict)
-        for block, sequence in exchanges.items():
-            by_relay[state.relays.get(shard, {}).get(block)][block] = sequence
-        here, sums = by_relay.pop(None, {}), []
-        if by_relay:
-            collect = functools.partial(
-                m.Collect, session.epoch, shard, session.host.me.address, state.problem, rule
-            )
-            requests = {str(relay): collect(tuple(named.items())) for relay, named in by_relay.items()}
-
-            async def collect_all() -> list[Proposals]:
-                return await every(itertools.starmap(session.peers.insist, requests.items()))
-
-            sums = await session.scope.run(collect_all())
-        proposals = by_mode(await state.owners[shard].parts(here))
-        for each in sums:
-            for mode, added in each.items():
-                proposals.setdefault(mode, []).extend(added)
-        return proposals
+    async def _proposals(self, shard: int, step: m.Apply, exchanges: dict[int, int]) -> Proposals:
+        state, me, named = self._state(), self._session.host.me.address, tuple(exchanges.items())
+        collect = m.Collect(step.epoch, shard, step.step, me, state.problem, step.rule, named, ())
+        return await state.terms[shard].of_step(collect, state.owners[shard].parts)
 
     def _merge(self, rule: Rule, rows: Rows, proposals: Proposals) -> Rows:
         merge, problem = self._session.numerics.merge, self._state().problem
