@@ -107,7 +107,9 @@ def test_estimated_passes_gain_what_real_ones_do(long_passes, monkeypatch):
     estimated, real = (fit_of_shared_rows(job) - before for job in jobs)
     assert estimated > estimating.WORTH * real > 0
     assert estimated == pytest.approx(real, rel=0.1)
-    assert jobs[1].passes - jobs[0].passes == pytest.approx(1 - estimating.SAMPLED_PART, abs=0.02)
+    assert jobs[1].passes - jobs[0].passes == pytest.approx(
+        1 - estimating.sampled_part(job.problem), abs=0.02
+    )
 
 
 def test_no_pass_is_estimated_from_few_slices(long_passes, monkeypatch):

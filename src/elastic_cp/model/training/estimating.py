@@ -13,8 +13,8 @@ from elastic_cp.model.kernel import column_sums, mixed
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.budget import has_long_passes, least_part_of_slices
 
-SAMPLED_PART = 1 / 8
-"""Of a block's entries: the last, since the first are gauged."""
+SAMPLED_PART = (1 / 16, 1 / 8)
+"""The least and the most of a block's entries: the last, since the first are gauged."""
 WORTH = 2 / 3
 """Of a real pass, in judging the pace. That is the least measured, and errs toward training on."""
 LEAST_LEFT = 0.25
@@ -24,7 +24,11 @@ UNSEEN = np.float32(1e-20)
 
 def can_estimate(problem: Problem) -> bool:
     """In a smaller sample the noise would undo the gain, and that would pass for rest."""
-    return has_long_passes(problem) and least_part_of_slices(problem) <= SAMPLED_PART
+    return has_long_passes(problem) and least_part_of_slices(problem) <= SAMPLED_PART[1]
+
+
+def sampled_part(problem: Problem) -> float:
+    return max(least_part_of_slices(problem), SAMPLED_PART[0])
 
 
 class Anchor(NamedTuple):
@@ -32,12 +36,13 @@ class Anchor(NamedTuple):
 
     whole: list[Array]
     sampled: list[Array]
+    part: float
 
     def estimate(self, sampled: list[Array]) -> list[Array]:
         """As in a real pass, each label keeps its total, and each component has one total in all modes."""
         counts = []
         for whole, before, now in zip(self.whole, self.sampled, sampled, strict=True):
-            rows = np.maximum(whole + (now - before) / np.float32(SAMPLED_PART), LEAST_LEFT * whole)
+            rows = np.maximum(whole + (now - before) / np.float32(self.part), LEAST_LEFT * whole)
             counts.append(rows * (whole.sum(axis=1) / (rows.sum(axis=1) + UNSEEN))[:, None])
         mass = column_sums(min(counts, key=len))
         return [mixed((rows, mass / (column_sums(rows) + UNSEEN))) for rows in counts]

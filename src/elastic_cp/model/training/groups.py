@@ -14,7 +14,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.steps import are_listed
 
-GAUGED_PART = 1 / 16
+GAUGED_PART, MOST_GAUGED = 1 / 16, 1 << 26
 LEAST_GAUGED = {False: 1 << 20, True: 1 << 22}
 """Nonzeros over all blocks, by whether the loss is signed, where one slice may sway a group."""
 FAINTEST = {False: 1e-4, True: 1e-9}
@@ -31,7 +31,8 @@ LEAST_NOISY_SLICES = 256
 
 
 def gauged_part(problem: Problem) -> float:
-    return min(1.0, max(GAUGED_PART, LEAST_GAUGED[loss_of(problem).signed] / problem.totals.nnz))
+    least, entries = LEAST_GAUGED[loss_of(problem).signed], problem.totals.nnz
+    return min(1.0, max(GAUGED_PART, least / entries), MOST_GAUGED / entries)
 
 
 class Groups:

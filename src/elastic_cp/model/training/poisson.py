@@ -31,7 +31,7 @@ from elastic_cp.model.solvers.exposure import LEAST_PACE, hasten_levels, observe
 from elastic_cp.model.solvers.steps import lists_its_cells
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.budget import Budget, has_long_passes
-from elastic_cp.model.training.estimating import SAMPLED_PART, WORTH, Anchor
+from elastic_cp.model.training.estimating import WORTH, Anchor, sampled_part
 from elastic_cp.model.training.filling import filled
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
@@ -110,6 +110,7 @@ class PoissonReplica:
         """For `tied`: the replica's columns, which outlive an exchange."""
         self._has_passed = False
         self._anchor: Anchor | None = None
+        self._sampled_part = sampled_part(problem)
         self._scored: tuple[list[Array], float] | None = None
         """The factors that the last refit left, and their likelihood."""
 
@@ -126,7 +127,7 @@ class PoissonReplica:
         mode, starts = self._block.slice_mode, self._block.starts
         anchor = self._anchor if plan.estimated else None
         # A share is the last slices, since the first are gauged and must not be known by heart.
-        first_slice = self._first_of_the_last(SAMPLED_PART if anchor else plan.share)
+        first_slice = self._first_of_the_last(self._sampled_part if anchor else plan.share)
         entries = int(starts[-1] - starts[first_slice])
         batches = min(max(1, entries // (BATCH_ENTRIES_PER_ROW * self._shared_rows + 1)), MOST_BATCHES)
         if self._problem.threads > 1:
@@ -180,7 +181,9 @@ class PoissonReplica:
             budget.spend(entries)
         else:
             counts, looseness, weight = self._run_period(plan, budget, start, own)
-            self._anchor = Anchor([each.copy() for each in counts], sampled) if anchors else None
+            self._anchor = (
+                Anchor([each.copy() for each in counts], sampled, self._sampled_part) if anchors else None
+            )
         self._unobserved = self._complete_replicated(start, own)
         self._started = _sampled(start.shared)
         self._has_passed |= budget.done >= len(self._block.values) > 0
@@ -208,7 +211,7 @@ class PoissonReplica:
         return int(np.searchsorted(starts, int((1 - part) * starts[-1]), side="right")) - 1
 
     def _count_the_sample(self, start: Start, own: Array, stopped: Callable[[], bool]) -> list[Array]:
-        kernel, starts, first = self._kernel, self._block.starts, self._first_of_the_last(SAMPLED_PART)
+        kernel, starts, first = self._kernel, self._block.starts, self._first_of_the_last(self._sampled_part)
 
         def run() -> None:
             kernel.seek(first)
