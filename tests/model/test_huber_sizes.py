@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from tests.model.counts import cosines
 from tests.model.inprocess import Job, Partitioned
@@ -79,6 +80,19 @@ def test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum(thresh
         job.step()
         assert job.fit() > -0.005
     assert job.fit() > threshold / 20
+
+
+@pytest.mark.parametrize("unit", [3, 200, 1e9, -1e9])
+@pytest.mark.parametrize(("shape", "counts"), [((60, 16, 20), [150] * 10), ((300, 40, 60), [1000] * 20)])
+def test_huber_converges_on_scattered_counts_and_explains_as_much_as_their_heaviest_fibres(
+    unit, shape, counts
+):
+    """A component fits one fibre exactly, and costs nothing elsewhere."""
+    cells, values = events(shape, counts, spread=0.3)
+    tensor, costs = Partitioned(cells, unit * values, shape, (2, 1, 1)), 2 * abs(unit) * values - 1
+    job = Job(tensor, Settings(rank=2, loss="huber"), entry_s=1e-5, searchers=1).run(1000)
+    fibres = np.sort(np.bincount(np.ravel_multi_index(cells.T[1:], shape[1:]), costs))
+    assert job.verdict is Verdict.CONVERGED and job.fit() > 0.99 * fibres[-2:].sum() / costs.sum()
 
 
 def test_a_threshold_that_is_raised_late_is_not_taken_for_divergence():

@@ -29,11 +29,6 @@ REFIT_FALL = 0.6
 """Of the thresholds in a round of a refit, which has to come all the way down by itself."""
 
 
-def came_from_far(own: float, largest: float, step: float) -> bool:
-    """Whether thresholds that were down to the user's `own` only at this step began `NEAR` or more above."""
-    return min(largest / own / QUANTILE, step**-2) >= 256
-
-
 class Thresholds:
     def __init__(self, own: float, block: Block, unit: float, sampled: bool) -> None:
         """`own` is the user's threshold, for values divided by `unit`. `sampled` is said of the zeros."""
