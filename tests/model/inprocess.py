@@ -200,7 +200,7 @@ class Job:
     def restore(self, survivors=()):
         """Starts an epoch from the latest center that the controller allowed to be saved."""
         momenta = {index: self.replicas[index].momentum for index in survivors}
-        self.center, memory = self.saved
+        (self.center, memory), self._standing = self.saved, {}
         self.controller = ToldController(self.problem, memory, self.setbacks)
         self.replicas = self._map(self._make_replica, range(self.problem.blocks))
         for index, momentum in momenta.items():
@@ -241,7 +241,8 @@ class Job:
             self.saved = (self.center, self.controller.memory())
 
     def _merged(self, rule, proposals):
-        center = []
+        center, proposals = [], self._standing | proposals if rule.standing else proposals
+        self._standing = proposals if rule.standing else {}
         for mode, layers in enumerate(self.center):
             offered = [[] for _ in layers]
             for index in sorted(proposals):

@@ -7,7 +7,7 @@ from elastic_cp.model.control import controller
 from elastic_cp.model.exchange import Plan, Rule, Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search import sparing
-from elastic_cp.model.solvers.squares import ExactGaussianSteps
+from elastic_cp.model.solvers import squares as steps
 from tests.model.inprocess import Job
 from tests.model.planted import boxes, fitted, full, partitioned, planted
 
@@ -111,7 +111,7 @@ def test_passes_of_sync_on_several_blocks_leave_an_optimum_where_it_is(grid, rid
     squares = np.square(full(alone.factors()) - data).sum()
     optimum = after_passes(alone, 300).factors()
     assert np.square(full(optimum) - data).sum() == pytest.approx(squares, rel=1e-4)
-    monkeypatch.setattr(ExactGaussianSteps, "damping", damping)
+    monkeypatch.setattr(steps, "EXACT_DAMPING", damping)
     tensor = partitioned(data, grid)
     job = Job(tensor, Settings(**settings), entry_s=1e-5)
     job.center = [

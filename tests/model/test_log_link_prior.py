@@ -30,7 +30,7 @@ def test_its_closed_forms_agree_with_sums_over_every_cell(shape):
     rows, *others = factors = [random.normal(size=(size, 3)) for size in shape]
     prior.begin(others)
     assert prior.weight > 0 and prior.costs(rows) == pytest.approx(costs(factors))
-    for mode, gradient in enumerate([prior.slice_gradient(rows), *prior.other_gradients(rows)]):
+    for mode, gradient in enumerate([prior.slice_gradient(rows)[0], *prior.other_gradients(rows)]):
         move = 1e-7 * random.normal(size=gradient.shape)
         moved = [*factors[:mode], factors[mode] + move, *factors[mode + 1 :]]
         assert (costs(moved) - costs(factors)).sum() == pytest.approx(np.vdot(gradient, move), rel=1e-3)
@@ -94,8 +94,9 @@ def test_tied_converges_where_blocks_share_sparse_slices(monkeypatch):
     assert tied.verdict is Verdict.CONVERGED and tied.fit() > 0.98 * usual.fit()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tolerance is a part of a gain of nothing")
-def test_rank_1_comes_to_rest_on_sparse_noise(monkeypatch):
+@pytest.mark.parametrize("pooled", [64])
+def test_rank_1_comes_to_rest_on_sparse_noise(monkeypatch, pooled):
+    monkeypatch.setattr(steps, "POOLED_PER_LISTED", pooled)
     monkeypatch.setattr(gauging, "LEAST_LOG_DRAWS", 1 << 15)
     data = np.random.default_rng(0).poisson(0.02, (200, 50, 24)).astype(float)
     job = Job(partitioned(data, (1, 1, 1)), Settings(rank=1, loss="poisson-log"), entry_s=1e-5, searchers=0)

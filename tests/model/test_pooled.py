@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
+from elastic_cp.model.exchange import Plan
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.solvers import steps
-from elastic_cp.model.solvers.absent import Sampler
+from elastic_cp.model.solvers.absent import EveryCell, Sampler
 from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.linear import conjugate_gradients
 from elastic_cp.model.solvers.pool import Pool, other_gradients
@@ -25,9 +26,12 @@ def test_pools_stand_for_every_cell(name, draws, pools, tolerance):
     sums = []
     for _ in range(pools):
         pool = Pool.of_draws(*sampler.draw(np.ones((1, 1), np.float32), np.array([draws])), others, loss)
-        costs, slopes = pool.evaluate(rows)
-        pool.add(slopes, rows)
-        sums.append([costs, pool.slice_gradient(slopes), next(other_gradients([pool], others))[0]])
+        (costs, gradient), (same, by_cell) = (
+            side(rows, np.arange(5)) for side in (pool.by_slice, pool.by_cell)
+        )
+        assert same == pytest.approx(costs, rel=1e-5)
+        pool.add(by_cell)
+        sums.append([costs, gradient, next(other_gradients([pool], others))[0]])
 
     slopes = loss.derivative(np.zeros(1), full(factors))
     exact = [
@@ -38,6 +42,33 @@ def test_pools_stand_for_every_cell(name, draws, pools, tolerance):
     for estimates, wanted in zip(zip(*sums, strict=True), exact, strict=True):
         error = np.linalg.norm(np.mean(estimates, axis=0) - wanted)
         assert error < tolerance * np.linalg.norm(wanted)
+
+
+@pytest.mark.parametrize("name", LOG_LINKS)
+@pytest.mark.parametrize(("slices", "sizes", "rank"), [(1, (1, 1), 1), (33, (7, 5), 9), (131, (13, 10), 256)])
+def test_the_fused_loop_agrees_with_plain_products_at_every_edge(name, slices, sizes, rank):
+    random, loss = np.random.default_rng(0), loss_named(name)
+    rows, *others = (
+        random.normal(0, 1.2 / rank ** (1 / 6), (n, rank)).astype("f4") for n in (slices, *sizes)
+    )
+    pool = Pool.of_all(EveryCell(sizes).cells(1), others, loss)
+    products = (others[0][:, None] * others[1]).reshape(-1, rank).astype(float)
+    costs, slopes = (each(np.zeros(1), rows @ products.T) for each in (loss.value, loss.derivative))
+    for side, gradient in (pool.by_slice, slopes @ products), (pool.by_cell, slopes.T @ rows):
+        found = side(rows, np.arange(slices))
+        assert found[0] == pytest.approx(costs.sum(axis=1), rel=1e-5)
+        assert found[1] == pytest.approx(gradient, abs=1e-5 * np.abs(gradient).max())
+
+
+@pytest.mark.parametrize("name", LOG_LINKS)
+def test_small_sparse_slices_are_summed_whole_and_gauged_in_passing(name):
+    _, data = planted("poisson", (400, 40, 20), 3, mean=0.05)
+    data = np.minimum(data, 1) if loss_named(name).binary else data
+    job = fitted(data, (2, 1, 1), rank=5, loss=name, ridge=1e-30, most_exchanges=12)
+    assert all(each._steps.exact for each in job.replicas)
+    gauges = [each.train(Plan(), job.read(n), bool)[1].gauge for n, each in enumerate(job.replicas)]
+    loss, null, saturated = np.sum([(each.loss, each.null, each.saturated) for each in gauges], axis=0)
+    assert (null - loss) / (null - saturated) == pytest.approx(job.fit(), abs=1e-3)
 
 
 def test_conjugate_gradients_solve_each_rows_own_system():

@@ -10,6 +10,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.search import samples
 from elastic_cp.model.search.searcher import make_searcher
 from elastic_cp.model.search.tournament import Standings, Trial, judge
+from elastic_cp.model.solvers import steps
 from elastic_cp.model.solvers.absent import Sampler
 from elastic_cp.model.solvers.pool import Pool
 from tests.model.inprocess import Job, Partitioned
@@ -57,6 +58,7 @@ def test_a_trial_that_is_out_of_time_makes_no_whole_pass(monkeypatch, grouped, i
 
 def test_of_stopped_trials_the_one_that_came_furthest_wins(monkeypatch):
     """A pass draws 3 pools."""
+    monkeypatch.setattr(steps, "POOLED_PER_LISTED", 0)
     searcher, pools = log_link_searcher(tensor((300, 200, 10))), counted(monkeypatch, Pool)
 
     def score(in_time):
@@ -68,6 +70,7 @@ def test_of_stopped_trials_the_one_that_came_furthest_wins(monkeypatch):
 
 @pytest.mark.parametrize("in_time", [0, 15])
 def test_an_earlier_result_that_there_was_no_time_to_score_stays(monkeypatch, in_time):
+    monkeypatch.setattr(steps, "POOLED_PER_LISTED", 0)
     searcher, pools = log_link_searcher(tensor((300, 200, 10)), warm=True), counted(monkeypatch, Pool)
     earlier = [np.random.default_rng(size).random((size, 2), np.float32) for size in (200, 10)]
     rival = Trial(0, None, 0.3)
@@ -92,3 +95,14 @@ def test_the_starting_steps_on_a_replicated_long_mode_end_when_the_time_is_up(lo
     job.controller.keep_to(5.0, 0.0, 0.0)
     assert job.run().verdict is Verdict.STOPPED and not job.setbacks
     assert job.exchanges == 2 and np.isfinite(job.fit())
+
+
+@pytest.mark.parametrize("final", [False, True])
+def test_a_log_links_refit_that_is_out_of_time_does_not_finish_its_first_round(monkeypatch, final):
+    """A round draws 100 pools."""
+    job = Job(tensor((12_800, 10_000, 24), 40_000), Settings(rank=2, loss="poisson-log"), searchers=0)
+    monkeypatch.setattr("elastic_cp.model.training.general.REFIT_GRACE_S", 0)
+    (rows, *shared), pools = job.read(0), counted(monkeypatch, Pool)
+    plan = Plan(refit=True, final=final, gauge=False, seconds=0.0)
+    proposals, report = job.replicas[0].train(plan, [rows * final, *shared], bool)
+    assert len(pools) < 30 and report.finite and proposals[0].rows.any(axis=1).all()

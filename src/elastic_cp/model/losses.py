@@ -423,14 +423,6 @@ class PoissonLog(FreeLoss):
     def sensitivity(self, x: Array) -> Array:
         return x
 
-    def absent_terms(self, m: Array) -> tuple[Array, Array]:
-        """The value and the derivative where `x` is 0, at less cost. Overwrites `m`, which is float32."""
-        # Rates that are lower still would make denormal products, which are slow.
-        if self._shift:
-            m -= self._shift
-        rate = np.exp(np.clip(m, -40, 35, out=m), out=m)
-        return rate, rate
-
     def model_for(self, mean: Array) -> Array:
         return np.asarray(np.log(np.maximum(mean, np.finfo(mean.dtype).tiny)) + self._shift)
 
@@ -456,10 +448,6 @@ class BernoulliLogit(PoissonLog):
     def curvature(self, x: Array, m: Array) -> Array:
         odds = self._rate(m)
         return np.asarray(odds / (1 + odds) ** 2)
-
-    def absent_terms(self, m: Array) -> tuple[Array, Array]:
-        odds, _ = super().absent_terms(m)
-        return np.log1p(odds), np.divide(odds, 1 + odds, out=odds)
 
 
 _PLAIN = (Poisson, Gaussian, BernoulliOdds, PoissonLog, BernoulliLogit, Gamma, Rayleigh)

@@ -4,7 +4,7 @@ At a low rank some starts lead to a poor optimum, which a few passes over a few 
 most do, and a start that is pruned back from a higher rank does not. On others pruning loses more than a
 short fit regains, so trials of both kinds compete. All train on the same slices, so their losses compare.
 On a sparse tensor a random start takes tens of passes to find the patterns that a Poisson trial finds at
-once, so the first trials begin from one instead.
+once, so every trial begins from one instead.
 
 A trial that is stopped drops the pass under way and is not gauged, since either can take many seconds.
 """
@@ -26,14 +26,16 @@ from elastic_cp.model.search.tournament import DECLINED, Trial
 from elastic_cp.model.solvers.arithmetic import moment
 from elastic_cp.model.solvers.cells import MOST_RANK
 from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
-from elastic_cp.model.solvers.steps import are_listed
+from elastic_cp.model.solvers.steps import are_listed, pools_whole_slices
 from elastic_cp.model.training.center import initial_rows
 from elastic_cp.model.training.general import GeneralReplica
 
 ENTRIES = (15, 50_000, 1_000_000)
 """As in `samples.py`."""
 STEPS = (1, 1, 1, 1, 1, 1 / 2, 1 / 4, 1 / 8)
-MOMENTUM = 0.5
+MOMENTUM, EXACT_MOMENTUM = 0.5, 0.85
+MOST_FURTHER_PASSES = 16
+"""Of exact steps: one for each time that the sample goes into the tensor, whose own passes they save."""
 SPARE = 6
 """Components beyond the rank, in a start that is to be pruned."""
 WIDE_FITS = 2
@@ -69,6 +71,10 @@ class RestartingSearcher:
         self._block = block = run_of_slices(validation, 0, min(count, len(validation.starts) - 1))
         values, lengths = np.abs(block.values, dtype=np.float64), np.diff(block.starts)
         total = float(values.sum())
+        if pools_whole_slices(problem):
+            more = min(problem.totals.nnz // max(len(values), 1), MOST_FURTHER_PASSES)
+            self._steps = (1,) * more + self._steps
+        self._momentum = EXACT_MOMENTUM if pools_whole_slices(problem) else MOMENTUM
         if is_completion:
             ridge = problem.settings.ridge or GIVEN_RIDGE * problem.totals.nnz / math.prod(problem.shape)
             problem = replace(problem, settings=replace(problem.settings, ridge=ridge))
@@ -87,14 +93,14 @@ class RestartingSearcher:
         self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
     ) -> tuple[float, list[Array]]:
         """The gain over the null model, and the rows. Only a trial without heat starts from its parent."""
-        if parent and trial.generation >= GENERATIONS:
+        if parent and trial.generation >= (1 if self._follows_poisson else GENERATIONS):
             return -math.inf, parent
         random = np.random.default_rng(trial.seed)
         head_start = 0
-        if trial.heat and trial.grouped:
-            factors = self._pruned_start(random, stopped)
-        elif trial.heat and not trial.generation and self._follows_poisson and not stopped():
+        if trial.heat and self._follows_poisson and not stopped():
             factors, head_start = self._first_rows(self._problem, self._of_poisson(trial, stopped), random), 1
+        elif trial.heat and trial.grouped:
+            factors = self._pruned_start(random, stopped)
         else:
             factors = self._first_rows(self._problem, None if trial.heat else parent, random)
         gain, factors = self._fitted(self._problem, factors, stopped, head_start)
@@ -143,7 +149,9 @@ class RestartingSearcher:
 
         replica = GeneralReplica(problem, 0, self._block, self._margins, check)
         for passes, step in enumerate(self._steps):
-            plan = Plan(step=step, momentum=MOMENTUM * (passes > 1), gauge=passes + 1 == len(self._steps))
+            plan = Plan(
+                step=step, momentum=self._momentum * (passes > 1), gauge=passes + 1 == len(self._steps)
+            )
             try:
                 check()
                 proposals, report = replica.train(plan, factors, bool)

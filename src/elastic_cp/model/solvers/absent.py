@@ -11,7 +11,7 @@ import numpy as np
 
 from elastic_cp import libraries
 from elastic_cp.model.block import Array
-from elastic_cp.model.solvers.cells import Cells, aligned, padded
+from elastic_cp.model.solvers.cells import LEAST_WHOLE_SLICES, Cells, WholeSlices, aligned, padded
 
 LEAST_TABLE = 1 << 10
 EVEN_SHARE = 0.02
@@ -25,7 +25,8 @@ class EveryCell:
         self._slice = np.indices(sizes, dtype=np.uint32).reshape(len(sizes), -1).T.copy()
 
     def cells(self, slices: int) -> Cells:
-        return Cells(np.arange(slices + 1) * len(self._slice), np.tile(self._slice, (slices, 1)))
+        kind = WholeSlices if slices >= LEAST_WHOLE_SLICES else Cells
+        return kind(np.arange(slices + 1) * len(self._slice), np.tile(self._slice, (slices, 1)))
 
 
 class Sampler:

@@ -1,8 +1,10 @@
 """Cells grouped by slice, and the native loops over them."""
 
+import contextlib
 import ctypes
 import enum
-from collections.abc import Sequence
+import math
+from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -12,6 +14,8 @@ from elastic_cp.model.block import Array, Block
 
 LANES = 8
 MOST_RANK = 256
+LEAST_WHOLE_SLICES = 8
+"""With fewer, a matrix product saves less than its operand costs."""
 
 
 class _Task(enum.IntEnum):
@@ -19,11 +23,12 @@ class _Task(enum.IntEnum):
     PREDICT_EXACTLY = 1
     SUM_INTO_SLICES = 2
     SUM_INTO_OTHERS = 3
+    TIMES_HESSIAN = 4
 
 
-class _Call(ctypes.Structure):
+class _Request(ctypes.Structure):
     _fields_ = (
-        *((name, ctypes.c_int64) for name in ("task", "slices", "others", "vectors")),
+        *((name, ctypes.c_int64) for name in ("task", "slices", "others", "width")),
         *((name, ctypes.c_void_p) for name in ("starts", "indices", "numbers", "slice_rows")),
         *((name, ctypes.c_void_p * 7) for name in ("rows", "sums")),
     )
@@ -41,9 +46,15 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
     def of_slices(cls, block: Block, first: int, last: int) -> "Cells":
         """The nonzeros of slices `first:last`."""
         begin, end = block.starts[first], block.starts[last]
-        return cls(
-            block.starts[first : last + 1] - begin, block.indices[begin:end].astype(np.uint32, order="C")
+        starts, indices = block.starts[first : last + 1] - begin, block.indices[begin:end]
+        cells = math.prod(block.sizes) // max(block.sizes[block.slice_mode], 1)
+        is_whole = last - first >= LEAST_WHOLE_SLICES and 0 < len(indices) == cells * (last - first)
+        is_whole = (
+            is_whole
+            and (np.diff(starts) == cells).all()
+            and np.array_equal(indices[cells:], indices[:-cells])
         )
+        return (WholeSlices if is_whole else Cells)(starts, indices.astype(np.uint32, order="C"))
 
     def predict(self, rows: Array, others: Sequence[Array], exactly: bool = False) -> Array:
         """The model at each cell, computed in float32, or in float64 if `exactly`."""
@@ -65,6 +76,13 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
         self._run(_Task.SUM_INTO_OTHERS, np.ascontiguousarray(weights, np.float32), rows, others, sums)
         return [part[:, :rank] for part in sums]
 
+    def times_hessians(self, weights: Array, moves: Array, others: Sequence[Array]) -> Array:
+        """`sum_into_slices(weights * predict(moves, others), others)`, in one walk."""
+        result = libraries.aligned_zeros(len(moves), _width(moves.shape[1]))
+        result[:, : moves.shape[1]] = moves
+        self._run(_Task.TIMES_HESSIAN, np.ascontiguousarray(weights, np.float32), result, others)
+        return result[:, : moves.shape[1]]
+
     def per_slice(self, numbers: Array, combine: np.ufunc = np.add) -> Array:
         """Reduces one number a cell to one a slice. An empty slice gets zero."""
         result = np.zeros(len(self.starts) - 1, numbers.dtype)
@@ -77,16 +95,69 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
     ) -> None:
         assert len(numbers) == len(self.indices) and len(rows) == len(self.starts) - 1
         rows, others = padded(rows), [padded(other) for other in others]
-        call = _Call(
+        call = _Request(
             task,
             len(rows),
             len(others),
-            rows.shape[1] // LANES,
+            rows.shape[1],
             *(array.ctypes.data for array in (self.starts, self.indices, numbers, rows)),
             tuple(other.ctypes.data for other in others),
             tuple(part.ctypes.data for part in sums),
         )
         libraries.load("model", "cells").run_cells(ctypes.byref(call))
+
+
+class WholeSlices(Cells, frozen=True, eq=False):
+    """Every cell of each slice, in the same order in all. The loops are then matrix products."""
+
+    latest: list[Array] = []
+    """The last products, and then copies of the rows that they are of."""
+
+    def predict(self, rows: Array, others: Sequence[Array], exactly: bool = False) -> Array:
+        kind = np.float64 if exactly else np.float32
+        rank = min(rows.shape[1], others[0].shape[1])  # Either may be padded.
+        return np.ravel(rows[:, :rank].astype(kind, copy=False) @ self._products(others, kind)[:, :rank].T)
+
+    def sum_into_slices(self, weights: Array, others: Sequence[Array]) -> Array:
+        return np.asarray(self._by_slice(weights) @ self._products(others, np.float32))
+
+    def sum_into_others(self, weights: Array, rows: Array, others: Sequence[Array]) -> list[Array]:
+        cells = each_alone(self.indices[: self.starts[1]])
+        return cells.sum_into_others(np.ones(self.starts[1]), self._by_slice(weights).T @ rows, others)
+
+    def _by_slice(self, weights: Array) -> Array:
+        return weights.astype(np.float32, copy=False).reshape(-1, self.starts[1])
+
+    def _products(self, others: Sequence[Array], kind: type) -> Array:
+        indices = self.indices[: self.starts[1]]
+        if kind is np.float64:
+            return products_at(indices, [other.astype(kind) for other in others])
+        if not (self.latest and all(map(np.array_equal, others, self.latest[1:]))):
+            self.latest[:] = products_at(indices, others).astype(kind, copy=False), *map(np.copy, others)
+        return self.latest[0]
+
+
+def each_alone(indices: Array) -> Cells:
+    """Each cell as a slice of its own."""
+    return Cells(np.arange(len(indices) + 1), indices)
+
+
+def products_at(indices: Array, others: Sequence[Array]) -> Array:
+    """For each cell, the elementwise product of its rows."""
+    if others[0].shape[1] % LANES or others[0].dtype != np.float32:  # The loop would copy every row.
+        return np.asarray(math.prod(x.take(at, axis=0) for x, at in zip(others, indices.T, strict=True)))
+    return each_alone(indices).sum_into_slices(np.ones(len(indices), np.float32), others)
+
+
+@contextlib.contextmanager
+def denormals_flushed() -> Iterator[None]:
+    """In this thread, NumPy and BLAS included. They would slow every product that they occur in."""
+    library = libraries.load("model", "cells")
+    before = libraries.call(library, "flush_denormals", 1)
+    try:
+        yield
+    finally:
+        libraries.call(library, "flush_denormals", before)
 
 
 def padded(rows: Array) -> Array:

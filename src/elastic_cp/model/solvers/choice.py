@@ -12,13 +12,8 @@ from elastic_cp.model.solvers.large_odds import LARGE_ODDS, LargeOddsSteps
 from elastic_cp.model.solvers.log_link import LogLinkSteps
 from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
 from elastic_cp.model.solvers.robust import ListedHuberSteps, SparseHuberSteps
-from elastic_cp.model.solvers.squares import (
-    ExactGaussianSteps,
-    ExactMaskedGaussianSteps,
-    GaussianSteps,
-    MaskedGaussianSteps,
-)
-from elastic_cp.model.solvers.steps import JOINT_PACE, Steps, lists_its_cells
+from elastic_cp.model.solvers.squares import GaussianSteps, MaskedGaussianSteps
+from elastic_cp.model.solvers.steps import Steps, lists_its_cells, takes_whole_passes
 from elastic_cp.model.solvers.units import ridge_in_units, thinning, values_unit
 
 
@@ -50,17 +45,20 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
     if block.only_given:
         return GivenCellSteps(loss, problem, block, random)
     if loss.quadratic:
-        if settings.batch or settings.period or settings.method == "tied" or problem.blocks == 1:
-            squares = (MaskedGaussianSteps if block.mask else GaussianSteps)(loss, *common)
-        else:
-            squares = (ExactMaskedGaussianSteps if block.mask else ExactGaussianSteps)(loss, *common)
-            squares.pace = squares.replicated_pace = min(1, JOINT_PACE / (len(problem.shape) - private))
+        squares = (MaskedGaussianSteps if block.mask else GaussianSteps)(loss, *common)
+        squares.knows_losses = private
+        if takes_whole_passes(problem):
+            squares.make_exact(len(problem.shape) - private)
         if isinstance(squares, MaskedGaussianSteps):
             squares.private = private
         return squares
     listed = lists_its_cells(block, problem.blocks)
     if loss.robust:
         assert isinstance(loss, Huber)
-        return (ListedHuberSteps if listed else SparseHuberSteps)(loss, *common, unit)
+        if listed:
+            return ListedHuberSteps(loss, *common, unit)
+        robust = SparseHuberSteps(loss, *common, unit)
+        robust.may_list = robust.knows_losses = private and takes_whole_passes(problem) and not block.mask
+        return robust
     assert isinstance(loss, PoissonLog)
     return LogLinkSteps(loss, problem, block, margins, random)

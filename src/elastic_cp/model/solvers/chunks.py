@@ -30,7 +30,7 @@ class Chunk(msgspec.Struct, frozen=True, eq=False):
     def part(self, run: slice) -> "Chunk":
         starts = self.nonzeros.starts[run.start : run.stop + 1]
         held = slice(starts[0], starts[-1])
-        cells = Cells(starts - starts[0], self.nonzeros.indices[held])
+        cells = type(self.nonzeros)(starts - starts[0], self.nonzeros.indices[held])
         observed = None if self.observed is None else self.observed[held]
         return Chunk(cells, self.x[held], self.first + run.start, observed)
 

@@ -67,7 +67,7 @@ class Table:
             self._prior.begin(self._shared(factors))
             own = factors[self._own]
             of_prior = (
-                self._prior.slice_gradient(own)
+                self._prior.slice_gradient(own)[0]
                 if mode == self._own
                 else self._prior.other_gradients(own)[mode - (mode > self._own)]
             )

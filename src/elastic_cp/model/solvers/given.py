@@ -76,11 +76,11 @@ class GivenCellSteps(NewtonSteps):
         terms, cells, hessian = self._terms(chunk, rows), chunk.nonzeros, self._slice_hessian
         gradient, curvatures = self._slice_gradient(terms, rows), self._slice_curvatures(chunk, terms)
         if prior := self._prior:
-            gradient, holds = gradient + prior.slice_gradient(rows), prior.holds(rows)
-            curvatures = curvatures + holds[:, 0]
+            of_prior, holds = prior.slice_gradient(rows)
+            gradient, curvatures = gradient + of_prior, curvatures + holds[:, 0]
 
         def times_hessian(move: Array) -> Array:
-            own = cells.sum_into_slices(terms[0].curvature * cells.predict(move, self.others), self.others)
+            own = cells.times_hessians(terms[0].curvature, move, self.others)
             own = own + prior.times_hessian(move, holds) if prior else own
             return np.asarray(own + hessian.times(move, self.slice_prior * curvatures))
 

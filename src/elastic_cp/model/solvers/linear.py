@@ -6,7 +6,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 
-LASSO_SWEEPS = 2
+LASSO_SWEEPS, POWER_STEPS = 2, 6
 
 
 class Hessian:
@@ -21,16 +21,28 @@ class Hessian:
         self._ridge = ridge
         lengths = np.sqrt(squares if ridge else np.diag(moments))
         lengths = np.maximum(lengths, 1e-9 * lengths.max() + 1e-18)
-        values, vectors = np.linalg.eigh(moments / np.outer(lengths, lengths))
-        self._values = (np.maximum(values, 0) + damping * values[-1]).astype(np.float32)
-        self._vectors = (vectors / lengths[:, None]).astype(np.float32)
-        self._damped = (moments + np.diag(damping * values[-1] * lengths**2)).astype(np.float32)
+        scaled = moments / np.outer(lengths, lengths)
+        least = damping * _largest_eigenvalue(scaled)
+        scaled[np.diag_indices_from(scaled)] += least
+        self._damped = (moments + np.diag(least * lengths**2)).astype(np.float32)
+        if ridge:
+            values, vectors = np.linalg.eigh(scaled)
+            self._values = np.maximum(values, least).astype(np.float32)
+            self._vectors = (vectors / lengths[:, None]).astype(np.float32)
+        else:
+            self._inverse = np.linalg.inv(scaled if least else np.eye(len(scaled))).astype(np.float32)
+            self._scales = (1 / lengths).astype(np.float32)
 
     def times(self, move: Array, curvature: Array) -> Array:
         return np.asarray(curvature[:, None] * (move @ self._damped) + self.penalty * move)
 
     def solve(self, gradient: Array, curvature: Array) -> Array:
         """`curvature` has a number for each row, or one for all."""
+        if not self._ridge:
+            move = (gradient * self._scales) @ self._inverse
+            move *= self._scales
+            move /= curvature[:, None] + np.float32(1e-30)
+            return np.asarray(move)
         along = gradient @ self._vectors
         along /= curvature[:, None] * self._values + np.float32(2 * self._ridge + 1e-30)
         return np.asarray(along @ self._vectors.T)
@@ -51,6 +63,15 @@ class Hessian:
             pull = bends[:, r] * (rows[:, r] + move[:, r]) - slope
             move[:, r] = (pull - pull.clip(-kinks[:, r], kinks[:, r])) / bends[:, r] - rows[:, r]
         return np.asarray(move)
+
+
+def _largest_eigenvalue(matrix: Array) -> float:
+    """Roughly, by the power method from the longest column."""
+    vector, size = matrix[np.einsum("ij,ij->i", matrix, matrix).argmax()], 0.0
+    for _ in range(POWER_STEPS):
+        size = float(np.sqrt(vector @ vector))
+        vector = matrix @ (vector / (size + 1e-300))
+    return size
 
 
 def conjugate_gradients(

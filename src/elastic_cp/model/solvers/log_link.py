@@ -25,7 +25,7 @@ from elastic_cp.model.solvers.linear import conjugate_gradients
 from elastic_cp.model.solvers.newton import NewtonSteps, System, Term
 from elastic_cp.model.solvers.pool import Pool, alike_groups, chances_of_mixing, labels_mixed, other_gradients
 from elastic_cp.model.solvers.prior import Prior
-from elastic_cp.model.solvers.steps import LEAST_STEP, NO_VALUE
+from elastic_cp.model.solvers.steps import LEAST_STEP, NO_VALUE, pools_whole_slices, takes_whole_passes
 from elastic_cp.model.solvers.units import ridge_in_units
 
 EXTREME_SHARE = 0.3
@@ -48,12 +48,19 @@ MOST_POOL_NUMBERS = 1 << 21
 """Bounds draws times rank."""
 ITERATIONS = 3
 """Of conjugate gradients."""
+EXACT_STEP, EXACT_PRIOR = 0.5, 0.5
+"""Where no cell is drawn: the part of its move that a slice takes, beyond which the momentum swings, and the
+weight of the Hessian that all rows share."""
+HESSIAN_ENTRIES_PER_ROW = 1000
+"""The other modes' Hessian is taken from so many of a mini-batch's nonzeros, where it has far more."""
+SETTLED = {False: 1e-3, True: 0.1}
+"""For each count, the gain of a round that ends a refit with no draws: by whether training follows."""
 SHORTER_STEPS = (0.3, 0.09, 0.0)
+ROUNDING = 1e-7
 FULL_REFIT_POOLS, FULL_REFIT_STEP = (1, 1, 1, 2, 2, 4, 8, 8), 0.5
 """A period that only refits can afford pools so many times as large, round by round, and so longer steps.
 New rows are too far off to mind a small pool's noise, which would spoil trained ones (journal/limits.md)."""
 LAST_REFIT_POOLS = (2, 2, 2, 2, 4, 4, 8, 8)
-"""The first round is made even if no time is left."""
 EXAMPLES, EXAMPLE_POOLS = 200, (1,) * 8 + (2, 4)
 """Slices that are solved first, for the others to start from, and the pools of their rounds."""
 JOLT = 4.0
@@ -74,7 +81,7 @@ class LogLinkSteps(NewtonSteps):
     momentum = 0.9
     fine_step = LEAST_STEP
     damping = 1e-3
-    _caution = 1.0
+    _caution = _shared_prior = 1.0
 
     def __init__(
         self,
@@ -92,13 +99,20 @@ class LogLinkSteps(NewtonSteps):
         least_value = float(block.values.min()) if len(block.values) else 1.0
         null, observed = full_margins(block, margins, problem), block.mask.observed if block.mask else 1
         self._prior = Prior(problem, [null[mode] * observed for mode in modes[1:]], least_value)
-        self._whole_slice = EveryCell(other_sizes(block)).cells(1) if self.listed else None
+        self.pooled = pools_whole_slices(problem)
+        self.knows_losses = self.pooled
+        is_whole = self.listed or self.pooled
+        self._whole_slice = EveryCell(other_sizes(block)).cells(1) if is_whole else None
         self._mean_value = problem.totals.total / problem.totals.nnz / loss.unit
         self.mean_cells = [
             (margins[mode] / loss.unit + self._mean_value) * (problem.shape[mode] / math.prod(problem.shape))
             for mode in modes
         ]
-        self.noisy, self._private = not self.listed, problem.has_private_slices
+        self.noisy, self._private = not is_whole, problem.has_private_slices
+        if self.pooled:
+            self.slice_prior = self._shared_prior = EXACT_PRIOR
+            self.exact = takes_whole_passes(problem)
+            self.fine_step = 1.0 if self.exact else self.fine_step
         if not self._private:
             # One block in many may know of a slice's steepest direction. A firm hold lets its tilt keep up.
             self.exact, self.momentum, self.slice_prior = True, 0.8, 10.0
@@ -114,6 +128,9 @@ class LogLinkSteps(NewtonSteps):
         self._examples: tuple[Array, Array] | None = None
         self._extremes = [np.abs(other).max(axis=0) + np.float32(1e-20) for other in others]
         self._added: list[tuple[Chunk, Array]] = []
+        self._added_entries = 0
+        self._gained = self._counted = 0.0
+        self._were_new = False
 
     def prior_costs(self, rows: Array) -> Array:
         return self._prior.costs(rows)
@@ -130,20 +147,36 @@ class LogLinkSteps(NewtonSteps):
 
     def refit_alone(self, chunk: Chunk, rows: Array, step: float, effort: int) -> Array:
         step = max(step, FULL_REFIT_STEP) if effort == FULL_REFIT_POOLS[-1] else FULL_REFIT_STEP
+        if self.pooled:
+            return self._stepped(chunk, rows, 1.0)
         # Larger pools for fewer slices at a time take the usual memory.
         size, moved = POOL_SLICES * math.ceil(len(rows) / POOL_SLICES / effort), np.empty_like(rows)
         for first in range(0, len(rows), size):
             run = slice(first, first + size)
-            moved[run] = self.refit(chunk.part(run), rows[run], step, effort)
+            moved[run] = self._stepped(chunk.part(run), rows[run], step, effort)
         return moved
 
-    def refit(self, chunk: Chunk, rows: Array, step: float, pool_scale: int = 1) -> Array:
+    def end_round(self, final: bool) -> bool:
+        is_settled = self._gained < SETTLED[self._were_new and not final] * self._counted
+        self._gained = self._counted = 0.0
+        return self.pooled and is_settled
+
+    def refit_hurriedly(self, chunk: Chunk, rows: Array, step: float, effort: int) -> Array:
+        return rows if rows.any() else self._first_rows(chunk, self._level_rows(chunk))
+
+    def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        return self._stepped(chunk, rows, step * (EXACT_STEP if self.pooled else 1))
+
+    def _stepped(self, chunk: Chunk, rows: Array, step: float, pool_scale: int = 1) -> Array:
         self._pools: list[Pool] = []  # The last chunk's, which would otherwise double the peak.
         level = self._level_rows(chunk)
+        self._were_new |= not rows.any()
         rows = rows.copy() if rows.any() else self._first_rows(chunk, level)
         chunk = self._linearised(chunk, rows)
         groups = (
-            [np.arange(len(rows))] if self.listed else alike_groups(self._prior.whitened(rows), POOL_SLICES)
+            [np.arange(len(rows))]
+            if self._whole_slice
+            else alike_groups(self._prior.whitened(rows), POOL_SLICES)
         )
         self._pools = [self._draw_pool(chunk, rows, group, pool_scale) for group in groups]
         tiles = [
@@ -154,12 +187,12 @@ class LogLinkSteps(NewtonSteps):
         surplus = self._surplus(chunk)
         counts = self._counts(chunk, chunk.x) + surplus
 
-        costs, gradient = np.empty_like(counts), np.empty_like(rows)
+        self._counted += float(counts.sum())
+        costs, gradient = np.empty(len(rows)), np.empty_like(rows)
         for pool, hot in tiles:
             self.check()
             for coolings_left in reversed(range(MOST_COOLINGS)):
-                costs[hot], slopes = pool.evaluate(rows[hot], hot)
-                gradient[hot] = pool.slice_gradient(slopes)
+                costs[hot], gradient[hot] = pool.by_slice(rows[hot], hot)
                 hot = hot[costs[hot] > HOT * counts[hot]]
                 if not (len(hot) and coolings_left):
                     break
@@ -168,10 +201,10 @@ class LogLinkSteps(NewtonSteps):
         # The loss's other terms, from the nonzeros, the ridge and the prior, need no pool.
         penalty = self._slice_hessian.penalty
         rest = penalty * rows - chunk.nonzeros.sum_into_slices(chunk.x, self.others)
-        rest += self._prior.slice_gradient(rows)
+        of_prior, holds = self._prior.slice_gradient(rows)
+        rest += of_prior
         if self.tilts and not self._private:
             rest += self.tilts[0][chunk.first : chunk.first + len(rows)]
-        holds = self._prior.holds(rows)
         move = max(step, LEAST_STEP) * self._slice_move(chunk, rows, gradient + rest, surplus, holds)
         # The nonzeros understate the curvature of a slice whose rates are too high.
         move /= np.maximum(1, costs / counts / (LARGEST_ODDS_COST if self._loss.binary else 1))[:, None]
@@ -203,10 +236,10 @@ class LogLinkSteps(NewtonSteps):
     def _solved(self, chunk: Chunk, rows: Array) -> tuple[Array, Array]:
         """The rows of a few slices near their optimum, and the sum of each one's rates."""
         for effort in EXAMPLE_POOLS:
-            rows = self.refit(chunk, rows, FULL_REFIT_STEP, effort)
+            rows = self._stepped(chunk, rows, 1.0 if self.pooled else FULL_REFIT_STEP, effort)
         pool, self._pools = self._draw_pool(chunk, rows, np.arange(len(rows)), FULL_REFIT_POOLS[-1]), []
         return rows, np.concatenate(
-            [pool.evaluate(rows[tile], tile)[0] for tile in pool.tiles(np.arange(len(rows)))]
+            [pool.by_slice(rows[tile], tile)[0] for tile in pool.tiles(np.arange(len(rows)))]
         )
 
     def _level_rows(self, chunk: Chunk) -> Array:
@@ -297,10 +330,14 @@ class LogLinkSteps(NewtonSteps):
             self._rebuild_at = max(self._rebuild_at, least)
         return sampler
 
+    def _whole_pool(self, chunk: Chunk, others: Sequence[Array]) -> Pool:
+        assert self._whole_slice
+        return Pool.of_all(self._whole_slice, others, self._loss).of_slices(self._block, chunk.first)
+
     def _draw_pool(self, chunk: Chunk, rows: Array, group: Array, scale: int) -> Pool:
         self.check()
         if self._whole_slice:
-            return Pool.of_all(self._whole_slice, self.others, self._loss).of_slices(self._block, chunk.first)
+            return self._whole_pool(chunk, self.others)
         nonzeros, sure = _nonzeros_of(chunk.nonzeros, group)
         sampler = self._current_sampler(len(nonzeros))
         guide = self._slice_guide(rows[group], sampler.mass).mean(axis=0, keepdims=True)
@@ -325,7 +362,7 @@ class LogLinkSteps(NewtonSteps):
         curvatures = self._counts(chunk, weights)
 
         def times_hessian(move: Array) -> Array:
-            own = nonzeros.sum_into_slices(weights * nonzeros.predict(move, self.others), self.others)
+            own = nonzeros.times_hessians(weights, move, self.others)
             own = own + self._prior.times_hessian(move, holds)
             return np.asarray(own + hessian.times(move, self.slice_prior * curvatures + surplus))
 
@@ -344,18 +381,28 @@ class LogLinkSteps(NewtonSteps):
 
         `gains` are those of a whole move, in the terms that the pools leave out.
         """
-        moved = rows - move
+        moved, self._empty_costs = rows - move, np.empty_like(costs)
         for pool, tile in tiles:
             self.check()
-            new_costs, slopes = pool.evaluate(moved[tile], tile)
-            worse = tile[~(new_costs <= costs[tile] + gains[tile])]
+            self._empty_costs[tile], sums = pool.by_cell(moved[tile], tile)
+            worse = shortened = tile[~(self._empty_costs[tile] <= (1 + ROUNDING) * costs[tile] + gains[tile])]
+            self._gained += float(
+                np.nansum(np.maximum(costs[tile] + gains[tile] - self._empty_costs[tile], 0))
+            )
+            is_mild = self._empty_costs[worse].sum() <= HOT * costs[tile].sum()
+            if len(worse) and is_mild:
+                sums -= pool.by_cell(moved[worse], worse)[1]
             for part in SHORTER_STEPS:
                 if not len(worse):
                     break
                 moved[worse] = rows[worse] - part * move[worse]
-                new_costs, slopes[np.searchsorted(tile, worse)] = pool.evaluate(moved[worse], worse)
-                worse = worse[~(new_costs <= costs[worse] + part * gains[worse])]
-            pool.add(slopes, moved[tile])
+                self._empty_costs[worse] = pool.by_slice(moved[worse], worse)[0]
+                worse = worse[~(self._empty_costs[worse] <= costs[worse] + part * gains[worse])]
+            if not is_mild:  # What those slices added has drowned the rest.
+                sums = pool.by_cell(moved[tile], tile)[1]
+            elif len(shortened):
+                sums += pool.by_cell(moved[shortened], shortened)[1]
+            pool.add(sums)
         return np.asarray(moved)
 
     def add(self, chunk: Chunk, rows: Array) -> None:
@@ -363,7 +410,28 @@ class LogLinkSteps(NewtonSteps):
         for parts in chain(other_gradients(self._pools, self.others), [self._prior.other_gradients(rows)]):
             for gradient, part in zip(self._gradients, parts, strict=True):
                 gradient += part
-        self._added.append((chunk, rows))
+        if not self.pooled or self._added_entries < HESSIAN_ENTRIES_PER_ROW * sum(map(len, self.others)):
+            self._added.append((chunk, rows))
+        self._added_entries += len(chunk.x)
+
+    def refitted_losses(self, chunk: Chunk, rows: Array) -> Array:
+        m = chunk.nonzeros.predict(rows, self.others)
+        return np.asarray(self._empty_costs + self._beyond_empty(chunk, m))
+
+    def null_losses(self, chunk: Chunk, means: Sequence[Array]) -> Array:
+        """The null model's logarithm is a model too, with a component for each mode."""
+        logs = [np.log(each + 1e-300) for each in means]
+        rows, *others = (np.where(np.arange(len(logs)) == n, each, 1) for n, each in enumerate(logs))
+        rows[:, 0] += math.log(self._loss.unit)
+        pool = self._whole_pool(chunk, others)
+        costs = np.concatenate([pool.by_slice(rows[t], t)[0] for t in pool.tiles(np.arange(len(rows)))])
+        return np.asarray(costs + self._beyond_empty(chunk, chunk.nonzeros.predict(rows, others)))
+
+    def _beyond_empty(self, chunk: Chunk, m: Array) -> Array:
+        costs = np.multiply(-chunk.x, m, dtype=np.float64)
+        if chunk.observed is not None and self._loss.binary:
+            costs += (1 - chunk.observed) * self._loss.value(NO_VALUE, m)
+        return chunk.nonzeros.per_slice(costs)
 
     def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
         # Taking the scale's part out of a gradient would spread the busy rows' noise over the quiet ones.
@@ -375,12 +443,16 @@ class LogLinkSteps(NewtonSteps):
     def _solve(self, systems: Sequence[System], fraction: float) -> list[Array]:
         """One Gauss-Newton step for all the other modes together, whose rows are stacked for it."""
         others = list(self.others)
+        fraction *= (1 + sum(len(chunk.x) for chunk, _ in self._added)) / (1 + self._added_entries)
         cuts = np.cumsum([len(other) for other in others])[:-1]
 
         def times_hessian(stacked: Array) -> Array:
             moves = np.split(stacked, cuts)
             # The Hessian that all rows share covers the directions that the nonzeros do not.
-            parts = [s.hessian.times(m, s.curvatures) for s, m in zip(systems, moves, strict=True)]
+            parts = [
+                s.hessian.times(m, self._shared_prior * s.curvatures)
+                for s, m in zip(systems, moves, strict=True)
+            ]
             for chunk, rows in self._added:
                 moved_alone = ([*others[:n], move, *others[n + 1 :]] for n, move in enumerate(moves))
                 change = sum(chunk.nonzeros.predict(rows, each) for each in moved_alone)

@@ -16,7 +16,7 @@ from elastic_cp.model.solvers.arithmetic import all_but_each, blend, column_sums
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
 from elastic_cp.model.solvers.linear import Hessian
-from elastic_cp.model.solvers.steps import NO_VALUE, Steps
+from elastic_cp.model.solvers.steps import Steps
 
 LARGEST_DAMPING = 0.1
 
@@ -53,7 +53,7 @@ class NewtonSteps(Steps):
         self, loss: FreeLoss, ridge: float, block: Block, blocks: int, random: np.random.Generator
     ) -> None:
         super().__init__(ridge, block, blocks, random)
-        self._loss = loss
+        self._loss, self.least_damping = loss, self.damping
         self._mean_curvatures: list[Array | None] = [None] * (len(block.sizes) - 1)
         self._mean_moment: Array | None = None
         self._mean_squares: Array | None = None
@@ -82,9 +82,7 @@ class NewtonSteps(Steps):
             bend += (move * move) @ self._slice_hessian.penalty
         # The Hessian is only an estimate, so each slice's step is held against its true curvature.
         best = row_dots(gradient, move) / np.maximum(bend, 1e-30)
-        return np.asarray(
-            rows - move * self._step_lengths(np.maximum(best, 0), terms, changes, step)[:, None]
-        )
+        return np.asarray(rows - move * best.clip(0, 2)[:, None])
 
     def add(self, chunk: Chunk, rows: Array) -> None:
         terms = self._terms_for_others(chunk, rows)
@@ -155,19 +153,11 @@ class NewtonSteps(Steps):
         return found
 
     def adapt(self, worse: bool, caution: float) -> None:
-        least = type(self).damping / caution**6
+        least = self.least_damping / caution**6
         self.damping = min(max(self.damping * (10 if worse else 1 / 2), least), LARGEST_DAMPING)
 
     def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
-        loss, m = self._loss, chunk.nonzeros.predict(rows, self.others)
-        slope, curvature = loss.derivative(chunk.x, m), loss.curvature(chunk.x, m)
-        if self.dense:
-            return [Term(chunk.nonzeros, slope, curvature)]
-        beyond_absent = slope - loss.derivative(NO_VALUE, m), curvature - loss.curvature(NO_VALUE, m)
-        cells, stands_for = self._all_cells(chunk, rows, self.draws_per_entry)
-        m = cells.predict(rows, self.others)
-        absent = stands_for * loss.derivative(NO_VALUE, m), stands_for * loss.curvature(NO_VALUE, m)
-        return [Term(chunk.nonzeros, *beyond_absent), Term(cells, *absent)]
+        raise NotImplementedError
 
     def _guide(self, rows: Array) -> Array:
         return np.asarray(np.square(rows))
@@ -186,12 +176,6 @@ class NewtonSteps(Steps):
     def _slice_curvatures(self, chunk: Chunk, terms: Sequence[Term]) -> Array:
         """Each slice's total curvature, or one number if they are all alike."""
         return np.asarray(np.maximum(sum(term.cells.per_slice(term.curvature) for term in terms), 1e-20))
-
-    def _step_lengths(
-        self, best: Array, terms: Sequence[Term], changes: Sequence[Array], step: float
-    ) -> Array:
-        """The part of its move that each slice takes. `changes` are the whole move's at the terms' cells."""
-        return np.asarray(np.minimum(best, 2))
 
     def _add_curvatures(self, terms: Sequence[Term]) -> None:
         for term in terms:

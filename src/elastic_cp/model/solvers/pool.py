@@ -1,31 +1,40 @@
 """Cells that a group of slices shares, so that the model at them is one matrix product."""
 
+import ctypes
 import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from elastic_cp import libraries
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import PoissonLog
-from elastic_cp.model.solvers.cells import Cells
+from elastic_cp.model.solvers.cells import Cells, each_alone, padded, products_at
 
-TILE_CELLS = 1 << 17
-"""Slices times cells of the pool that are modelled at once, which stay in the cache."""
+MASKED_CELLS = 1 << 19
+"""Slices times cells of the pool that are modelled at once, where each has a weight of its own."""
 POWER_STEPS = 3
 PLACES = np.uint64((1 << 22) - 1)
 KEY_MULTIPLIERS = np.random.default_rng(0).integers(0, 2**64, 7, dtype=np.uint64)
+
+
+class _Rates(ctypes.Structure):
+    _fields_ = (
+        *((name, ctypes.c_int64) for name in ("own_count", "other_count", "width", "odds", "weights_stride")),
+        ("shift", ctypes.c_double),
+        *((name, ctypes.c_void_p) for name in ("own_rows", "other_rows", "own_weights", "other_weights")),
+        *((name, ctypes.c_void_p) for name in ("gradient", "own_costs", "other_costs")),
+    )
 
 
 class Pool:
     """Distinct cells that stand for all the cells of any slice."""
 
     def __init__(self, indices: Array, stands_for: Array, others: Sequence[Array], loss: PoissonLog) -> None:
-        self._indices, self._weights = indices, stands_for
-        products = math.prod(other[rows] for other, rows in zip(others, self._indices.T, strict=True))
-        self._columns = np.ascontiguousarray(np.transpose(products))
-        self._weighted = products * self._weights[:, None]
+        self._indices, self._weights = indices, stands_for.astype(np.float32)
+        self._products, self._rank = padded(products_at(indices, others)), others[0].shape[1]
         self._loss = loss
-        self._sums = np.zeros_like(self._weighted)
+        self._sums = np.zeros((len(indices), self._rank), np.float32)
         self._masked: tuple[Block, int] | None = None
 
     def of_slices(self, block: Block, first: int) -> "Pool":
@@ -33,7 +42,7 @@ class Pool:
         if block.mask and block.slice_mode in block.mask.modes:
             self._masked = block, first
         elif (observed := block.observed_at(0, np.array([0, len(self._indices)]), self._indices)) is not None:
-            self._weights, self._weighted = self._weights * observed, self._weighted * observed[:, None]
+            self._weights = self._weights * observed
         return self
 
     @classmethod
@@ -61,26 +70,40 @@ class Pool:
         return cls(indices[kept], weights[kept], others, loss)
 
     def tiles(self, slices: Array) -> Iterator[Array]:
-        size = max(8, TILE_CELLS // len(self._indices))
+        size = max(16, MASKED_CELLS // len(self._indices) if self._masked else len(slices))
         return (slices[first : first + size] for first in range(0, len(slices), size))
 
-    def evaluate(self, rows: Array, slices: Array | None = None) -> tuple[Array, Array]:
-        """What each slice would cost if it were empty, and its slope at each cell."""
-        costs, slopes = self._loss.absent_terms(rows @ self._columns)
-        if self._masked:
-            block, first = self._masked
-            assert block.mask and slices is not None
-            indices = list(self._indices.T)
-            indices.insert(block.slice_mode, first + slices[:, None])
-            observed = block.mask.at(np.broadcast_arrays(*(indices[mode] for mode in block.mask.modes)))
-            costs, slopes = costs * observed, slopes * observed
-        return costs @ self._weights, slopes
+    def by_slice(self, rows: Array, slices: Array) -> tuple[Array, Array]:
+        """What each of these slices would cost if it were empty, and the gradient of that for its row."""
+        costs, ones = np.zeros(len(rows)), np.ones(len(rows), np.float32)
+        weights = np.ascontiguousarray(self._observed(slices).T) if self._masked else ones
+        return costs, self._gradient(padded(rows), self._products, weights, self._weights, costs, None)
 
-    def slice_gradient(self, slopes: Array) -> Array:
-        return np.asarray(slopes @ self._weighted)
+    def by_cell(self, rows: Array, slices: Array) -> tuple[Array, Array]:
+        """The same costs, and their gradient for the product of each cell's rows, which `add` takes."""
+        costs, ones = np.zeros(len(rows)), np.ones(len(rows), np.float32)
+        weights = self._weights * self._observed(slices) if self._masked else self._weights
+        return costs, self._gradient(self._products, padded(rows), weights, ones, None, costs)
 
-    def add(self, slopes: Array, rows: Array) -> None:
-        self._sums += slopes.T @ rows
+    def add(self, by_cell: Array) -> None:
+        self._sums += by_cell
+
+    def _observed(self, slices: Array) -> Array:
+        assert self._masked
+        block, first = self._masked
+        assert block.mask
+        indices = list(self._indices.T)
+        indices.insert(block.slice_mode, first + slices[:, None])
+        indices = list(np.broadcast_arrays(*indices))
+        return np.ascontiguousarray(block.mask.at([indices[mode] for mode in block.mask.modes]), np.float32)
+
+    def _gradient(self, own: Array, other: Array, own_weights: Array, *rest: Array | None) -> Array:
+        gradient, stride = np.empty_like(own), len(own) * (own_weights.ndim - 1)
+        sizes = len(own), len(other), own.shape[1], self._loss.binary, stride
+        arrays = map(libraries.address, (own, other, own_weights, rest[0], gradient, *rest[1:]))
+        request = _Rates(*sizes, math.log(self._loss.unit), *arrays)
+        libraries.load("model", "cells").pool_rates(ctypes.byref(request))
+        return gradient[:, : self._rank]
 
 
 def alike_groups(points: Array, size: int) -> list[Array]:
@@ -119,7 +142,8 @@ def other_gradients(pools: Sequence[Pool], others: Sequence[Array]) -> Iterator[
     for end, pool in enumerate(pools, 1):
         cells += len(pool._indices)
         if cells >= labels or end == len(pools):
-            parts = ((each._indices, each._weights, each._sums) for each in pools[first:end])
-            indices, weights, sums = map(np.concatenate, zip(*parts, strict=True))
-            yield Cells(np.arange(cells + 1), indices).sum_into_others(weights, sums, others)
+            indices, sums = map(
+                np.concatenate, zip(*((p._indices, p._sums) for p in pools[first:end]), strict=True)
+            )
+            yield each_alone(indices).sum_into_others(np.ones(cells), sums, others)
             first, cells = end, 0

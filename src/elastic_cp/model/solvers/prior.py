@@ -14,7 +14,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.solvers.arithmetic import all_but_each, row_chances, row_dots
+from elastic_cp.model.solvers.arithmetic import all_but_each, column_sums, row_chances, row_dots
 from elastic_cp.model.solvers.steps import LISTED_CELLS_PER_ENTRY
 from elastic_cp.model.solvers.units import values_unit
 
@@ -60,31 +60,30 @@ class Prior:
         self._with_null = _covariances(self._with_logs, self._means)
 
     def costs(self, rows: Array) -> Array:
-        return np.asarray(self.weight * SHARP / 2 * np.log1p(self._variances(rows) / SHARP))
-
-    def holds(self, rows: Array) -> Array:
-        """For each slice, as a column: the weight of the normal prior that touches this one at its row."""
-        return np.asarray(self.weight / (1 + self._variances(rows) / SHARP), np.float32)[:, None]
+        return np.asarray(self.weight * SHARP / 2 * np.log1p(self._slopes_and_variances(rows)[1] / SHARP))
 
     def times_hessian(self, moves: Array, holds: Array) -> Array:
         return np.asarray(holds * (moves @ self._covariance.astype(np.float32)))
 
-    def slice_gradient(self, rows: Array) -> Array:
-        return np.asarray(self.holds(rows) * (rows @ self._covariance - self._with_null), np.float32)
+    def slice_gradient(self, rows: Array) -> tuple[Array, Array]:
+        """And, as a column, the weight of the normal prior that touches this one at each row."""
+        slopes, variances = self._slopes_and_variances(rows)
+        holds = np.asarray(self.weight / (1 + variances / SHARP), np.float32)[:, None]
+        return np.asarray(holds * slopes, np.float32), holds
 
     def whitened(self, rows: Array) -> Array:
         """Points that lie as far apart as the slices' patterns do, whatever their levels."""
         values, vectors = np.linalg.eigh(self._covariance)
         return np.asarray(rows @ (vectors * np.sqrt(np.maximum(values, 0))).astype(np.float32))
 
-    def _variances(self, rows: Array) -> Array:
-        return np.asarray(
-            np.maximum(row_dots(rows @ self._covariance - 2 * self._with_null, rows) + self._variance, 0)
-        )
+    def _slopes_and_variances(self, rows: Array) -> tuple[Array, Array]:
+        with_null = self._with_null.astype(rows.dtype)
+        slopes = rows @ self._covariance.astype(rows.dtype) - with_null
+        return slopes, np.maximum(row_dots(slopes, rows) - rows @ with_null + self._variance, 0)
 
     def other_gradients(self, rows: Array) -> list[Array]:
-        held = self.holds(rows) * rows.astype(np.float64)
-        gram, sums, found = held.T @ rows, held.sum(axis=0), []
+        held = self.slice_gradient(rows)[1] * rows
+        gram, sums, found = held.T @ rows, column_sums(held), []
         levels = gram @ np.prod(self._means, axis=0)
         rests = zip(self._modes, all_but_each(self._moments), all_but_each(self._means), strict=True)
         for n, ((other, chances, logs), moments, means) in enumerate(rests):

@@ -10,12 +10,17 @@ from elastic_cp.model.losses import Huber
 from elastic_cp.model.solvers.arithmetic import all_but_each, column_sums, row_dots
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
+from elastic_cp.model.solvers.large_cells import large_cells
 from elastic_cp.model.solvers.newton import NewtonSteps, System, Term
 from elastic_cp.model.solvers.squares import GaussianSteps
-from elastic_cp.model.solvers.steps import NO_VALUE
+from elastic_cp.model.solvers.steps import LEAST_DRAWS, NO_VALUE
 from elastic_cp.model.solvers.thresholds import Thresholds
 
 LENGTHS = np.array([1, 4, 16, 64], np.float32)
+LISTING_WORK = 64
+"""Numbers for each nonzero, beyond which drawing absent cells is cheaper than finding the large ones."""
+EXACT = (0.9, 1.0, 1e-4, math.inf)
+"""The momentum, fine step, damping and largest growth of exact steps."""
 
 
 class _Smoothed(NewtonSteps):
@@ -36,8 +41,9 @@ class _Smoothed(NewtonSteps):
     def refit_efforts(self, final: bool) -> Sequence[int]:
         return [1] * (self.full_refits + self._thresholds.rounds_left)
 
-    def end_round(self) -> None:
+    def end_round(self, final: bool) -> bool:
         self._thresholds.end_round()
+        return False
 
     def _weights(self, chunk: Chunk, cells: Cells) -> Array:
         return np.repeat(self._thresholds.weights(chunk), np.diff(cells.starts))
@@ -68,10 +74,10 @@ class ListedHuberSteps(_Smoothed):
 
 
 class SparseHuberSteps(_Smoothed, GaussianSteps):
-    """An absent cell costs a part of its square, and a sampled remainder.
+    """An absent cell costs its square, unless the model is beyond the threshold there.
 
-    The part is the one that leaves least to the sample. With the whole square, a model that is far beyond the
-    threshold would have a remainder, and so a noise, far above the gradient itself.
+    Such cells are listed if they are few, and the steps are then exact. Otherwise a cell costs a part of its
+    square, and a sampled remainder. The part is the one that leaves least to the sample.
 
     A slice whose threshold is raised smooths its nonzeros alone. To it an absent cell costs the model's
     magnitude, which has a kink at zero. The components' magnitudes bound that, and their sum has a closed
@@ -88,11 +94,42 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
     curvatures = NewtonSteps.curvatures
     _slopes = _squares_seen = 0.0
     """Sums over the absent cells since the mini-batch began: of the slope times `m`, and the square's."""
+    may_list = False
+    """Only for private slices, in whole passes and with no mask."""
+    _is_listing = _is_added = False
+    _listed: tuple[Array, Cells, Array] | None = None
+    """Of the latest terms: the model at the nonzeros, the cells beyond the threshold, and the model there."""
+
+    def soften(self, step: float) -> bool:
+        is_raised = super().soften(step)
+        self._is_listing = self.may_list and self._thresholds.allow_listing
+        self.exact, self.noisy = self._is_listing, not self._is_listing
+        kind = type(self)
+        usual = kind.momentum, kind.fine_step, kind.damping, kind.largest_growth
+        self.momentum, self.fine_step, self.least_damping, self.largest_growth = (
+            EXACT if self.exact else usual
+        )
+        return is_raised
+
+    def null_losses(self, chunk: Chunk, means: Sequence[Array]) -> Array:
+        return chunk.nonzeros.per_slice(self._loss.value(chunk.x.astype(np.float64), NO_VALUE))
+
+    def refitted_losses(self, chunk: Chunk, rows: Array) -> Array | None:
+        if not self._is_added:
+            self._terms(chunk, rows)
+        if not self._listed:
+            return None
+        (m, cells, large), loss = self._listed, self._loss
+        present = chunk.nonzeros.per_slice(loss.value(chunk.x, m) - loss.value(NO_VALUE, m))
+        saved = cells.per_slice(np.square(np.abs(large) - self._own))
+        return np.asarray(self._squares_of(rows) + present - saved)
 
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)
         if self._squares_seen > 0:
             self._squared = self._slopes / self._squares_seen
+        if self._is_listing:
+            self._squared = 1.0
         self._slopes = self._squares_seen = 0.0
         self._other_kinks = [np.zeros_like(other) for other in others]
         self._kinkless: list[tuple[Cells, Array]] = []
@@ -130,6 +167,7 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
 
     def add(self, chunk: Chunk, rows: Array) -> None:
         super().add(chunk, rows)
+        self._is_added = True
         if not self._kinkless:
             return
         weights, sizes = self._thresholds.weights(chunk), list(map(np.abs, self.others))
@@ -153,7 +191,19 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
         ]
 
     def _terms(self, chunk: Chunk, rows: Array) -> list[Term]:
-        m, weights = chunk.nonzeros.predict(rows, self.others), self._weights(chunk, chunk.nonzeros)
+        m, own = chunk.nonzeros.predict(rows, self.others), self._own
+        self._listed, self._kinkless, self._is_added = None, [], False
+        if self._is_listing and not self._thresholds.are_raised:
+            if found := large_cells(rows, self.others, own, LISTING_WORK * max(len(chunk.x), LEAST_DRAWS)):
+                (cells, large), self._listed = found, (m, *found)
+                present = 2 * ((m - chunk.x).clip(-own, own) - m.clip(-own, own))
+                beyond = 2 * (large.clip(-own, own) - large)
+                return [Term(chunk.nonzeros, present, NO_VALUE), Term(cells, beyond, NO_VALUE)]
+            self.may_list = self._is_listing = False
+        return self._sampled_terms(chunk, rows, m)
+
+    def _sampled_terms(self, chunk: Chunk, rows: Array, m: Array) -> list[Term]:
+        weights = self._weights(chunk, chunk.nonzeros)
         x, observed = self._loss.exposed(chunk.x, chunk.observed)
         is_near = weights == 1
         present = self._curvature(observed * weights, m - x) * (m - x) - 2 * self._squared * m * is_near

@@ -12,8 +12,9 @@ from elastic_cp.model.solvers.chunks import Chunk
 from elastic_cp.model.solvers.linear import Hessian, conjugate_gradients
 from elastic_cp.model.solvers.lost_squares import LostSquares
 from elastic_cp.model.solvers.newton import NewtonSteps, Term
-from elastic_cp.model.solvers.steps import NO_VALUE
+from elastic_cp.model.solvers.steps import JOINT_PACE, NO_VALUE
 
+EXACT_MOMENTUM, EXACT_DAMPING = 0.95, 1e-4
 ITERATIONS, TRUST = 3, 0.99
 """Of conjugate gradients under a mask, and the part of the unobserved curvature that they take away."""
 
@@ -28,20 +29,55 @@ class GaussianSteps(NewtonSteps):
     _squared = 1.0
     """The part of every cell's square that the gradient takes from the closed form."""
 
+    def make_exact(self, moving_modes: int) -> None:
+        """For whole passes, which the owners merge into exactly the step of the whole tensor.
+
+        Each block's own step stays large at the optimum, where only their weighted sum vanishes. So none may
+        be shortened on its own, and each is weighed by the very matrix that it was solved with.
+        """
+        self.exact, self.momentum, self.largest_growth = True, EXACT_MOMENTUM, math.inf
+        self.damping = self.least_damping = EXACT_DAMPING
+        self.pace = self.replicated_pace = min(1, JOINT_PACE / moving_modes)
+
+    def begin(self, others: Sequence[Array]) -> None:
+        super().begin(others)
+        self._gram: Array | None = None
+        if self.exact:
+            self._mean_moment = self._mean_squares = None
+
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
         terms = self._terms(chunk, rows)
         curvature = self._slice_curvatures(chunk, terms)
-        gradient = self._slice_gradient(terms, rows)
-        gradient += curvature[:, None] * (
+        self._pulls = gradient = self._slice_gradient(terms, rows)
+        if self._ridge:
+            self._pulls = gradient - self._slice_hessian.penalty * rows
+        gradient = gradient + curvature[:, None] * (
             rows @ (self._squared * self._slice_hessian.moments).astype(np.float32)
         )
         return np.asarray(rows - self._slice_move(chunk, rows, gradient, curvature))
+
+    def refitted_losses(self, chunk: Chunk, rows: Array) -> Array | None:
+        own = self._squares_of(rows) + row_dots(self._pulls, rows.astype(np.float64))
+        return np.asarray(self.null_losses(chunk, ()) + own - self.lost_squares(chunk, rows))
+
+    def _squares_of(self, rows: Array) -> Array:
+        """Each slice's sum of the model's squares."""
+        if self._gram is None:
+            self._gram = np.prod([(wide := x.astype(np.float64)).T @ wide for x in self.others], axis=0)
+        return row_dots((wide := rows.astype(np.float64)) @ self._gram, wide)
+
+    def null_losses(self, chunk: Chunk, means: Sequence[Array]) -> Array:
+        squares = np.square(chunk.x if chunk.observed is None else chunk.x / np.sqrt(chunk.observed))
+        return chunk.nonzeros.per_slice(squares).astype(np.float64)
 
     def _slice_move(self, chunk: Chunk, rows: Array, gradient: Array, curvature: Array) -> Array:
         return self._slice_hessian.solve(gradient, curvature)
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
         """The very matrices that the steps are solved with. Any others would merge them off the optimum."""
+        if self.exact:
+            own = self._slice_hessian.times(np.eye(rows.shape[1]), self._each_slice_curvature())
+            return [own, *super().curvatures(rows, others)[1:]]
         grams = all_but_each([len(each) * moment(each, None) for each in (rows, *others)])
         hessians = [Hessian(gram, np.diag(gram), self._ridge, self.damping) for gram in grams]
         return [hessian.times(np.eye(rows.shape[1]), np.array([2.0])) for hessian in hessians]
@@ -73,27 +109,6 @@ class GaussianSteps(NewtonSteps):
 
     def _row_curvatures(self, mode: int, fraction: float, rate: float) -> Array:
         return np.array([self._slice_curvature / fraction / len(self.others[mode])], np.float32)
-
-
-class ExactGaussianSteps(GaussianSteps):
-    """Whole passes that the owners merge into exactly the step of the whole tensor.
-
-    Each block's own step stays large at the optimum, where only their weighted sum vanishes. So none may be
-    shortened on its own, and each is weighed by the very matrix that it was solved with.
-    """
-
-    momentum = 0.95
-    damping = 1e-4
-    largest_growth = math.inf
-    exact = True
-
-    def begin(self, others: Sequence[Array]) -> None:
-        super().begin(others)
-        self._mean_moment = self._mean_squares = None
-
-    def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
-        own = self._slice_hessian.times(np.eye(rows.shape[1]), self._each_slice_curvature())
-        return [own, *NewtonSteps.curvatures(self, rows, others)[1:]]
 
 
 class MaskedGaussianSteps(GaussianSteps):
@@ -134,7 +149,3 @@ class MaskedGaussianSteps(GaussianSteps):
         for gradient, lost in zip(self._gradients, self._lost.of_others(slices, rows), strict=True):
             gradient -= 2 * lost
         return super().finish(fraction, rate, scale_shares)
-
-
-class ExactMaskedGaussianSteps(MaskedGaussianSteps, ExactGaussianSteps):
-    pass

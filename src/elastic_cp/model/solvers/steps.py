@@ -6,6 +6,8 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.losses import loss_of
+from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.absent import EveryCell, Sampler, drop_nonzeros
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk, other_sizes
@@ -13,6 +15,8 @@ from elastic_cp.model.solvers.chunks import Chunk, other_sizes
 LISTED_CELLS_PER_ENTRY = 8
 LISTED_TENSOR_CELLS = 1 << 17
 """A block that is this dense, or part of a tensor this small, visits all its cells and samples none."""
+POOLED_PER_LISTED, POOLED_SLICE_CELLS = 64, 1 << 15
+"""A log link visits so many times as many cells, by matrix products, if its slices are at most this large."""
 LEAST_DRAWS = 1 << 14
 """In a pass over the whole tensor. A small one can afford them, and would not come to rest with fewer."""
 JOINT_PACE = 1.2
@@ -36,6 +40,8 @@ class Steps:
     """Whether the loss's `near_zero`, if it has one, says anything of what the absent cells cost."""
     exact = False
     """Whether it takes whole passes with no bias and little noise, so that its step need never shrink."""
+    knows_losses = False
+    """Whether a refit tells the slices' losses in passing, so that a gauge needs no cells of its own."""
     momentum = 0.8
     """The largest part of the center's last move by which a period starts ahead of it."""
     fine_step = 0.0
@@ -92,8 +98,21 @@ class Steps:
         """For rows that blocks share, in a period before training."""
         return self.refit(chunk, rows, step)
 
-    def end_round(self) -> None:
-        """After each round of a refit."""
+    def refit_hurriedly(self, chunk: Chunk, rows: Array, step: float, effort: int) -> Array:
+        """For what is left of the first round when its time is up."""
+        return self.refit_alone(chunk, rows, step, effort)
+
+    def end_round(self, final: bool) -> bool:
+        """After each round of a refit. Returns whether further ones would gain too little."""
+        return False
+
+    def refitted_losses(self, chunk: Chunk, rows: Array) -> Array | None:
+        """If it `knows_losses`: each slice's, at the rows that were just refitted. None if it drew cells."""
+        raise NotImplementedError
+
+    def null_losses(self, chunk: Chunk, means: Sequence[Array]) -> Array:
+        """The same under the null model, which is the product of these columns. Signed losses have zeros."""
+        raise NotImplementedError
 
     def add(self, chunk: Chunk, rows: Array) -> None:
         """Adds the chunk that was just refitted to the gradients of the other modes."""
@@ -198,6 +217,29 @@ class Steps:
 
 def lists_its_cells(block: Block, blocks: int) -> bool:
     return block.has_no_zeros_to_add or are_listed(block.sizes, len(block.values), blocks)
+
+
+def takes_whole_passes(problem: Problem) -> bool:
+    """Whether the settings leave a period to the steps, so that exact ones can make it one whole pass."""
+    settings = problem.settings
+    return not (settings.batch or settings.period or settings.method == "tied")
+
+
+def pools_whole_slices(problem: Problem) -> bool:
+    """Whether a log link sums every cell of a sparse tensor, which costs little more than its draws would."""
+    cells, nnz = math.prod(problem.shape), problem.totals.nnz
+    is_small = cells <= min(
+        POOLED_PER_LISTED * LISTED_CELLS_PER_ENTRY * nnz,
+        POOLED_SLICE_CELLS * problem.shape[problem.slice_mode],
+    )
+    is_sparse = not (problem.settings.only_given or are_listed(problem.shape, nnz))
+    return is_small and is_sparse and problem.has_private_slices and loss_of(problem).log_link
+
+
+def samples_zeros(problem: Problem) -> bool:
+    """Whether the steps do, so that their progress is noisy."""
+    is_listed = are_listed(problem.shape, problem.totals.nnz) or pools_whole_slices(problem)
+    return not (is_listed or loss_of(problem).closed_form)
 
 
 def are_listed(sizes: Sequence[int], entries: int, blocks: int = 1) -> bool:

@@ -22,7 +22,10 @@ QUANTILE = 1 / 4
 """A slice's size is this quantile of its magnitudes, which outliers move only if they are most of it. Where
 cells are listed it is divided by this, so that the first steps are smooth enough to leave a poor start."""
 NEAR = 8
-"""Where zeros are sampled, a size below so many thresholds is within the steps' reach, and raises nothing."""
+"""Where zeros are sampled, a size below so many thresholds is within the steps' reach, and raises nothing.
+Among values that are mostly below it, a slice is raised only from its square on."""
+MOST_LISTED = 4096
+"""Thresholds. Beyond that, taking the large cells from the closed form cancels too much for float32."""
 POWER = {False: 2, True: 1}
 """Of the controller's step, which is halved at a plateau: by whether zeros are sampled."""
 REFIT_FALL = 0.6
@@ -34,18 +37,26 @@ class Thresholds:
         """`own` is the user's threshold, for values divided by `unit`. `sampled` is said of the zeros."""
         self._least, self._slices = own * (1 if sampled else QUANTILE), len(block.starts) - 1
         largest = max(float(block.values.max(initial=0)), -float(block.values.min(initial=0)))
-        self._near, self._power = NEAR if sampled else 1, POWER[sampled]
+        self._are_large = own * NEAR <= 1
+        """Said of the typical value, which is the unit."""
+        self._near, self._power = (NEAR if self._are_large else NEAR**2) if sampled else 1, POWER[sampled]
+        self._is_moderate = not self._are_large and largest / unit < MOST_LISTED * own
         self._largest = largest / unit / self._least
         """Of the slices' sizes, in thresholds. Until they are measured, that of the values."""
         self._doublings = np.zeros(self._slices, np.uint8)
         """Each slice's size is the user's threshold, doubled so often."""
         self._chunker = Chunker(block, int(math.log2(max(self._largest, 1))) + 1, unit, listed=False)
         self._step = self._part = 1.0
-        self._is_stale = True
+        self._is_stale, self._is_measured = True, False
 
     @property
     def are_raised(self) -> bool:
         return self._part * self._largest > 1
+
+    @property
+    def allow_listing(self) -> bool:
+        """Until the sizes are measured, one large value is enough for `are_raised`."""
+        return self._is_moderate and not (self.are_raised and self._is_measured)
 
     @property
     def rounds_left(self) -> int:
@@ -71,6 +82,7 @@ class Thresholds:
         """
         if not (self._is_stale and self.are_raised):
             return
+        self._is_measured = True
         leverages = [
             padded(np.square(rows) @ (1 / (column_sums(rows * rows) + 1e-30))[:, None]) for rows in others
         ]

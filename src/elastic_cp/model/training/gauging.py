@@ -41,29 +41,63 @@ class Gauger:
         shares = [margin[:, None] / total for margin in full_margins(block, margins, problem)]
         level = 0.0 if self._loss.signed else total / unit
         self._means = [level * shares.pop(mode), *shares]
-        self._null, self._saturated, self._sizes = np.zeros((3, self._groups.slices))
+        self._losses, self._null, self._saturated, self._sizes = np.zeros((4, self._groups.slices))
+        self._known = 0
+        """The slices whose null losses are."""
         self._absent: dict[int, tuple[Cells, Array] | None] = {}
         """By a chunk's first slice."""
 
+    @property
+    def has_seen_all(self) -> bool:
+        return self._known == self._groups.slices
+
     def gauge(self, center: Sequence[Array], step: float) -> Gauge:
         """`center` begins with the slice mode's rows."""
-        rows, others, loss = center[0][: self._groups.slices].copy(), center[1:], self._loss
-        losses = np.zeros(len(rows))
+        rows, others = center[0][: self._groups.slices].copy(), center[1:]
         self._steps.begin(others)
-        of_model = self._slice_losses(others, loss.near_zero, np.asarray)
         for run, chunk in self._chunker.chunks(len(rows)):
             if self._private:
                 # They were fitted to this replica's own rows, and that would hide the center's progress.
                 rows[run] = self._steps.refit(chunk, rows[run], step)
-            if run.start not in self._absent:
-                absent = self._steps.absent_cells(chunk, rows[run], self._draws_per_entry)
-                of_null = self._slice_losses(self._means[1:], loss.null_near_zero, loss.model_for)
-                self._absent[run.start], self._null[run] = absent, of_null(chunk, self._means[0][run], absent)
-                x = chunk.x.astype(np.float64)
-                self._saturated[run] = chunk.nonzeros.per_slice(loss.least_of_entries(x, chunk.observed))
-                self._sizes[run] = chunk.nonzeros.per_slice((x != 0) * loss.sensitivity(x + (x == 0)))
-            losses[run] = of_model(chunk, rows[run], self._absent[run.start])
-            losses[run] += self._steps.prior_costs(rows[run])
+            self.note(chunk, rows[run])
+        return self.of_noted(rows, others)
+
+    def note(self, chunk: Chunk, rows: Array) -> None:
+        """Takes in a chunk as it has just been refitted, as far as its slices are gauged."""
+        count, steps = min(len(rows), self._groups.slices - chunk.first), self._steps
+        if count <= 0:
+            return
+        run, gauged = slice(chunk.first, chunk.first + count), chunk.part(slice(0, count))
+        if run.stop > self._known:
+            self._note_first(run, gauged, rows[:count])
+        losses = steps.refitted_losses(chunk, rows) if steps.knows_losses else None
+        if losses is None:
+            of_model = self._slice_losses(steps.others, self._loss.near_zero, np.asarray)
+            losses = of_model(gauged, rows[:count], self._absent_of(gauged, rows[:count]))
+        self._losses[run] = losses[:count] + steps.prior_costs(rows[:count])
+
+    def _absent_of(self, chunk: Chunk, rows: Array) -> tuple[Cells, Array] | None:
+        if chunk.first not in self._absent:
+            self._absent[chunk.first] = self._steps.absent_cells(chunk, rows, self._draws_per_entry)
+        return self._absent[chunk.first]
+
+    def _note_first(self, run: slice, chunk: Chunk, rows: Array) -> None:
+        steps, loss, x = self._steps, self._loss, chunk.x.astype(np.float64)
+        own, *shared = self._means[0][run], *self._means[1:]
+        self._known = run.stop
+        if steps.knows_losses:
+            self._null[run] = steps.null_losses(chunk, [own, *shared])
+        else:
+            absent = self._absent_of(chunk, rows)
+            self._null[run] = self._slice_losses(shared, loss.null_near_zero, loss.model_for)(
+                chunk, own, absent
+            )
+        self._saturated[run] = chunk.nonzeros.per_slice(loss.least_of_entries(x, chunk.observed))
+        self._sizes[run] = chunk.nonzeros.per_slice((x != 0) * loss.sensitivity(x + (x == 0)))
+
+    def of_noted(self, rows: Array, others: Sequence[Array]) -> Gauge:
+        """Once every gauged slice has been noted."""
+        rows, losses = rows[: self._groups.slices], self._losses
         total = float(losses.sum())
         if self._ridge:
             total += self._ridge * float(np.prod([column_sums(x * x) for x in (rows, *others)], axis=0).sum())

@@ -14,7 +14,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.paging.paged import mapped, pieces_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import AllCells
-from elastic_cp.model.solvers.cells import aligned
+from elastic_cp.model.solvers.cells import aligned, denormals_flushed
 from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.chunks import Chunker, other_sizes
 from elastic_cp.model.solvers.steps import LEAST_STEP
@@ -33,6 +33,8 @@ FINE_ENTRIES_PER_ROW = 2000
 """The same for a mini-batch of fine steps, which the noise of smaller ones would hold back."""
 LEAST_BATCH = 1 << 15
 """The end of a mini-batch costs about as much as this many entries. A small tensor can afford that."""
+REFIT_GRACE_S = 0.5
+"""Beyond its time. That lets a small block make its first round, which gains the most."""
 _TURNS = threading.Semaphore(2)
 """These replicas often take the interpreter lock, so many at once would starve each other and their node."""
 
@@ -86,9 +88,9 @@ class GeneralReplica:
         """How many full steps have led the other modes' rows away from the center."""
         self._next_slice = 0
         self._tied: list[Array] = []
-        self.momentum = Momentum()
+        self.momentum, self._turn = Momentum(), 0
         self._last_step = self._last_caution = 1.0
-        self._just_refitted = False
+        self._just_refitted = self._is_gauging = False
         self._visited_all = False
         """Whether the latest period did. A row must not be carried on and on without a visit."""
 
@@ -99,13 +101,16 @@ class GeneralReplica:
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
-        with _TURNS:
+        with _TURNS, denormals_flushed():
             return self._train(plan, factors, stopped)
 
     def _train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
         entries, least_step = len(self._block.values), self._least_step()
+        is_late, self._turn = plan.turn > self._turn + 1, plan.turn
+        if is_late:
+            plan = replace(plan, momentum=0.0)
         softened = self._steps.soften(plan.step)
         precise = (self._steps.exact or plan.step <= least_step) and not softened
         # A falling threshold shortens sampled steps by itself.
@@ -114,6 +119,7 @@ class GeneralReplica:
         budget = Budget(self._problem.settings, plan, entries, self._default_batch(plan, entries), stopped)
         proposals: list[Proposal | None] = [None] * len(factors)
         gauge, finite = Gauge(0.0, 0.0) if plan.gauge else None, True
+        self._is_gauging = self._gauges_in_passing(plan)
         self._steps.adapt(plan.caution < self._last_caution, plan.caution)
         self._last_step, self._last_caution = plan.step, plan.caution
         if all(self._block.sizes):
@@ -123,13 +129,15 @@ class GeneralReplica:
                     center = self._working_copy(factors)
                     if self._consensus:
                         self._steps.tilts = self._consensus.tilts(center)
-                    if plan.gauge:
+                    if plan.gauge and not self._is_gauging:
                         gauge = self._gauger.gauge(center, plan.step)
                     moved = (
                         self._refit(plan, center, budget, stopped)
                         if plan.refit
-                        else self._period(plan, center, budget)
+                        else self._period(plan, center, budget, stopped)
                     )
+                    if self._is_gauging:
+                        gauge = self._gauger.of_noted(moved[0], self._steps.others)
                     proposals = self._proposals(plan, moved, center)
                 except (np.linalg.LinAlgError, FloatingPointError):
                     finite = False
@@ -155,6 +163,11 @@ class GeneralReplica:
             finite=finite,
             gauge=gauge,
         )
+
+    def _gauges_in_passing(self, plan: Plan) -> bool:
+        """A period of one whole pass refits every slice anyway. The gauge is then of where it starts."""
+        is_one_pass = self._steps.exact and plan.passes == 1 and not plan.refit
+        return plan.gauge and is_one_pass and self._private
 
     def _least_step(self) -> float:
         """Small batches of `sync` need an average over most of a pass."""
@@ -190,7 +203,7 @@ class GeneralReplica:
         if self._consensus:
             # So tilts grow by what one full step differs, however long or short the period was.
             curvatures[1:] = [each / max(self._travelled, LEAST_STEP) for each in curvatures[1:]]
-            self._consensus.propose(center, moved, curvatures, center_rate(self._problem, plan))
+            moved = self._consensus.propose(center, moved, curvatures, center_rate(self._problem, plan))
         weights = self._slice_weights, *self._steps.other_weights
         for place, (mode, rows) in enumerate(zip(self._modes, moved, strict=False)):
             scale, held = self._scales[place], weights[place]
@@ -214,13 +227,19 @@ class GeneralReplica:
         steps.begin(center[1:])
         replicated = steps.refit if plan.final else steps.start_replicated
         for effort in budget.rounds(steps.refit_efforts(plan.final) if self._private else [1]):
-            refit = functools.partial(steps.refit_alone, effort=effort) if self._private else replicated
             for run, chunk in self._chunker.chunks(len(rows)):
                 if stopped():
                     return [rows]
-                rows[run] = refit(chunk, rows[run].copy(), self._last_step)
+                is_late = plan.seconds is not None and budget.seconds > max(plan.seconds, 0) + REFIT_GRACE_S
+                private = functools.partial(
+                    steps.refit_hurriedly if is_late else steps.refit_alone, effort=effort
+                )
+                rows[run] = (private if self._private else replicated)(
+                    chunk, rows[run].copy(), self._last_step
+                )
                 self._keep_weights(run)
-            steps.end_round()
+            if steps.end_round(plan.final):
+                break
         budget.spend(len(self._block.values))
         self._just_refitted = self._private
         return [rows]
@@ -231,7 +250,9 @@ class GeneralReplica:
                 self._slice_weights = np.zeros((len(self._block.starts) - 1, held.shape[1]), np.float32)
             self._slice_weights[run] = held
 
-    def _period(self, plan: Plan, center: list[Array], budget: Budget) -> list[Array]:
+    def _period(
+        self, plan: Plan, center: list[Array], budget: Budget, stopped: Callable[[], bool]
+    ) -> list[Array]:
         steps, method = self._steps, self._problem.settings.method
         pull = plan.pull if method == "elastic" else 0.0
         carries_slices = not self._private or (self._visited_all and plan.step <= steps.fine_step)
@@ -245,7 +266,7 @@ class GeneralReplica:
         self._travelled *= 1 - plan.pull if self._tied else 0
         while True:
             steps.begin(others)
-            fraction = self._visit_batch(rows, start, plan, budget)
+            fraction = self._visit_batch(rows, start, plan, budget, stopped)
             rate = self._rate(plan, fraction)
             self._travelled += rate
             moves = steps.of_free_modes(steps.finish(fraction, rate, self._scale_shares))
@@ -281,16 +302,20 @@ class GeneralReplica:
             rate = max(rate, plan.caution * fraction)
         return min(steps.pace * rate, 1)
 
-    def _visit_batch(self, rows: Array, start: Array, plan: Plan, budget: Budget) -> float:
+    def _visit_batch(
+        self, rows: Array, start: Array, plan: Plan, budget: Budget, stopped: Callable[[], bool]
+    ) -> float:
         """Refits the next slices' `rows` and adds up their gradients. Returns their part of the block."""
         steps, visited = self._steps, 0
         entries = math.inf if budget.batch >= self._block.starts[len(rows)] else budget.batch
-        self._next_slice %= len(rows)
+        self._next_slice = 0 if self._is_gauging else self._next_slice % len(rows)
         for run, chunk in self._chunker.chunks(len(rows), self._next_slice, entries):
             steps.check()
             if self._private:
                 rows[run] = steps.refit(chunk, rows[run].copy(), plan.step)
                 steps.add(chunk, rows[run])
+                if self._is_gauging:
+                    self._gauger.note(chunk, rows[run])
             else:
                 # A row that other blocks share must not follow this one alone, so it takes a single step
                 # from the center, and the other modes see it unmoved.
@@ -300,6 +325,8 @@ class GeneralReplica:
                 steps.add(chunk, moved if self._consensus else start[run])
             budget.spend(len(chunk.x))
             visited += run.stop - run.start
+            if stopped() and (not self._is_gauging or self._gauger.has_seen_all):
+                break
         self._next_slice = (self._next_slice + visited) % len(rows)
         return visited / len(rows)
 

@@ -1,5 +1,5 @@
 /* Draws cells from a CP model with no negative entries: first a slice and a component, then a row of each
- * other mode from that component's table. See general/absent.py. */
+ * other mode from that component's table. See solvers/absent.py. */
 #include <stdint.h>
 #include <string.h>
 
