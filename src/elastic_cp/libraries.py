@@ -3,6 +3,8 @@
 import ctypes
 import functools
 import importlib.util
+from collections.abc import Callable
+from contextvars import ContextVar
 from pathlib import Path
 from typing import TypeVar
 
@@ -12,6 +14,8 @@ from elastic_cp import native_names
 
 ArrayT = TypeVar("ArrayT", bound=np.ndarray)
 CACHE_LINE_BYTES = 64
+before_each_call: ContextVar[Callable[[], None] | None] = ContextVar("before_each_call", default=None)
+"""By which a node has a thread give way to other jobs."""
 
 _PACKAGE = Path(__file__).parent
 _NAMES = native_names.by_folder(_PACKAGE)
@@ -34,11 +38,17 @@ def load_all() -> None:
         load(folder.parents[1].name, folder.name)
 
 
+def give_way() -> None:
+    if wait := before_each_call.get():
+        wait()
+
+
 def call(library: ctypes.CDLL, name: str, *arguments: object) -> int:
     """Arrays go as pointers, integers as int64, None as NULL, and ctypes objects as they are.
 
     Returns the function's `int`, if it has one.
     """
+    give_way()
     kept = [plain(each) if isinstance(each, np.ndarray) else each for each in arguments]
     return int(getattr(library, name)(*map(_convert, kept)))
 

@@ -2,12 +2,19 @@ import asyncio
 import os
 import sys
 import threading
+import time
+from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
+from elastic_cp import libraries
+from elastic_cp.cluster.processes import giving_way
 from elastic_cp.cluster.processes.core_shares import CoreShares
+from elastic_cp.cluster.processes.precedence import Precedence
 from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.protocol.core.ports import Party
+from elastic_cp.protocol.core.timeline import Timelines, note_size
 
 BUSY, OTHER, WEEKLY = Party("busy"), Party("other"), Party("timer", priority=True)
 
@@ -50,11 +57,9 @@ def test_a_newcomer_computes_before_a_submitter_who_has_had_the_node():
     [
         ([OTHER, BUSY, BUSY, BUSY], 1 / 2),
         ([OTHER, Party("third"), BUSY, BUSY, BUSY], 1 / 3),
-        ([WEEKLY, OTHER], 4 / 5),
-        ([WEEKLY, BUSY, BUSY, BUSY], 4 / 5),
     ],
 )
-def test_a_core_is_shared_by_submitter_and_priority_leaves_some(jobs, share_of_the_first):
+def test_a_core_is_shared_by_submitter(jobs, share_of_the_first):
     """The scheduler here gives a thread that is owed time 14 times as much."""
     now, spent = 0.0, []
     shares = CoreShares(lambda: now)
@@ -68,3 +73,61 @@ def test_a_core_is_shared_by_submitter_and_priority_leaves_some(jobs, share_of_t
     assert sum(spent) / len(spent) == pytest.approx(share_of_the_first, abs=0.02)
     now += 2
     assert not any(map(shares.is_owed, jobs))
+
+
+JOBS = {
+    name: SimpleNamespace(name=name, party=WEEKLY if name == "weekly" else BUSY, rows=rows)
+    for name, rows in {"day": 10**6, "other day": 2 * 10**6, "week": 10**7, "weekly": 10**8}.items()
+}
+
+
+@pytest.mark.parametrize(
+    "shares",
+    [
+        {"day": 1, "other day": 1},
+        {"day": 2 / 3, "other day": 2 / 3, "week": 1 / 3},
+        {"weekly": 0.95, "week": 0.05},
+        {"day": 0.24, "weekly": 0.76, "week": 0.05},
+    ],
+)
+def test_the_first_job_computes_at_once_and_in_the_long_run_starves_no_other(shares):
+    precedence, jobs = Precedence(), [JOBS[name] for name in shares]
+    turns = [[job.name for job in precedence.first(jobs, tick / 100)] for tick in range(100_000)]
+    assert all(jobs[0].name in turn and "week" not in turn for turn in turns[:350])
+    had = Counter(name for turn in turns for name in turn)
+    assert {name: had[name] / len(turns) for name in shares} == pytest.approx(shares, abs=0.02)
+
+
+def test_a_large_job_stands_still_for_a_small_one_unless_that_does_not_compute(monkeypatch):
+    threads, timelines, done = ThreadPools(), Timelines(time.time), []
+    monkeypatch.setattr(giving_way, "IDLE_SHARE", 0.0)
+    monkeypatch.setattr(Precedence, "first", lambda _, jobs, now: [min(jobs, key=lambda job: job.rows)])
+    native = SimpleNamespace(visit=lambda: done.append("large") or 0)
+
+    async def compute(job, rows, work):
+        with timelines.recording(job):
+            note_size(BUSY, rows)
+            return await threads.compute(work)
+
+    async def scenario(patience_s):
+        is_under_way, has_come, has_visited = (threading.Event() for _ in range(3))
+
+        def large():
+            is_under_way.set()
+            has_come.wait()
+            libraries.call(native, "visit")
+            has_visited.set()
+
+        def small():
+            has_come.set()
+            has_visited.wait(patience_s)
+            done.append("small")
+
+        running = asyncio.ensure_future(compute("large", 10**9, large))
+        await threads.quick(is_under_way.wait)
+        await asyncio.gather(running, compute("small", 1, small))
+
+    asyncio.run(scenario(0.3))
+    monkeypatch.setattr(giving_way, "IDLE_SHARE", 0.5)
+    asyncio.run(scenario(60))
+    assert done == ["small", "large", "large", "small"]

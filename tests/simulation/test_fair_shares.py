@@ -55,6 +55,21 @@ async def test_a_small_job_does_not_wait_for_another_submitters_twenty(world):
     await cancel_all(world)
 
 
+def middling_if_named(claim, rows=allocation.Claim.rows.fget):
+    return rows(claim) + 10**6 * bool(claim.record.spec and claim.record.spec.name)
+
+
+@shared(4, (allocation.Claim, "rows", property(middling_if_named)))
+async def test_one_submitters_small_and_middling_jobs_do_not_wait_for_each_other(world):
+    many = [await users.submit(world, exchanges=ENDLESS, name="middling") for _ in range(5)]
+    assert not (await finished(world, await users.submit(world), within_s=15)).waited_in
+    for _ in range(3):
+        await training(world, exchanges=ENDLESS)
+    await queued(world, exchanges=ENDLESS)
+    assert await next_after(world, many[0]) == many[3]
+    await cancel_all(world)
+
+
 @shared(4)
 async def test_a_full_node_goes_next_to_a_submitter_who_has_none_of_it(world):
     running = [await training(world, submitter=name, exchanges=ENDLESS) for name in "abcdef"]

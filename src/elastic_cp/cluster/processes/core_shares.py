@@ -10,8 +10,6 @@ HALF_LIFE_S = 5.0
 PRESENT_FOR_S = 1.0
 """A job is still there between two pieces of its work."""
 FORGOTTEN_AFTER_S = 60.0
-PRIORITY_WEIGHT = 4
-"""Jobs with priority are owed so many times what all others get together."""
 
 
 @dataclass
@@ -47,16 +45,9 @@ class CoreShares:
             spent = {party: 0.0} | {
                 who: own.lately_s(now)
                 for who, own in accounts
-                if who == party or own.is_within(PRESENT_FOR_S, now)
+                if who == party or (who.priority == party.priority and own.is_within(PRESENT_FOR_S, now))
             }
-        if len(spent) == 1:
-            return None
-        urgent = [seconds for who, seconds in spent.items() if who.priority]
-        usual = [seconds for who, seconds in spent.items() if not who.priority]
-        if urgent and usual and party.priority != (sum(urgent) <= PRIORITY_WEIGHT * sum(usual)):
-            return False
-        equals = urgent if party.priority else usual
-        return spent[party] <= sum(equals) / len(equals)
+        return None if len(spent) == 1 else spent[party] <= sum(spent.values()) / len(spent)
 
     def _book(self, party: Party, calls: int, spent_s: float) -> None:
         with self._lock:

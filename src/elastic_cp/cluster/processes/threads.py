@@ -7,10 +7,14 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import TypeVar
 
+from elastic_cp import libraries
 from elastic_cp.cluster.processes.core_shares import CoreShares
+from elastic_cp.cluster.processes.giving_way import GivingWay
 from elastic_cp.cluster.processes.speedometer import Speedometer
+from elastic_cp.protocol.core import timeline
 from elastic_cp.protocol.core.ports import Party
 
 T = TypeVar("T")
@@ -18,6 +22,8 @@ T = TypeVar("T")
 COMPUTE_NICENESS = 10
 NICENESS_IF_OWED = {True: 7, None: COMPUTE_NICENESS, False: 19}
 """14 to 1 on Linux. With more, a thread that holds the interpreter's lock could hold up the event loop."""
+NICENESS_IF_FIRST = {True: 3, False: 19}
+"""Against native calls that are under way, and the host's other nodes."""
 
 
 class ThreadPools:
@@ -29,9 +35,10 @@ class ThreadPools:
         self._quick = ThreadPoolExecutor(16, "quick")
         self._mounted = _by_niceness(1024, "mounted")
         self._shares = CoreShares(time.monotonic)
+        self._giving_way = GivingWay()
         self._party: Party | None = None
 
-    def of(self, party: Party, job: str = "") -> "ThreadPools":
+    def of(self, party: Party) -> "ThreadPools":
         own = copy.copy(self)
         own._party = party
         return own
@@ -46,27 +53,44 @@ class ThreadPools:
         return await self._run(self._mounted, work)
 
     async def _run(self, pools: dict[int, ThreadPoolExecutor], work: Callable[[], T]) -> T:
-        is_owed = self._shares.is_owed(self._party) if self._party else None
-        pool = pools[NICENESS_IF_OWED[is_owed]]
-        return await asyncio.get_running_loop().run_in_executor(pool, self._measured, work)
+        job = timeline.current()
+        party = self._party or (job.party if job else None)
+        niceness = NICENESS_IF_OWED[self._shares.is_owed(party) if party else None]
+        if party:
+            work = partial(self._booked, party, work)
+        if job and job.party:
+            work = partial(self._in_its_turn, job, work)
+            if (goes_first := self._giving_way.goes_first(job)) is not None:
+                niceness = NICENESS_IF_FIRST[goes_first]
+        return await asyncio.get_running_loop().run_in_executor(pools[niceness], self._measured, work)
 
     def _measured(self, work: Callable[[], T]) -> T:
         with self.speedometer.at_work():
-            if self._party is None:
-                return work()
-            self._shares.begin(self._party)
-            began = time.thread_time()
+            return work()
+
+    def _in_its_turn(self, job: timeline.Timeline, work: Callable[[], T]) -> T:
+        with self._giving_way.at_work(job):
+            token = libraries.before_each_call.set(partial(self._giving_way.wait, job))
             try:
+                self._giving_way.wait(job)
                 return work()
             finally:
-                self._shares.end(self._party, time.thread_time() - began)
+                libraries.before_each_call.reset(token)
+
+    def _booked(self, party: Party, work: Callable[[], T]) -> T:
+        self._shares.begin(party)
+        began = time.thread_time()
+        try:
+            return work()
+        finally:
+            self._shares.end(party, time.thread_time() - began)
 
 
 def _by_niceness(threads: int, name: str) -> dict[int, ThreadPoolExecutor]:
     """A thread without privileges cannot take back a priority that it has given up."""
     return {
         niceness: ThreadPoolExecutor(threads, name, initializer=_lower_priority, initargs=(niceness,))
-        for niceness in NICENESS_IF_OWED.values()
+        for niceness in {*NICENESS_IF_OWED.values(), *NICENESS_IF_FIRST.values()}
     }
 
 

@@ -96,10 +96,11 @@ def current() -> Timeline | None:
     return _current.get()
 
 
-def note_size(party: Party, rows: int) -> None:
+def note_size(party: Party | None, rows: int) -> None:
     """Later figures are nearer the truth only if they are smaller: rows are dropped and summed."""
     if timeline := current():
-        timeline.party, timeline.rows = party, min(rows or timeline.rows, timeline.rows or rows)
+        timeline.party = party or timeline.party
+        timeline.rows = min(rows or timeline.rows, timeline.rows or rows)
 
 
 @contextlib.contextmanager

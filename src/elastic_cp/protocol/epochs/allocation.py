@@ -21,7 +21,7 @@ from elastic_cp.protocol.core.ports import Member, Party, Request
 from elastic_cp.protocol.core.records import JobRecord, Source
 from elastic_cp.protocol.core.tasks import Signal, first, now
 from elastic_cp.protocol.core.zones import Topology
-from elastic_cp.protocol.epochs.fairness import PLACES_A_NODE, Ticket, Turns, has_place
+from elastic_cp.protocol.epochs.fairness import PLACES_A_NODE, Ticket, Turns, are_alike, has_place
 from elastic_cp.protocol.nodes.membership import Membership
 
 SMALLEST_TEAM = ENOUGH[1] // ENOUGH[0]
@@ -267,8 +267,9 @@ class Allocation:
         wanted = _wanted(claim, most, room if (company or self._crowds) and not has_priority else None)
 
         in_order = placement.by_copyset(everyone.members, self._members.known())
-        own = _jobs_by_node([each for each in small if each.ticket.party == claim.ticket.party])
-        full = {node for node, jobs in small_jobs.items() if not has_place(own[node], jobs)}
+        alike = [each for each in small if are_alike(each.rows, claim.rows)]
+        own = _jobs_by_node([each for each in alike if each.ticket.party == claim.ticket.party])
+        full = {node for node, jobs in _jobs_by_node(alike).items() if not has_place(own[node], jobs)}
         ranked = _ranked(claim, in_order, small_jobs, taken, serving, full)
         ranked.sort(key=passed_over.__contains__)
         workers = [node for node in ranked if node.works][: min(most, max(len(claim.workers), wanted))]
@@ -366,6 +367,7 @@ def _why_not_yet(claim: Claim, others: list[Claim], most: int, full: set[str]) -
         if running := next((each for each in rivals if each.share), None):
             return f"waiting for {_title(running)} to end, since large jobs run one at a time"
     else:
+        others = [each for each in others if are_alike(each.rows, claim.rows)]
         small = [each for each in others if each.share and not _is_large(each, most)]
         if full:
             there = [each.ticket.party for each in small if each.workers & full]

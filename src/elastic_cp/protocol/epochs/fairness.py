@@ -6,14 +6,18 @@ Jobs with priority come first, but pass any one job only a few times.
 """
 
 import itertools
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 from elastic_cp.protocol.core.ports import Party
 
 PLACES_A_NODE = 6
-"""For small jobs. One submitter gets half of them at most."""
+"""For small jobs of about one size. One submitter gets half of them at most."""
 MOST_PASSES = 3
+FAR_SMALLER = 4
+FIXED_ROWS = 100_000
+"""What a job costs whatever its size, as so many rows."""
 
 
 @dataclass
@@ -67,6 +71,16 @@ class Turns:
         for each in line:
             if each.follows(ticket) and not each.has_started:
                 each.sent_back, each.passes = now, 0
+
+
+def is_smaller(rows: float, others: float, times: float = FAR_SMALLER) -> bool:
+    """By so many times. A job of unknown size may be as small as any."""
+    return times * (rows + FIXED_ROWS) <= others + FIXED_ROWS < math.inf
+
+
+def are_alike(rows: float, others: float) -> bool:
+    """Only such jobs wait for each other's places, so neither kind can keep the other out."""
+    return not is_smaller(*sorted((rows, others)))
 
 
 def has_place(own: int, taken: int) -> bool:

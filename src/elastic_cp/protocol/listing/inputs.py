@@ -81,11 +81,11 @@ async def fix(
 
 
 async def _describe(view: View, sources: list[Source]) -> list[tuple[InputFile, Schema]]:
-    shares = dealt(view, sources)
+    shares, rows = dealt(view, sources), sum(source.file.rows for source in sources)
 
     async def describe(node: Member) -> list[Schema | None]:
-        call = partial(view.call, request=m.Describe(tuple(shares[node]), view.spec.options))
-        return await twice_if_late(view, node, shares[node], call)
+        request = m.Describe(tuple(shares[node]), view.spec.options, view.epoch, rows)
+        return await twice_if_late(view, node, shares[node], partial(view.call, request=request))
 
     replies = dict(zip(shares, await every(map(describe, shares)), strict=True))
     found = [

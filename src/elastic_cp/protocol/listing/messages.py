@@ -3,11 +3,12 @@
 import msgspec
 
 from elastic_cp.protocol.core.folders import DataFolder, Declaration
-from elastic_cp.protocol.core.ports import Request
+from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.tensor.input.folder_stamps import Stamp
 from elastic_cp.tensor.input.search import Manifest
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
+from elastic_cp.tensor.survey import Survey
 
 
 class Trouble(msgspec.Struct, frozen=True):
@@ -79,6 +80,18 @@ class ListShare(Request[tuple[int, list[InputFile], list[Manifest]]], frozen=Tru
 class Describe(Request[list[Schema | None]], frozen=True):
     sources: tuple[Source, ...]
     options: InputOptions
+    epoch: Epoch | None = None
+    rows: int = 0
+    """Of all that job's files."""
+
+
+class SurveyPiece(Request[Survey | None], frozen=True):
+    epoch: Epoch
+    source: Source
+    piece: int
+    schema: Schema
+    options: InputOptions
+    loss: str
 
 
 class HashInput(Request[str], frozen=True):

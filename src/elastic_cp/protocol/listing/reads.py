@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
+from elastic_cp import libraries
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Host, Refused
 from elastic_cp.protocol.core.records import Source
@@ -49,7 +50,11 @@ class WatchedReads:
         """Runs work that begins by reading `path`. Refuses if it hangs, and waits at least `patience_s`."""
 
         async def start(on_step: OnStep) -> T:
-            return await self._host.threads.mounted(lambda: work(on_step))
+            def step(path: str) -> None:
+                libraries.give_way()
+                on_step(path)
+
+            return await self._host.threads.mounted(lambda: work(step))
 
         try:
             return await self._watchdog.watch(start, path, least_s=patience_s)

@@ -15,6 +15,7 @@ from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.listing.messages import SurveyPiece as SurveyPiece
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.blocks.opening import Tally
 from elastic_cp.tensor.dictionary import Dictionary, Offer
@@ -25,17 +26,7 @@ from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.source import InputOptions, Schema
-from elastic_cp.tensor.survey import Survey
-
-
-class SurveyPiece(Request[Survey | None], frozen=True):
-    epoch: Epoch
-    source: Source
-    piece: int
-    schema: Schema
-    options: InputOptions
-    loss: str
+from elastic_cp.tensor.source import InputOptions
 
 
 class HashFiles(Request[list[str]], frozen=True):

@@ -4,7 +4,6 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.session import Session
@@ -13,13 +12,14 @@ from elastic_cp.protocol.windows import progress
 from elastic_cp.protocol.windows.parts import PORTION_ROWS, LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.draft import Draft
-from elastic_cp.tensor.blocks.opening import BlockOpener, Opened
+from elastic_cp.tensor.blocks.opening import Opened
 from elastic_cp.tensor.needs import portion_rows
 from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
 from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.stored.opening import WindowOpener
 from elastic_cp.tensor.stored.reading import Portion, steps
 from elastic_cp.tensor.stored.rows import bounds
-from elastic_cp.tensor.stored.window import Question, Window, fields_for
+from elastic_cp.tensor.stored.window import Question, Window
 
 BUCKET_ROWS = 1 << 20
 
@@ -32,10 +32,14 @@ class OpenWindow(Request[None], frozen=True):
     form: RowFormat
     question: Question
     files: tuple[LocatedTiles, ...]
+    rows: int = 0
+    """That all the job's blocks are expected to keep."""
 
 
 async def open_window(session: Session, parts: Parts, drafts: Drafts, request: OpenWindow) -> None:
-    opened, unsent = await open_block(session, parts, request)
+    key = request.block, request.form.grid, request.question, [own.tiles for own in request.files]
+    pool = session.pool_for_loading(request.form.grid, request.rows)
+    opened, unsent = await parts.shared.get(key, pool, partial(open_block, session, parts, request))
     builder = BlockBuilder(request.form, request.block)
     builder.adopt(opened)
     drafts.by_block[request.block] = draft = Draft(builder, request.form.pieces)
@@ -44,18 +48,12 @@ async def open_window(session: Session, parts: Parts, drafts: Drafts, request: O
 
 async def open_block(session: Session, parts: Parts, request: OpenWindow) -> tuple[Opened, Unsent]:
     form, question, compute = request.form, request.question, session.threads.compute
-    ends, columns, fields = (
-        bounds(request.block, form.grid.blocks),
-        question.read_columns,
-        fields_for(question, form),
-    )
+    ends, columns = bounds(request.block, form.grid.blocks), question.read_columns
     files = await every(parts.open(own, columns) for own in request.files)
-    window, binary = await compute(lambda: Window(question, files)), loss_named(question.loss).binary
+    window = await compute(lambda: Window(question, files))
     most_rows = sum(file.index.rows_between(*ends) for file in files)
     pool = session.pool_for_loading(form.grid, most_rows * form.grid.blocks)
-    opener = await compute(
-        lambda: BlockOpener(form, lambda field: window.lists[fields[field] or 0], most_rows, binary, pool)
-    )
+    opener = await compute(lambda: WindowOpener(form, window, most_rows, pool))
 
     async def read(step: tuple[int, int]) -> list[Portion]:
         return await every(
@@ -64,9 +62,7 @@ async def open_block(session: Session, parts: Parts, request: OpenWindow) -> tup
 
     def open_buckets(step: tuple[int, int], portions: list[Portion]) -> None:
         for bucket in steps(*step, rows_between((own.tiles for own in request.files), *step), BUCKET_ROWS):
-            cuts = ((file, cut) for file, portion in enumerate(portions) for cut in portion.cuts(*bucket))
-            if tiles := [tile for file, cut in cuts if (tile := window.tile(file, cut, fields))]:
-                opener.open(tiles)
+            opener.open_cuts([(file, cut) for file, own in enumerate(portions) for cut in own.cuts(*bucket)])
 
     step, *later = steps(*ends, most_rows, min(PORTION_ROWS, portion_rows(pool.budget)))
     portions = await read(step)

@@ -49,9 +49,15 @@ async def open_blocks(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[i
     form = RowFormat(inputs.schema, grid, Settling.ADD_EQUALS, 1, 0)
     question = Question(holding, inputs.schema, spec.options, spec.settings.loss)
     drafted, files = shuffling.drafted(view)[grid], ranges.by_range(tile_files(inputs.sources), grid.blocks)
+    rows = shuffling.rows_of(inputs)
     requests = {
         block: OpenWindow(
-            view.epoch, block, form, question, tuple(ranges.locate_tiles(view, own) for own in files[block])
+            view.epoch,
+            block,
+            form,
+            question,
+            tuple(ranges.locate_tiles(view, own) for own in files[block]),
+            rows,
         )
         for block, node in placed.items()
         if not (node in drafted[block] and drafted[block][node].are_complete())

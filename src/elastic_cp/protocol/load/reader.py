@@ -17,6 +17,7 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Host, Refused
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.core.timeline import note_size
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.listing import messages as m
 from elastic_cp.protocol.listing.manifests import CheckClaims
@@ -58,6 +59,7 @@ class Reader(WatchedReads):
                 else:
                     yield from (schema_of(source, on_step) for source in run)
 
+        note_size(None, request.rows)
         self.refuse_if_hung(request.sources)
         for source in request.sources:
             await self.check_upload(source)

@@ -15,6 +15,7 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.storage.fetching import Fetch
 from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.windows.shared import SharedWindows
 from elastic_cp.tensor.scatter.row_format import Coding
 from elastic_cp.tensor.stored.file_format import HEADS, Index, Span
 from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile, Portion, unpacked_heads
@@ -53,6 +54,8 @@ class Cancelled(msgspec.Struct, frozen=True):
 class Parts:
     def __init__(self, host: Host, peers: Peers, store: Store) -> None:
         self._host, self._peers, self._store = host, peers, store
+        self.shared = SharedWindows(host)
+        store.on_dataset_sweep = self.shared.forget
 
     async def get(self, request: GetParts) -> Array:
         span, size = request.span, sum(request.span.sizes)

@@ -12,7 +12,7 @@ from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.epochs.view import Superseded, View
 from elastic_cp.protocol.listing.inputs import fix, fixed_inputs
 from elastic_cp.protocol.storage.inventory import Inventory
-from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows import ranges, sizing
 from elastic_cp.tensor.calendar import date_of, day_of
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 from elastic_cp.tensor.stored import schemas
@@ -81,11 +81,17 @@ async def job_inputs(view: View) -> Inputs:
     if (inputs := await registry.inputs(writer.record)) is None:
         pin = Pin(name, existing(name, await current(registry, name))[0].version)
         await writer.write(lambda record: replace(record, pin=pin))
-        found, options = window_of(name, await current(registry, name), view.spec.options)
+        dataset, _ = existing(name, await current(registry, name))
+        found, options = window_of(name, dataset, view.spec.options)
         await complete_options(view, options)
-        inputs = await fix(view, found.sources, found.schema, found.dataset)
+        share = await sizing.kept_share(view, dataset, found, lambda: _located(view, found))
+        inputs = await fix(view, sizing.scaled(found.sources, share), found.schema, found.dataset)
     if not inputs.sources:  # The job has been deleted.
         raise Superseded
+    return await _located(view, inputs)
+
+
+async def _located(view: View, inputs: Inputs) -> Inputs:
     await ranges.find(view, (file for own in tile_files(inputs.sources) for file in own.named()))
     return readable(inputs, view.inventory)
 
