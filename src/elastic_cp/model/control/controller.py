@@ -72,7 +72,9 @@ CLOSEST = 1 / 40
 Rows that lag hold the momentum back, so the pace seems lower than it is."""
 MOST_PASSES = 3000
 MOST_UNGAUGED_PASSES = 4
-MOST_ESTIMATES = 2
+MOST_ESTIMATES = 3
+LARGEST_SHARE = 1 / 4
+"""Where passes can be estimated. A larger one costs more than the estimates that take its place."""
 LEAST_MASS = 1e-9
 """Of the total. A count that is kept up by differences cannot be told from zero below this."""
 DROWNED = "a few labels hold nearly all counts, so the fit may rest far short of the others' patterns"
@@ -126,6 +128,8 @@ class Controller:
         self._spread = 0.0
         self._estimates = 0
         """The passes that may still be estimated from the first."""
+        self._estimated = 0
+        """The latest passes in a row that were."""
         self._doubt: str | None = None
         self._stopping = False
         self._limit_s = self._deadline = math.inf
@@ -158,7 +162,7 @@ class Controller:
         if done.final and done.gauge:
             self._gauges.record(tally, gauged=True)
             self._memory.guessed = False
-            if (is_at_rest := self._gauges.residual <= 1) or self._stopping:
+            if (is_at_rest := self._shows_rest()) or self._stopping:
                 self._memory.stage, self._memory.converged = Stage.FINISH, is_at_rest and not self._doubt
             elif done.look:
                 self._heed_gauges(tally)
@@ -239,6 +243,7 @@ class Controller:
         self._status["pass_seconds"] = tally.typical.pass_seconds
         if done.gauge:
             self._heed_gauges(tally)
+        self._estimated = (self._estimated + 1) * done.estimated
 
     def _heed_gauges(self, tally: Tally) -> None:
         memory, gauges = self._memory, self._gauges
@@ -260,13 +265,19 @@ class Controller:
             if gauges.gain < PLATEAU:
                 memory.step /= 2
                 gauges.restart()
-        elif (residual := gauges.residual) <= 1 and memory.whole > 1:  # A share can miss a few busy slices.
+        elif self._shows_rest() and memory.whole > 1:  # A share can miss a few busy slices.
             memory.stage, memory.converged = Stage.FINISH, not self._doubt
-        elif math.isfinite(residual):
-            self._status["residual"] = residual
+        elif math.isfinite(gauges.residual):
+            self._status["residual"] = gauges.residual
+
+    def _shows_rest(self) -> bool:
+        """A cold fit moves far in its first whole pass, so the next estimate's noise could hide a gain."""
+        return self._gauges.residual <= 1 and (self._problem.warm or self._estimated != 1)
 
     def _grow_share(self, share: float) -> None:
         share = max(share, self._memory.share)
+        if share > LARGEST_SHARE and self._may_estimate():
+            share = 1.0
         self._memory.share = min(2.0 ** math.ceil(math.log2(share)), 1.0)
 
     def _may_guess(self, tally: Tally) -> bool:
@@ -326,7 +337,7 @@ class Controller:
         waits |= settings.method == "elastic" and not self._loss.by_counts
         if gauge := self._is_gauge_due():
             self._ungauged = 0
-        anchor = first and self._may_estimate()
+        anchor = memory.share == 1 and not memory.whole and self._may_estimate()
         is_near = self._gauges.residual <= NEAR_REST and self._gauges.gain > 0 and self._deadline == math.inf
         estimated = self._estimates > 0 and is_near
         self._estimates = MOST_ESTIMATES if anchor else (self._estimates - 1) * estimated
@@ -346,10 +357,10 @@ class Controller:
         )
 
     def _may_estimate(self) -> bool:
-        """A warm start's first pass takes in what is new, and the next few are mostly there to show rest."""
+        """The first whole pass takes in what is new, and the next few are mostly there to show rest."""
         problem, settings = self._problem, self._settings
         is_plain = self._is_em and problem.has_private_slices and not (settings.period or settings.batch)
-        return problem.warm and is_plain and can_estimate(problem) and not self._memory.passes
+        return is_plain and can_estimate(problem)
 
     def _is_gauge_due(self) -> bool:
         return self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1
