@@ -44,8 +44,8 @@ from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.following import Following
 from elastic_cp.protocol.nodes.greeting import keep_greeting
 from elastic_cp.protocol.nodes.heartbeats import Heartbeat, Probe, Rouse
-from elastic_cp.protocol.nodes.messages import GetSpeed, Leave
-from elastic_cp.protocol.nodes.speeds import tell_speed
+from elastic_cp.protocol.nodes.messages import EnterSlow, GetSpeed, Leave
+from elastic_cp.protocol.nodes.speeds import enter_slow, tell_speed
 from elastic_cp.protocol.nodes.usage import GetUsage, tell_usage
 from elastic_cp.protocol.search import messages as search
 from elastic_cp.protocol.search.searcher import Searches, Searching
@@ -217,6 +217,7 @@ class Node:
             Open: self._open,
             GetRoom: self._room,
             GetSpeed: functools.partial(tell_speed, host),
+            EnterSlow: functools.partial(enter_slow, self._registry, self._following),
             Leave: functools.partial(leave, host),
             train.StageAndRead: self._stage_and_read,
             **self._store.handlers(),

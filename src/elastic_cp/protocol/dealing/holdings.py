@@ -14,11 +14,10 @@ from elastic_cp.protocol.dealing import messages as m
 from elastic_cp.protocol.epochs.view import Recover, View
 from elastic_cp.protocol.listing.readers import is_at_hand
 from elastic_cp.protocol.load import copies
+from elastic_cp.protocol.nodes.speeds import PLAINLY_SLOW
 from elastic_cp.protocol.windows.versions import job_inputs
 from elastic_cp.tensor.ranges import Range, Stock
 
-ALWAYS_IN_TIME = 1 / 8
-"""Of the usual speed. Such a machine hands its block out while the others search."""
 PIECES = 16
 """Of a block that comes from a machine which was left, and may yet be lost."""
 
@@ -78,7 +77,7 @@ async def _least_speed(view: View) -> float:
     if not (view.cluster.members.slow and seconds.get("build")):
         return 0.0
     can_read = all(is_at_hand(view, source) for source in (await job_inputs(view)).sources)
-    return can_read * min(seconds["build"] / copies.reading_s(view.writer.record), ALWAYS_IN_TIME)
+    return can_read * min(seconds["build"] / copies.reading_s(view.writer.record), PLAINLY_SLOW)
 
 
 def _in_pieces(layout: Layout, held: Range) -> tuple[Range, ...]:

@@ -6,7 +6,9 @@ import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
-from elastic_cp.protocol.core import placement
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core import placement, tree
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Source
@@ -14,7 +16,7 @@ from elastic_cp.protocol.core.tasks import abandon, both, every, first, now
 from elastic_cp.protocol.epochs.view import View, some
 from elastic_cp.protocol.nodes import speeds
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
-from elastic_cp.protocol.nodes.messages import EndWork, GetSpeed
+from elastic_cp.protocol.nodes.messages import EndWork, EnterSlow, GetSpeed
 
 T = TypeVar("T")
 
@@ -22,8 +24,10 @@ ASK_EVERY_S, ASK_EVERY_S_A_NODE = 0.5, 0.004
 TRIAL_S = 0.25
 """Over two of the periods in which a container's share of the processors is dealt out."""
 COMPARED_MACHINES = 3
-PLAINLY_SLOW, PLAINLY_LATE = 1 / 8, 6
-"""Of the usual speed, and of the time that the others take over a trial."""
+PLAINLY_LATE = 6
+"""Of the time that the others take over a trial."""
+HANDING_OVER_S = 5.0
+"""A leader that has just turned slow hands over the sooner, the less else it does."""
 LATE_S = 1.0
 TRY_AGAIN_S = 2.0
 """For a machine that lags in a loaded job, where no wait for a disk explains that."""
@@ -35,7 +39,7 @@ async def keep_measuring(view: View) -> None:
     """Never returns. Nodes on one computer share its processors, so none is slow by itself."""
     if fail_together(node.address for node in view.usable):
         await asyncio.Future()
-    await both(_end_work_that_was_left(view), _measure(view))
+    await every([_end_work_that_was_left(view), _measure(view), _measure_the_leader(view)])
 
 
 async def _end_work_that_was_left(view: View) -> None:
@@ -44,21 +48,25 @@ async def _end_work_that_was_left(view: View) -> None:
     await every(ask(view.cluster.peers, node.address, request, members.patience_s) for node in left)
 
 
+async def _measure_the_leader(view: View) -> None:
+    """A starved leader would take many seconds over a trial. Once no input is read, two readings will do."""
+    members, host, last = view.cluster.members, view.cluster.host, 1.0
+    while not members.is_slow(host.me):
+        await asyncio.sleep(ASK_EVERY_S / 2)
+        if view.writer.record.layout and (speed := host.speed(0.0)) is not None:
+            members.speeds.note({host.me: speed}, members.clock)
+            lagged, last = last < speeds.SLOW_SHARE, members.speeds.latest.get(host.me.machine, 1.0)
+            if lagged and last < speeds.PLAINLY_SLOW:
+                await _name(view, {host.me.machine: last})
+
+
 async def _measure(view: View) -> None:
-    members, me = view.cluster.members, view.cluster.host.me
+    members = view.cluster.members
     gap_s = max(ASK_EVERY_S, ASK_EVERY_S_A_NODE * len(view.members))
     while True:
         await asyncio.sleep(gap_s)
         found, late = await _speeds(view.down, view.members, 0.0, gap_s)
         members.speeds.note(found, members.clock)
-        if (
-            view.writer.record.layout
-            and me in found
-            and members.speeds.latest.get(me.machine, 1) < PLAINLY_SLOW
-        ):
-            await _name(
-                view, {me.machine: members.speeds.latest[me.machine]}
-            )  # Its trials would be slow too.
         doubted = {node.machine for node in members.usable() if lags(view, node)}
         if len(late) == 1:  # It may be too slow to answer in time. If several are, the cause is the load.
             doubted |= late
@@ -74,6 +82,8 @@ async def _measure(view: View) -> None:
 
 def _begin_trial(view: View, machine: str) -> bool:
     members = view.cluster.members
+    if now() < members.speeds.leader_slow_at + HANDING_OVER_S:
+        return False
     is_pressing = view.writer.record.layout and machine not in members.slow
     return members.speeds.begin_trial(
         machine, members.clock, TRY_AGAIN_S if is_pressing else speeds.TRY_EVERY_S
@@ -84,7 +94,7 @@ async def _judge(view: View, machines: list[str]) -> None:
     """A machine must fail two trials, or one plainly, since another program may briefly take its cores."""
     members, shares = view.cluster.members, await _try(view, machines)
     failed = sorted(speeds.judged(members.slow, shares).keys() - members.slow.keys())
-    if failed := [name for name in failed if shares[name] > PLAINLY_SLOW]:
+    if failed := [name for name in failed if shares[name] > speeds.PLAINLY_SLOW]:
         shares = {name: shares[name] for name in shares if name not in failed} | await _try(view, failed)
     await _name(view, shares)
 
@@ -96,7 +106,19 @@ async def _name(view: View, shares: dict[str, float]) -> None:
     if not was_slow and me in view.cluster.allocation.passed_over(view.epoch.job):
         members.speeds.leader_slow_at, request = now(), EndWork(view.epoch.job, view.epoch.number + 1)
         own = (node for node in view.workers if node.machine == me.machine)
-        await every(ask(view.cluster.peers, node.address, request, members.patience_s) for node in own)
+        ending = (ask(view.cluster.peers, node.address, request, members.patience_s) for node in own)
+        await both(_have_it_entered(view), every(ending))
+
+
+async def _have_it_entered(view: View) -> None:
+    """In the roster, which the leader waits for before it hands over."""
+    members, me = view.cluster.members, view.cluster.host.me
+    in_line = set(tree.grow(members.known(), members.alive()).children(None))
+    quick = min(members.usable(), key=lambda node: (members.is_slow(node), node.address not in in_line))
+    request = EnterSlow(me.machine, members.slow[me.machine], view.cluster.term)
+    if await ask(view.cluster.peers, quick.address, request, members.patience_s):
+        members.roster = replace(members.roster, slow=members.roster.slow | {me.machine: request.share})
+        members.changed.notify()
 
 
 async def _try(view: View, machines: list[str]) -> dict[str, float]:

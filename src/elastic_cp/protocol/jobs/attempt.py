@@ -20,6 +20,7 @@ from elastic_cp.protocol.dealing import deal as dealing
 from elastic_cp.protocol.dealing.pacing import Pacing
 from elastic_cp.protocol.epochs import time_shares
 from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
+from elastic_cp.protocol.epochs.stragglers import HANDING_OVER_S
 from elastic_cp.protocol.epochs.view import (
     Recover,
     View,
@@ -35,7 +36,6 @@ from elastic_cp.protocol.train.versions import Versions
 from elastic_cp.protocol.windows.versions import job_inputs
 
 MOST_FRUITLESS_EPOCHS = 10
-HANDING_OVER_S = 5.0
 _ZONES = "zones: "
 _SPREAD = f"{_ZONES}files are saved in two again"
 
@@ -93,7 +93,6 @@ class Attempt:
             raise
 
     async def _let_the_lead_go(self) -> None:
-        """A leader that has just turned slow hands over the sooner, the less else it does."""
         if (left_s := self.view.cluster.members.speeds.leader_slow_at + HANDING_OVER_S - now()) > 0:
             await asyncio.sleep(left_s)
 

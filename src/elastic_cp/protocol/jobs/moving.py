@@ -12,15 +12,13 @@ from elastic_cp.protocol.core.stored import UNSAVED
 from elastic_cp.protocol.dealing.deal import can_deal
 from elastic_cp.protocol.epochs.view import View, some
 from elastic_cp.protocol.load.copies import reading_s
-from elastic_cp.protocol.nodes.speeds import described
+from elastic_cp.protocol.nodes.speeds import PLAINLY_SLOW, described
 
 WAITED_SHARE = 0.25
 """Of what a move costs. So much is first lost by staying, in case the machine recovers or the job ends."""
 FETCHING_SHARE = 0.25
 """Of a load's time, what it takes to fetch a stored block and refit its rows."""
 NEARLY_READ = 0.75
-LEAST_SAVING_SHARE = 1 / 8
-"""Of the usual speed. A quicker machine ends the last save before others could refit and score its ranges."""
 
 
 def why_move(view: View, slow_for_s: float) -> str | None:
@@ -34,7 +32,8 @@ def why_move(view: View, slow_for_s: float) -> str | None:
         return None
     machine = min(sorted({node.machine for node in slow}), key=members.slow.__getitem__)
     if can_deal(view):
-        ends_sooner = view.writer.phase == "save" and members.slow[machine] > LEAST_SAVING_SHARE
+        # Others would have to refit and score its ranges.
+        ends_sooner = view.writer.phase == "save" and members.slow[machine] > PLAINLY_SLOW
         return None if ends_sooner else described(machine, members.slow[machine])
     is_stored = is_past_input(record)
     if not is_stored and read > 1 - NEARLY_READ and _have_input(view, slow):

@@ -133,16 +133,16 @@ async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) 
     On one host the input is as safe as a copy would be, and most jobs meet no failure. So there the blocks
     are stored only after one, in case more follow.
     """
-    await view.each(
-        (node for node in view.members if layout.epoch == view.epoch.number or view.opened[node].drafts),
-        lambda _: m.EndLoading(view.epoch),
-    )
+    loaders = [node for node in view.members if layout.epoch == view.epoch.number or view.opened[node].drafts]
     has_failed = _has_failed(view)
+    await view.each(loaders, lambda _: m.EndLoading(view.epoch, keeps_chunks=has_failed))
     if placement.share_a_host(view.members) and not has_failed:
         return
     if not has_failed:
         await _until_copies_pay(view)
     await _store(view, range(layout.grid.blocks), saving)
+    if has_failed:
+        await view.each(loaders, lambda _: m.EndLoading(view.epoch))
     if not layout.loaded:
         await _say_loaded(view)
 

@@ -11,6 +11,15 @@ class GetSpeed(Request[float | None], frozen=True):
     """For so long it first keeps a thread busy, and only that time counts."""
 
 
+class EnterSlow(Request[bool], frozen=True):
+    """From a slow leader to a quicker node, which enters the machine in the roster."""
+
+    urgent = True
+    machine: str
+    share: float
+    term: int
+
+
 class EndWork(Request[None], frozen=True):
     """To a slow node that a job has left, so that it has its processor for handing its blocks out."""
 

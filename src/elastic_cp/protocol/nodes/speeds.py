@@ -10,11 +10,16 @@ import statistics
 from collections import defaultdict
 from collections.abc import Mapping
 
-from elastic_cp.protocol.core.ports import Host, Member
-from elastic_cp.protocol.nodes.messages import GetSpeed
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core.ports import Host, Member, Unreachable
+from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.nodes.following import Following
+from elastic_cp.protocol.nodes.messages import EnterSlow, GetSpeed
 
 SLOW_SHARE, RECOVERED_SHARE = 0.4, 0.6
 """Of the usual speed. Sound machines differ by up to twice."""
+PLAINLY_SLOW = 1 / 8
 UNANSWERED = 0.1
 """The figure of a machine that has yet to end a trial."""
 LEAST_MACHINES = 3
@@ -26,6 +31,16 @@ async def tell_speed(host: Host, request: GetSpeed) -> float | None:
     if request.trial_s:
         return await host.threads.quick(lambda: host.speed(request.trial_s))
     return host.speed(0.0)
+
+
+async def enter_slow(registry: Registry, following: Following, request: EnterSlow) -> bool:
+    """A starved leader would take seconds more to stop leading, and to follow, so it counts as gone."""
+    entry = {request.machine: request.share}
+    await registry.update_roster(lambda roster: replace(roster, slow=entry | roster.slow))
+    if request.share < PLAINLY_SLOW and following.lease and following.lease.term == request.term:
+        following.failure = Unreachable("it is starved", gone=True)
+        following.trouble.notify()
+    return True
 
 
 class Speeds:

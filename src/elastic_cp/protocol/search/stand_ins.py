@@ -40,5 +40,14 @@ def put_in(cuts: tuple[Cut, ...], absent: Collection[int], blocks: int) -> tuple
     return tuple(stand_in(cut) if cut.block in absent else cut for cut in cuts)
 
 
+def busy_nodes(view: View) -> set[Member]:
+    """Those that bring a large block back, which a trial beside it would hold up. Empty if they are many."""
+    layout = view.writer.record.layout
+    if not layout or layout.epoch == view.epoch.number or layout.problem.totals.nnz < LEAST_ENTRIES:
+        return set()
+    busy = {view.blocks[block] for block in _away(view)}
+    return busy if len(busy) <= MOST_ABSENT * len(set(view.blocks)) else set()
+
+
 def _away(view: View) -> tuple[int, ...]:
     return tuple(block for block, node in enumerate(view.blocks) if block not in view.opened[node].blocks)

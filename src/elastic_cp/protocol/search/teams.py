@@ -8,6 +8,7 @@ from elastic_cp.model.search import tournament
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.epochs.allocation import SMALLEST_TEAM
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.search import stand_ins
 
 
 def choose(view: View, ranks: Sequence[int]) -> list[list[int]]:
@@ -22,10 +23,10 @@ def choose(view: View, ranks: Sequence[int]) -> list[list[int]]:
         range(count), key=lambda block: (searched[block], view.blocks[block] == me, block % stride)
     )
     chosen: dict[Member, int] = {}
-    busy: Counter[str] = Counter()
+    busy, spared = Counter[str](), stand_ins.busy_nodes(view)
     for block in order:
         node = view.blocks[block]
-        if node not in chosen and busy[node.host] < view.opened[node].cores:
+        if node not in chosen and node not in spared and busy[node.host] < view.opened[node].cores:
             chosen[node] = block
             busy[node.host] += 1
     teams = max(1, min(len(ranks), len(chosen) // SMALLEST_TEAM))
