@@ -15,7 +15,7 @@ from tests.simulation.by_slice import dealing
 from tests.simulation.checkers import Violation
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import finished, followers, play, request
-from tests.simulation.test_loading import nth, requests
+from tests.simulation.test_loading import requests
 from tests.simulation.world import World
 
 
@@ -30,7 +30,7 @@ def in_epoch(kind, number):
 
 
 async def lose_two_in_turn(world):
-    plans, (one, *others), read = requests(world, "Prepare"), followers(world), defaultdict(dict)
+    plans, read = requests(world, "Prepare"), defaultdict(dict)
 
     async def noting(node, request, shuffle=shuffler.Shuffler.shuffle):
         reader = world.place(node._session.host.me.id)
@@ -39,14 +39,14 @@ async def lose_two_in_turn(world):
 
     with mock.patch.object(shuffler.Shuffler, "shuffle", noting):
         job = await users.submit(world, exchanges=3)
-        await world.when(nth(request("Deliver"), 3), lambda _: one.lose_power())
+        one = (await world.when(request("Shuffle"), lambda seen: seen.place.lose_power())).place
         await world.when(in_epoch("CountLabels", 2))
-        (other := next(each for each in read[2].values() if each in others)).lose_power()
+        (other := next(each for each in read[2].values() if each is not world.leader)).lose_power()
         assert (await finished(world, job)).layout.epoch == 3
     assert read[3].keys() == {piece for piece, reader in read[2].items() if reader is other}
     before, after = ({p.request.epoch.number: p.request.destinations for p in plans}[n] for n in (2, 3))
     heirs = Counter(after[block] for block in before if before[block] != after[block])
-    assert list(heirs.values()) == [1] * Counter(before.values())[other.member.address]
+    assert len(heirs) == 3 and heirs.total() == Counter(before.values())[other.member.address]
     one.start()
     other.start()
 

@@ -187,7 +187,7 @@ class Changing:
         view.writer.enter("shuffle")
         earlier, sources = judging.earlier_receipts(view, grid), shuffling.in_order(inputs)
         _, digests = await both(
-            shuffling.shuffle(view, inputs, grid, range(grid.blocks), (), vocabularies),
+            shuffling.shuffle(view, inputs, grid, range(grid.blocks), vocabularies),
             notes_of.digests(view, sources),
         )
         await judging.require_one_state(view, inputs, earlier)

@@ -88,6 +88,8 @@ class Upkeep:
         """Ended jobs with files of which no live node has a copy."""
         self._lost_in = -1
         """The generation of the membership that began with the latest loss of a node."""
+        self._has_second_loss = False
+        """Machines keep vanishing, so there is no time to see whether the last one returns."""
         self._audit = 0
         self._stock: Counter[str] = Counter()
         """By job, the sum of the nodes' answers at that audit."""
@@ -98,15 +100,15 @@ class Upkeep:
         """Replaces every job's lost copies, when nodes come or go, when the job ends, and now and then."""
         members, scope, leaving = self._members, Scope(), self._members.roster.leaving
 
-        def has_notice() -> bool:
-            return members.roster.leaving != leaving
+        def is_urgent() -> bool:
+            return members.roster.leaving != leaving or self._has_second_loss
 
         try:
             while True:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(REPAIR_AFTER_S):
-                        await members.changed.until(has_notice)
-                leaving = members.roster.leaving
+                        await members.changed.until(is_urgent)
+                leaving, self._has_second_loss = members.roster.leaving, False
                 await self._duties.turn("looking at the drains", self._drains.look())
                 if (audit := int(members.clock / AUDIT_EVERY_S)) != self._audit:
                     await self._duties.turn("the audit", self._take_stock(audit))
@@ -177,6 +179,7 @@ class Upkeep:
     def note_loss(self) -> None:
         """Called before the membership changes."""
         self._lost_in = self._members.generation + 1
+        self._has_second_loss |= self._root.vanishings.are_expected()
 
     def may_lack_copies(self) -> bool:
         """Whether the last count of some job found too few, or was made before a node was lost."""

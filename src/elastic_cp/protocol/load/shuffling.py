@@ -110,7 +110,6 @@ async def shuffle(
     inputs: Inputs,
     grid: Grid,
     blocks: Sequence[int],
-    _: tuple[()] = (),
     vocabularies: dict[int, Labels] | None = None,
 ) -> None:
     """Completes the placed blocks."""

@@ -43,7 +43,6 @@ PATIENCE_S = 4.0
 PATIENCE_PER_NODE_S, MOST_PATIENCE_S = 1 / 128, 12.0
 ROUND_S = INTERVAL_S + 2 * TICK_S
 """In which every heartbeat is due."""
-OVERDUE_S = INTERVAL_S + TICK_S / 2
 CONGESTED_SHARE = 0.1
 """When more of the nodes than this are late together, the cause is more likely load than death."""
 CONGESTED_PATIENCE = 3.0
@@ -245,26 +244,11 @@ class Membership:
             presence.joined_in = self.generation
         return presence
 
-    def gone(self, member: Member) -> None:
-        """The member's process is known to have ended."""
+    def gone(self, member: Member, why: str = "its process has ended") -> None:
         presence = self.nodes.get(member.id)
         if presence is not None and presence.member == member:
             presence.gone_at = self.clock
-            self._lose(presence, "its process has ended")
-
-    def overdue(self) -> dict[str, list[Member]]:
-        """By machine, the nodes of those of which none is heard. If most are so, the leader is at fault."""
-        late = {*self.silent_for(OVERDUE_S), *(p.member for p in self._watched.values() if p.alive is None)}
-        if not late or self._one_host:
-            return {}
-        heard = {p.member.machine for p in self.nodes.values() if p.alive and p.member not in late}
-        silent = {own[0].machine: own for own in by_machine(list(late)) if own[0].machine not in heard}
-        return silent if len(silent) <= len(heard) else {}
-
-    def vanished(self, machine: str) -> None:
-        for member in self.overdue().get(machine, ()):
-            self.nodes[member.id].gone_at = self.clock
-            self._lose(self.nodes[member.id], "its machine answers no ping")
+            self._lose(presence, why)
 
     def stop_expecting(self, member: Member) -> None:
         """The leader had waited for it in vain before it began to lead."""
@@ -308,6 +292,20 @@ class Membership:
         late = [p for p in self._watched.values() if p.alive is not False and p.heard_at < since]
         late += (p for heard_at, group in self._steady.values() if heard_at < since for p in group)
         return sorted((presence.member for presence in late), key=lambda member: member.id)
+
+    def silent_machines(self, seconds: float) -> list[Member]:
+        """The nodes of those machines of which none has been heard for so long, or at all."""
+        late = dict.fromkeys([*self.silent_for(seconds), *self.expected()])
+        own = (
+            self.nodes.get(node)
+            for machine in {each.machine for each in late}
+            for node in self._on_machine[machine]
+        )
+        heard = {each.member.machine for each in own if each and each.alive and each.member not in late}
+        return [member for member in late if member.machine not in heard]
+
+    def expected(self) -> list[Member]:
+        return [presence.member for presence in self._watched.values() if presence.alive is None]
 
     def suspects(self) -> list[Member]:
         """Nodes that are silent and not given up yet."""

@@ -13,6 +13,7 @@ from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.tasks import Scope, now
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, TICK_S, Heard, Heartbeat, Places, Pulse, Rouse
 from elastic_cp.protocol.nodes.membership import ROUND_S, Membership
+from elastic_cp.protocol.nodes.vanishing import Vanishings
 
 
 class Root:
@@ -35,9 +36,7 @@ class Root:
         self._complaints: set[str] = set()
         """What heartbeats have reported as unreachable or missed since the last tick."""
         self._probing: set[Member] = set()
-        self._pinging: dict[str, asyncio.Task[None]] = {}
-        self._silent_from: dict[Member, float] = {}
-        """Of the nodes that were lately given up for their pings."""
+        self.vanishings = Vanishings(lease.leader, members, peers.pings, self._scope)
         self._heard = Heard()
         self._inherited = tree.Tree()
         """The last leader's."""
@@ -76,30 +75,11 @@ class Root:
                 self._probe_the_doubtful()
                 await asyncio.sleep(TICK_S)
                 members.tick(now())
-                self._ping_the_overdue()
+                self.vanishings.tick()
                 members.mend_cuts(self._lease.leader)
                 self._place_nodes()
         finally:
             self._scope.close()
-
-    def _ping_the_overdue(self) -> None:
-        members, overdue = self._members, self._members.overdue()
-        for machine in [machine for machine in self._pinging if machine not in overdue]:
-            self._pinging.pop(machine).cancel()
-        for machine, (node, *_) in overdue.items():
-            if machine not in self._pinging or self._pinging[machine].done():
-                self._pinging[machine] = self._scope.spawn(self._ping(node))
-        for node, since in list(self._silent_from.items()):
-            if now() - since > members.patience_s:
-                del self._silent_from[node]
-            elif members.is_alive(node):  # The verdict was hasty, so the next ones take longer.
-                self._peers.pings.note_delay(now() - self._silent_from.pop(node))
-
-    async def _ping(self, node: Member) -> None:
-        began = now()
-        await self._peers.pings.until_silent(node.address)
-        self._members.vanished(node.machine)
-        self._silent_from[node] = began
 
     def _probe_the_doubtful(self) -> None:
         members, parents = self._members, self._inherited.parents
