@@ -86,7 +86,7 @@ def expects_failures(view: View) -> bool:
 
 def _keeps_chunks(view: View, grid: Grid, rows: int) -> bool:
     """Otherwise a lost block costs a whole reading, so failures could hold the load for ever."""
-    if view.writer.record.layout or not expects_failures(view):
+    if not (have_chunks(view) if view.writer.record.layout else expects_failures(view)):
         return False
     least, chunks = needs.least_memory(rows, grid, view.spec.settings), KEPT_ROW_BYTES * rows // grid.blocks
     memory = replace(least, building=least.building + chunks)

@@ -18,7 +18,6 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.mesh import Mesh, arrange
-from elastic_cp.protocol.core.placement import by_machine
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.core.tasks import Signal, first
