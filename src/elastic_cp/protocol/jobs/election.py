@@ -195,20 +195,24 @@ class Election:
         following.leads = True
         following.hurry()
         try:
-            lost = await first(leader.run(predecessor), self._renew(leader, lease, revision))
+            lost = await first(
+                leader.run(predecessor), self._renew(leader, lease, revision), self._hand_over(leader)
+            )
         finally:
             self.leader, self._led_until, following.leads = None, now(), False
         if lost:
             await self._witness.report(lost, leader.rollback)
+
+    async def _hand_over(self, leader: Leader) -> None:
+        await asyncio.sleep(max(0.0, self._led_until + DEPOSED_S - now()))
+        await leader.root.until_handing_over()
+        log.info("giving up the lead, since this machine is slow")
 
     async def _renew(self, leader: Leader, lease: Lease, revision: int) -> str | None:
         """Returns when another node leads, or should; or what the ledger lacks, if it has gone back."""
         is_counted = False
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
-            if leader.root.should_hand_over() and now() - self._led_until > DEPOSED_S:
-                log.info("giving up the lead, since this machine is slow")
-                return None
             if not is_counted and leader.root.is_in_a_minority():
                 hold_s, is_counted = _hold_s(await self._registry.count_minority(lease.term)), True
                 leader.root.holds_until = now() + hold_s

@@ -55,7 +55,11 @@ class Root:
             members.is_aside(me) or self._all_stalled() or members.cannot_mend(me)
         )
 
-    def should_hand_over(self) -> bool:
+    async def until_handing_over(self) -> None:
+        while not self._should_hand_over():
+            await self._members.changed.wait(TICK_S if self._members.slow else None)
+
+    def _should_hand_over(self) -> bool:
         """Once the next leader would know that this one's machine is slow, if a quicker node is in line."""
         members, me = self._members, self._lease.leader
         if not (members.is_slow(me) and me.machine in members.roster.slow):
