@@ -34,7 +34,7 @@ from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.solvers.steps import are_listed
+from elastic_cp.model.solvers.steps import samples_zeros
 from elastic_cp.model.training.budget import REFIT_SHARE, first_share, has_long_passes
 from elastic_cp.model.training.estimating import can_estimate
 from elastic_cp.model.training.groups import gauged_part
@@ -113,7 +113,7 @@ class Controller:
     def __init__(self, problem: Problem, memory: bytes | None, setbacks: int) -> None:
         self._problem, self._settings = problem, problem.settings
         self._memory, self._loss = _recall(memory), loss_of(problem)
-        self._is_exact = self._loss.closed_form or are_listed(problem.shape, problem.totals.nnz)
+        self._is_exact = not samples_zeros(problem)
         self._rise = RISE[self._is_exact]
         if self._settings.method == "average" and self._loss.by_counts and not self._settings.period:
             self._memory.step = min(self._memory.step, AVERAGE_STEP)
