@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from elastic_cp import libraries
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Baseline
@@ -104,10 +105,6 @@ def _of_piece(loss: Loss, values: Array) -> float:
         return 0.0
     if values.dtype != np.uint8:
         return math.fsum(loss.saturated(x).sum() for x in in_float64(values, CHUNK))
-    if 4 * (ones := int(np.count_nonzero(values == 1))) > 3 * len(values):  # As among raw taps.
-        return ones * float(loss.saturated(np.ones(1))[0]) + _of_piece(loss, values.compress(values != 1))
-    pairs = values[: len(values) // 2 * 2].view(np.uint16)  # Two at a time take half as long to count.
-    counts = np.bincount(values[2 * len(pairs) :], minlength=256)
-    both = np.bincount(pairs, minlength=1 << 16).reshape(256, 256)
-    counts += both.sum(axis=0) + both.sum(axis=1)
+    counts = np.zeros(256, np.int64)
+    libraries.call(libraries.load("model", "poisson"), "poisson_count_bytes", values, len(values), counts)
     return float(counts[1:] @ loss.saturated(np.arange(1.0, 256.0)))

@@ -94,7 +94,9 @@ class PoissonReplica:
         self._shared_rows = sum(block.sizes[mode] for mode in self._shared_modes)
         self._unit = problem.totals.total / problem.totals.nnz
         self._kernel = kernel_for(block, self._settings.rank, self._unit, threads=problem.threads)
-        self._total = float(block.values.sum(dtype=np.float64))
+        self._total = float(
+            (margins[block.slice_mode] if self._private else block.values).sum(dtype=np.float64)
+        )
         self._groups = Groups(problem, index, block, margins)
         self._tolerance = 1.0
         self.momentum, self._turn = Momentum(), 0

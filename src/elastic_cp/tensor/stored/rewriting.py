@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding, RowFormat
@@ -313,7 +314,7 @@ class Rewriter:
         """Books rows to their days, and returns their number. Void ones do not count."""
         counted = rows.only(np.logical_not(rows.columns[VOID]))
         codes = each(counted.columns[self._dated] if self._dated else 0, counted.size)
-        self._gains += sign * np.bincount(codes, minlength=len(self._gains))
+        call("stored_tally", codes, counted.size, sign, self._gains)
         return counted.size
 
     def _write(self, rows: Rows) -> None:

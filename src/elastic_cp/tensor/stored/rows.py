@@ -8,7 +8,7 @@ import numpy as np
 
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.bindings import MOST_FIELDS, call
 from elastic_cp.tensor.labels import Labels, offsets_of
 from elastic_cp.tensor.stored.columns import VALUE, Numbers, at, widened
 from elastic_cp.tensor.tiles.tile import Tile
@@ -43,14 +43,16 @@ class Rows(NamedTuple):
 
         def column(field: int) -> Numbers:
             ends = {end for tile in tiles for end in tile.ranges[2 + 2 * field : 4 + 2 * field].tolist()}
-            if len(ends) == 1:
-                return int(ends.pop())
-            numbers = np.empty(size, np.int64)
-            for tile, own in zip(tiles, places, strict=True):
-                call("stored_field", tile.ranges, tile.records, tile.rows, field, value_type, own, numbers)
-            return numbers
+            return int(ends.pop()) if len(ends) == 1 else np.empty(size, np.int64)
 
-        return Rows(labels, lengths, size, list(map(column, fields)), value_type)
+        columns, addresses = list(map(column, fields)), np.zeros(MOST_FIELDS, np.int64)
+        addresses[fields] = [0 if isinstance(own, int) else address(own) for own in columns]
+        described = [
+            (address(tile.ranges), address(tile.records), address(own), tile.rows)
+            for tile, own in zip(tiles, places, strict=True)
+        ]
+        call("stored_columns", np.array(described, np.int64), len(tiles), size, addresses)
+        return Rows(labels, lengths, size, columns, value_type)
 
     @staticmethod
     def union(parts: Sequence["Rows"]) -> "Rows":
@@ -118,7 +120,8 @@ class Rows(NamedTuple):
         marks = np.empty(8 * int(self.lengths.max(initial=1)), np.uint32)
         pairs, found = np.empty((self.size, 2), np.int64), np.zeros(1, np.int64)
         columns = np.array(list(map(address, varying)), np.int64), len(varying)
-        call("stored_find_equals", self.lengths, len(self.lengths), *columns, marks, pairs, found)
+        room = marks, np.empty(self.size + _PLACES_AT_ONCE, np.uint32)
+        call("stored_find_equals", self.lengths, len(self.lengths), self.size, *columns, *room, pairs, found)
         return pairs[: found[0], 0], pairs[: found[0], 1]
 
 

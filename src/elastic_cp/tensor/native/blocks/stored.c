@@ -47,11 +47,22 @@ VECTORISED Status stored_range(const int64_t *numbers, int64_t count, Range *fou
 }
 
 /* Numbers codes in the order of their first use. `numbers` has -1 for those that have none yet. */
-Status stored_renumber(const int64_t *codes, int64_t count, int32_t *numbers, int64_t *used, int64_t *restrict out) {
-    for (int64_t i = 0; i < count; i++) {
-        if (numbers[codes[i]] < 0) numbers[codes[i]] = (*used)++;
-        out[i] = numbers[codes[i]];
+VECTORISED Status stored_renumber(const int64_t *codes, int64_t count, int32_t *numbers, int64_t *used,
+                                  int64_t *restrict out) {
+    for (; count > 0; count -= STRIP, codes += STRIP, out += STRIP) {
+        int64_t own = smaller(STRIP, count), signs = 0;
+        UNROLLED for (int64_t i = 0; i < own; i++) out[i] = numbers[codes[i]];
+        for (int64_t i = 0; i < own; i++) signs |= out[i];
+        for (int64_t i = 0; signs < 0 && i < own; i++) {
+            if (numbers[codes[i]] < 0) numbers[codes[i]] = (*used)++;
+            out[i] = numbers[codes[i]];
+        }
     }
+    return OK;
+}
+
+Status stored_tally(const int64_t *codes, int64_t count, int64_t amount, int64_t *restrict sums) {
+    UNROLLED for (int64_t i = 0; i < count; i++) sums[codes[i]] += amount;
     return OK;
 }
 
@@ -62,26 +73,86 @@ VECTORISED Status stored_place(const uint32_t *slices, const uint32_t *lengths, 
     return OK;
 }
 
-/* Puts one field of a tile's records at their places. Values become of `value_type`. */
-VECTORISED Status stored_field(const Ranges *ranges, const uint8_t *records, int64_t rows, int64_t field,
-                               int64_t value_type, const uint32_t *places, uint64_t *restrict out) {
-    Packing packing = packing_for(ranges);
-    Place place = packing.places[field];
-    bool widens = field == VALUE && ranges->value_type != value_type;
-    records += packing.offsets[place.word];
-    for (int64_t i = 0; i < rows; i++) {
-        uint64_t number = (load(records + i * packing.stride, 8) >> place.shift & place.mask) + place.base;
-        if (widens) widen_values(&number, 1, ranges->value_type, value_type);
-        out[places[i]] = number;
+/* Mirrored in stored/rows.py. */
+typedef struct {
+    const Ranges *ranges;
+    const uint8_t *records;
+    const uint32_t *places;
+    int64_t rows;
+} PlacedTile;
+
+INLINE void place_tile(const PlacedTile *tile, const Packing *to, int value_type, uint64_t *restrict placed, int words) {
+    Packing from = packing_for(tile->ranges);
+    Repacking plan;
+    Words read, written;
+    plan_repacking(from.places, to, 1 << VALUE, &plan);
+    for (int64_t start = 0; start < tile->rows; start += STRIP) {
+        int count = smaller(STRIP, tile->rows - start);
+        load_words(&from, tile->records + start * from.stride, count, read);
+        repack_words(&plan, read, count, written);
+        if (to->places[VALUE].mask) {
+            uint64_t values[STRIP];
+            get_fields(from.places[VALUE], read, count, values);
+            widen_values(values, count, tile->ranges->value_type, value_type);
+            put_fields(to->places[VALUE], written, count, values);
+        }
+        for (int i = 0; i < count; i++)
+            for (int w = 0; w < words; w++) placed[(int64_t)tile->places[start + i] * words + w] = written[w][i];
     }
+}
+
+/* Puts the tiles' rows at their places, in those of the fields' `columns` that are not NULL. A row is moved while it
+ * is packed, and so touches one line of the cache, and not one for each column. */
+VECTORISED Status stored_columns(const PlacedTile *tiles, int64_t count, int64_t rows, uint64_t *const *columns) {
+    Ranges ranges = {0};
+    for (int64_t at = 0; at < count; at++) include_ranges(&ranges, tiles[at].ranges);
+    Packing to = packing_for(&ranges);
+    uint64_t *placed = malloc(rows * to.words * sizeof *placed + PADDING);
+    if (!placed) return NO_MEMORY;
+    for (const PlacedTile *tile = tiles; tile < tiles + count; tile++) {
+        if (to.words == 2) /* the usual case, as a constant */
+            place_tile(tile, &to, ranges.value_type, placed, 2);
+        else
+            place_tile(tile, &to, ranges.value_type, placed, to.words);
+    }
+    Words words;
+    for (int64_t start = 0; start < rows; start += STRIP) {
+        int own = smaller(STRIP, rows - start);
+        for (int w = 0; w < to.words; w++)
+            load_strided((const uint8_t *)(placed + start * to.words + w), 8 * to.words, own, words[w]);
+        for (int f = 0; f < to.fields; f++)
+            if (columns[f]) get_fields(to.places[f], words, own, columns[f] + start);
+    }
+    free(placed);
     return OK;
 }
 
+/* False also where there is no quick way to tell. */
+INLINE bool are_distinct(const uint32_t *numbers, int64_t count) {
+    uint32_t sorted[WIDE_SORTED + 2 * WIDE_LANES], ties = 0;
+    if (!vector_bits || count > WIDE_SORTED) return false;
+    for (int first = 0; first < count; first += WIDE_LANES) memcpy(sorted + first, numbers + first, 4 * WIDE_LANES);
+    wide_sort(sorted, count);
+    for (int i = 1; i < count; i++) ties |= sorted[i - 1] == sorted[i];
+    return !ties;
+}
+
 /* Lists each row that equals an earlier one of its slice in all `columns`, with the first such row.
- * `marks` has room for eight times the longest slice. */
-Status stored_find_equals(const uint32_t *lengths, int64_t slices, const uint64_t *const *columns, int64_t width,
-                          uint32_t *marks, int64_t (*pairs)[2], int64_t *found) {
+ * `marks` has room for eight times the longest slice, and `hashes` for the rows and WIDE_LANES more. */
+VECTORISED Status stored_find_equals(const uint32_t *lengths, int64_t slices, int64_t rows, const uint64_t *const *columns,
+                                     int64_t width, uint32_t *marks, uint32_t *restrict hashes, int64_t (*pairs)[2],
+                                     int64_t *found) {
+    for (int64_t start = 0; start < rows; start += STRIP) {
+        int count = smaller(STRIP, rows - start);
+        uint32_t *own = memset(hashes + start, 0, count * sizeof *own);
+        for (int c = 0; c < width; c++)
+            for (int i = 0; i < count; i++) {
+                uint64_t number = columns[c][start + i];
+                own[i] = (own[i] ^ (uint32_t)(number ^ number >> 29)) * 0x9e3779b1;
+            }
+    }
     for (int64_t slice = 0, start = 0; slice < slices; start += lengths[slice++]) {
+        if (are_distinct(hashes + start, lengths[slice])) continue;
         uint64_t mask = ((uint64_t)4 << bits_for(lengths[slice])) - 1;
         memset(marks, 0, (mask + 1) * sizeof *marks);
         for (int64_t row = start; row < start + lengths[slice]; row++) {
