@@ -129,6 +129,7 @@ def measure(args: argparse.Namespace, cluster: elastic_cp.Cluster, pool: Process
     alone(Question("day", 4, 27))  # The nodes' first job pays for imports.
     backs = itertools.count(21)  # No window is asked about twice, so none is open already.
     small = {rank: [alone(Question("day", rank, next(backs))) for _ in range(3)] for rank in KINDS["day"][1]}
+    alone(WEEKLY)  # Beside the analysts it may find its window open, so it must when alone.
     weekly_alone, began = alone(WEEKLY), time.time() + 1
     busy = [
         pool.submit(analysts, args, range(first + 1, args.analysts + 1, processes), began)
