@@ -1,5 +1,6 @@
 """An input that this machine reads by itself, with each row counted once as a load would count it."""
 
+import copy
 import itertools
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
@@ -35,8 +36,15 @@ class LocalInput:
         *firsts, self._piece_count = itertools.accumulate((file.pieces for file in self.files), initial=0)
         self.first_pieces = {file.path: first for file, first in zip(self.files, firsts, strict=True)}
         self._rows = sum(file.rows for file in files)
-        self._samples: list[CellSample] = []
+        self.samples: list[CellSample] = []
         self.superseded = self._settle_keys() if schema.key else superseded.NONE
+
+    def branch(self) -> "LocalInput":
+        """One that only reads and notes, in any process. Its `samples` are to be added to these."""
+        branch = copy.copy(self)
+        branch.samples = []
+        vars(branch).pop("_pool", None)
+        return branch
 
     def read(self, piece: Piece, schema: Schema) -> Iterator[Placed]:
         """The rows that count. `schema` may have other modes than the input's own."""
@@ -45,7 +53,7 @@ class LocalInput:
     def note(self, placed: Placed, schema: Schema) -> None:
         """For `refuse_repeats`. Takes each row at most once, with all the input's modes."""
         if verdict.is_needed(schema, self._options):
-            self._samples.append(CellSample.of(placed, schema, share_of(self._rows)))
+            self.samples.append(CellSample.of(placed, schema, share_of(self._rows)))
 
     def refuse_repeats(self) -> None:
         schema, options = self._schema, self._options
@@ -55,7 +63,7 @@ class LocalInput:
             batches = reading.read_piece(file, order.piece, schema, options, self._first_bad, schema.others)
             return order, sample_of(batches, schema, order)
 
-        equals = CellSample.union(self._samples).equals(share_of(self._rows))
+        equals = CellSample.union(self.samples).equals(share_of(self._rows))
         orders = verdict.orders(self.files, equals, schema, options)
         while orders:
             orders = verdict.refuse_repeats(self.files, list(self._pool.map(sample, orders)), schema)

@@ -4,6 +4,7 @@ import functools
 import math
 import operator
 from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
@@ -20,11 +21,14 @@ from elastic_cp.tensor.calendar import (
     hours_of,
     joined_hours,
 )
-from elastic_cp.tensor.hours import hours_of_batch
+from elastic_cp.tensor.hours import QUARTER_S, hours_of_batch, hours_of_quarters
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputOptions, Schema, Seen
 from elastic_cp.tensor.survey import encode_column
+
+if TYPE_CHECKING:
+    from elastic_cp.tensor.stored.batches import Coded
 
 MOST_CELLS = 1 << 24
 _HOUR_S = 3600
@@ -104,6 +108,43 @@ class Margin(msgspec.Struct, eq=False):
             if self.squares:
                 self.squares._add(columns, np.square(values))
 
+    def add_stored(self, coded: "Coded") -> None:
+        """As `add_batches`, but a label or a time is looked at once, and not once a row."""
+        question, clock, dated = coded.question, self.clock, coded.question.schema.dated_mode
+        modes, told = question.schema.modes, {clock.days, clock.hours} if clock else set()
+        if not dated or any(
+            own.name in told and question.column_of(own) != question.column_of(dated) for own in modes
+        ):
+            return self.add_batches([coded.batch()])
+        self.seen |= msgspec.structs.replace(coded.seen, numerals=frozenset())
+        if not len(values := coded.values.astype(np.float64)):
+            return None
+
+        def used(labels: Labels, codes: Array, rows: Array) -> tuple[Labels, Array]:
+            places = np.zeros(len(rows), np.uint32)
+            distinct, places[rows > 0] = labels.take(np.flatnonzero(rows)).encode()
+            return distinct, places.take(codes)
+
+        columns = []
+        for mode in modes[: len(self.labels) - bool(clock)]:
+            columns.append(used(coded.labels(mode), codes := coded.codes(mode), np.bincount(codes)))
+        rows = np.bincount(codes := coded.codes(dated))
+        amounts = np.bincount(codes, values) if question.schema.value else rows.astype(np.float64)
+        times = coded.times(dated)[: len(rows)]
+        self.days = joined_hours(self.days + hours_of_quarters(times // QUARTER_S, rows, amounts))
+        if clock and self.hours:
+            by_time = [coded.labels(own).slice(0, len(rows) * (own.name in told)).to_arrow() for own in modes]
+            hours, some = (
+                clock.read(Batch(by_time, amounts, seconds={clock.days: times})),
+                np.flatnonzero(rows),
+            )
+            self.hours._add([used(Labels(hours), some, rows)], amounts[some])
+            columns.append(used(Labels(hours % HOURS_A_WEEK * clock.slots // HOURS_A_WEEK), codes, rows))
+        self._add(columns, values)
+        if self.squares:
+            self.squares._add(columns, np.square(values))
+        return None
+
     def _add(self, columns: Sequence[tuple[Labels, Array]], values: Array) -> None:
         distinct, codes = zip(*columns, strict=True)
         cells = np.zeros(len(values), np.int64)
@@ -115,7 +156,9 @@ class Margin(msgspec.Struct, eq=False):
     def total(cls, parts: Sequence["Margin"]) -> "Margin":
         whole = cls.empty(len(parts[0].labels))
         for part in filter(lambda part: part.sums.size, parts):
-            cells = np.ravel_multi_index(np.ix_(*whole._places(part.labels)), whole.sums.shape)
+            cells = np.zeros((), np.int64)
+            for places, size in zip(whole._places(part.labels), whole.sums.shape, strict=True):
+                cells = np.add.outer(cells * size, places)
             call("margin_add", whole.sums, cells, part.sums, cells.size)
         if hours := [part.hours for part in parts if part.hours]:
             whole.clock, whole.hours = parts[0].clock, cls.total(hours)

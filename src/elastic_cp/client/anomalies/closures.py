@@ -11,13 +11,13 @@ Rules:
 - A closure is never a habit. Against a model alone, it counts as far as its label's total bears it out.
 """
 
+import functools
 from collections.abc import Sequence
 from itertools import combinations
 from statistics import NormalDist
 
 import numpy as np
 
-from elastic_cp import resources
 from elastic_cp.client.anomalies.scores import (
     CLOSED,
     LEAST_SCORE,
@@ -34,8 +34,6 @@ MOST_OPENINGS = 10
 """Of labels. With more, runs of hours come and go in any week, as where one rider makes a stop's morning."""
 SPARED = 3
 """So many labels may move the other way for a cause of their own."""
-_CELLS_AT_ONCE = 1 << 25
-"""Of all threads together."""
 _TINY = np.finfo(np.float32).tiny
 _MEDIAN_DEVIATION = 0.6745
 """Of a normal variable's size."""
@@ -72,18 +70,19 @@ def _closures_of(
 ) -> tuple[Array, Array]:
     """Each day is told as so many `parts`, as one from noon to noon has two dates."""
     found, lost = np.zeros((2, *seen.shape))
-
-    def runs_of(group: Array) -> tuple[Array, ...]:
-        now, before = seen[:, group], expected[:, group]
-        before = _at_the_networks_level(now, before, is_open=_runs(now, before, lump)[0][:, None] == 0)
-        runs, own = _runs(now, before, lump)
-        labels = np.flatnonzero(runs.any(axis=1))
-        return group, own, labels, runs[labels], before[labels] - now[labels]
-
-    with resources.thread_pool(min(resources.cores(), max(1, _CELLS_AT_ONCE // seen.size))) as pool:
-        by_group = list(pool.map(runs_of, groups))
-    for group, own, *by_label in by_group:
-        for label, runs, lacking in zip(*by_label, strict=True):
+    by_days = [np.ascontiguousarray(each.swapaxes(0, 1)) for each in (seen, expected)]
+    totals = [each.sum(axis=1) for each in by_days]
+    for group in groups:
+        now, before = (functools.reduce(np.add, (each[day] for day in group)) for each in by_days)
+        labels, runs, _ = _runs(now, before, lump)
+        shut = [(each[labels][:, group] * (runs[:, None] > 0)).sum(axis=0) for each in (seen, expected)]
+        levels = _networks_levels([each[group] for each in totals], shut, np.count_nonzero(runs, axis=0))
+        before = functools.reduce(
+            np.add, (by_days[1][day] * level for day, level in zip(group, levels, strict=True))
+        )
+        labels, by_label, own = _runs(now, before, lump)
+        lacks = expected[labels][:, group] * levels - seen[labels][:, group]
+        for label, runs, lacking in zip(labels, by_label, lacks, strict=True):
             for run in set(runs.tolist()) - {0}:
                 gaps = (lacking * (runs == run)).reshape(parts * len(group), -1)
                 by_day = gaps.sum(axis=1)
@@ -163,23 +162,28 @@ def after_a_holiday(seen: Array, scaled: Array, day: int) -> tuple[Array, Array]
     return scores(seen[:, day], usual) * is_shut, usual
 
 
-def _runs(seen: Array, expected: Array, lump: float) -> tuple[Array, Array]:
-    """For all the days together: by label and hour, the number of its closure or 0; and each one's score."""
-    now, before = seen.sum(axis=1), expected.sum(axis=1)
+def _runs(now: Array, before: Array, lump: float) -> tuple[Array, Array, Array]:
+    """From (labels, hours): the labels with closures, each hour's closure or 0, and each one's score."""
     is_shut = now <= CLOSED * before
+    at_most = plain_scores(np.zeros(1), np.einsum("lh,lh->l", before, is_shut) / lump) / np.sqrt(2)
+    labels = np.flatnonzero(at_most >= LEAST_SCORE)
+    now, before, is_shut = now[labels], before[labels], is_shut[labels]
     runs = (is_shut & ~np.pad(is_shut, [(0, 0), (1, 0)])[:, :-1]).cumsum().reshape(now.shape) * is_shut
     sums = (np.bincount(runs.ravel(), (each * is_shut).ravel()) / lump for each in (now, before))
     own = plain_scores(*sums) / np.sqrt(2)  # The earlier sum is as noisy, and a fit has that noise too.
-    return runs * (own >= LEAST_SCORE)[runs], own
+    runs *= (own >= LEAST_SCORE)[runs]
+    return labels[runs.any(axis=1)], runs[runs.any(axis=1)], own
 
 
 def _beyond_the_spared(scores: Array) -> float:
     return float(np.sort(scores)[-SPARED - 1]) if len(scores) > SPARED else 0.0
 
 
-def _at_the_networks_level(seen: Array, expected: Array, is_open: Array) -> Array:
-    """Where a whole line is shut it is that of the other labels, if they have enough to tell."""
-    is_a_line = ((~is_open).sum(axis=0) > SPARED) & ((expected * is_open).sum(axis=0) >= LEAST_TELLING_COUNT)
-    tells = is_open | ~is_a_line
-    now, before = (seen * tells).sum(axis=0), (expected * tells).sum(axis=0)
-    return np.asarray(expected * np.divide(now, before, out=np.ones_like(now), where=now < before))
+def _networks_levels(totals: list[Array], shut: list[Array], shut_labels: Array) -> Array:
+    """Where a whole line is shut they are the other labels', if those have enough to tell.
+
+    Each list has what was seen and what was expected, by day and hour.
+    """
+    is_a_line = (shut_labels > SPARED) & (totals[1] - shut[1] >= LEAST_TELLING_COUNT)
+    now, before = (np.maximum(own - its * is_a_line, 0) for own, its in zip(totals, shut, strict=True))
+    return np.asarray(np.divide(now, before, out=np.ones_like(now), where=now < before))

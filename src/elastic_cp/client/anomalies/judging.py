@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from elastic_cp import resources
 from elastic_cp.client.anomalies.closures import (
     after_a_holiday,
     are_borne_out,
@@ -78,9 +79,13 @@ def judge(
             (plain, expected),
             (quiet, on_a_holiday(seen, expected) if len(quiet) else expected),
         ):
+            if not len(days):
+                continue
             lump = max(1.0, dispersion(seen[:, days], scaled[:, days]))
-            own, its_loss = closures(seen, guide, days, lump)
-            ordinary = ordinary_score(seen, guide, days, lump) if is_counted else 0.0
+            with resources.thread_pool(1) as pool:
+                sought = pool.submit(closures, seen, guide, days, lump)
+                ordinary = ordinary_score(seen, guide, days, lump) if is_counted else 0.0
+                own, its_loss = sought.result()
             shut, lost, beyond_chance = shut + own, lost + its_loss, beyond_chance + own * (own > ordinary)
     shut = as_asked(shut, np.max)
     is_closure = (shut >= least) & (asked.is_by_hour | (-gaps >= as_asked(lost) / 2))

@@ -17,7 +17,7 @@ from elastic_cp.client.api.fixed_result import FixedResult
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.input_names import cluster_of_dataset
 from elastic_cp.client.options import Location
-from elastic_cp.client.results.assignment import require_counts, write_assignment
+from elastic_cp.client.results.assignment import require_counts, write_assignment, writers_for
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.status import OnStatus
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError
@@ -72,10 +72,11 @@ def assign(
         objects.patience(stall_timeout),
         contextlib.ExitStack() as at_last,
         staged(folder, overwrite=False) as staging,
+        writers_for(fixed, fixed.assigned) as mapped,
     ):
         if data is None:
             write_assignment(
-                fixed, fixed.assigned, staging / "result", 1 / float(loss.model_for(np.ones(())))
+                fixed, fixed.assigned, staging / "result", mapped, 1 / float(loss.model_for(np.ones(())))
             )
             return folder
         cluster = cluster or cluster_of_dataset(data)
@@ -99,5 +100,5 @@ def assign(
                 on_status=watch,
             )
         at_last.callback(passing.delete, cluster, fitted.summary.job)
-        write_assignment(fitted, fixed.assigned, staging / "result")
+        write_assignment(fitted, fixed.assigned, staging / "result", mapped)
     return folder

@@ -6,7 +6,8 @@ from typing import TYPE_CHECKING, Any, Unpack
 
 from msgspec.structs import replace
 
-from elastic_cp.client.api.sizing import nodes_for
+from elastic_cp.client import workers
+from elastic_cp.client.api.sizing import nodes_for, rows_in
 from elastic_cp.client.input_names import cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, checked
 from elastic_cp.client.results import privacy
@@ -38,8 +39,18 @@ def inspect(
             work = partial(stored.inspect, settings=Settings(rank=rank, loss=loss), nodes=nodes)
             found = own.read_dataset(name, input_options, loss, work)
     else:
-        with as_paths(data) as paths:
-            found = inspection.inspect(paths, input_options, rank, loss, nodes=nodes_for(paths, None))
+        with (
+            as_paths(data) as paths,
+            workers.started([inspection.__name__], rows_in(paths, 4 * workers.LEAST_ROWS) // 4) as mapped,
+        ):
+            found = inspection.inspect(
+                paths,
+                input_options,
+                rank,
+                loss,
+                nodes=nodes_for(paths, None),
+                mapped=mapped,
+            )
     return _without_private_labels(found, input_options.modes, values.get("public") or [])
 
 

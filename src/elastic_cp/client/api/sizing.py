@@ -19,12 +19,16 @@ def nodes_for(
     cores = resources.usual_nodes(memory, resources.BYTES_A_NODE * (1 if loss in (None, "poisson") else 2))
     if grid:
         return min(cores, math.prod(grid))
+    return resources.nodes_for_rows(rows_in(patterns, cores * resources.ROWS_A_NODE), cores)
+
+
+def rows_in(patterns: Sequence[str], enough: int) -> int:
     rows = 0
     for path, size in _sizes(patterns):
         rows += size // _BYTES_A_ROW.get(Path(path).suffix.lower(), _BYTES_A_TEXT_ROW)
-        if rows >= cores * resources.ROWS_A_NODE:
+        if rows >= enough:
             break
-    return resources.nodes_for_rows(rows, cores)
+    return rows
 
 
 def _sizes(patterns: Sequence[str]) -> Iterator[tuple[str | Path, int]]:

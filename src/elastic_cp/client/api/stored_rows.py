@@ -11,14 +11,13 @@ from elastic_cp.errors import ElasticError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.summing import PAUSE_S, TRIES
-from elastic_cp.protocol.access.windows import WindowReader, find_window
+from elastic_cp.protocol.access.windows import FoundWindow, WindowReader, find_window
 from elastic_cp.protocol.core.ports import Unreachable
 from elastic_cp.protocol.windows.parts import span_of_index
 from elastic_cp.tensor.input.reading import Piece
 from elastic_cp.tensor.source import Batch, InputOptions, Schema
-from elastic_cp.tensor.stored.batches import batches
+from elastic_cp.tensor.stored.batches import ALL_HASHES, batches, prefixes_of
 from elastic_cp.tensor.stored.file_format import Span
-from elastic_cp.tensor.stored.rows import HASHES
 from elastic_cp.tensor.stored.window import Question
 
 T = TypeVar("T")
@@ -27,8 +26,17 @@ T = TypeVar("T")
 class StoredRows:
     """Of one version. Several threads may read at once."""
 
-    def __init__(self, control: Control, bridge: Bridge, name: str, options: InputOptions, loss: str) -> None:
-        window = bridge.run(find_window(control, name, options))
+    def __init__(
+        self,
+        control: Control,
+        bridge: Bridge,
+        name: str,
+        options: InputOptions,
+        loss: str,
+        window: FoundWindow | None = None,
+    ) -> None:
+        """Another process's `window` gives the same version."""
+        self.window = window = window or bridge.run(find_window(control, name, options))
         self.record, self.schema, self.options = window.record, window.inputs.schema, window.options
         self._run, self._reader, self._loss = bridge.run, WindowReader(control, window), loss
         self._sources = {source.file: source for source in window.inputs.sources}
@@ -38,12 +46,17 @@ class StoredRows:
         self.rows = sum(file.rows for file in self._sources)
         """Of the files, before any is left out."""
 
-    def pieces(self, share: float = 1.0) -> list[Piece]:
-        """Those that may have rows of this share of the long column's labels."""
-        files = (file for file, own in self._sources.items() if own.tiles and own.tiles.low < share * HASHES)
+    def pieces(self, hashes: range = ALL_HASHES) -> list[Piece]:
+        """Those that may have rows of the long column's labels with these hashes."""
+        low, high = prefixes_of(hashes)
+        files = (
+            file
+            for file, own in self._sources.items()
+            if own.tiles and own.tiles.low < high and low < own.tiles.high
+        )
         return [Piece(file, number) for file in files for number in range(file.pieces)]
 
-    def read(self, piece: Piece, schema: Schema, share: float = 1.0) -> Iterator[Batch]:
+    def read(self, piece: Piece, schema: Schema, hashes: range = ALL_HASHES) -> Iterator[Batch]:
         tiles = self._sources[piece.file].tiles
         assert tiles
 
@@ -52,7 +65,7 @@ class StoredRows:
 
         question = Question(self.holding, schema, self.options, self._loss)
         cancelled = self._run(self._reader.cancelled(tiles))
-        return batches(parts, span_of_index(tiles), cancelled, question, piece.number, int(share * HASHES))
+        return batches(parts, span_of_index(tiles), cancelled, question, piece.number, hashes)
 
 
 def on_one_version(find: Callable[[], StoredRows], work: Callable[[StoredRows], T]) -> T:

@@ -1,25 +1,31 @@
 """`verify`, of files or of a dataset."""
 
+import contextlib
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import msgspec
 from msgspec.structs import replace
 
 from elastic_cp import resources
+from elastic_cp.client import workers
 from elastic_cp.client.input_names import cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
-from elastic_cp.client.verify.entries import Input, OnStep, Rows, UnknownLabel, files_of
+from elastic_cp.client.verify import by_ranges
+from elastic_cp.client.verify.entries import Input, OnStep, UnknownLabel, files_of, require_whole
 from elastic_cp.client.verify.verification import Verification, recompute
-from elastic_cp.tensor.source import Batch, InputOptions
+from elastic_cp.tensor.source import InputOptions
 
 if TYPE_CHECKING:
     from elastic_cp.client.api.cluster import Cluster
     from elastic_cp.client.api.stored_rows import StoredRows
+    from elastic_cp.protocol.access.windows import FoundWindow
+
+_FOR_WORKERS = (__name__, "elastic_cp.client.api.cluster", "elastic_cp.client.api.stored_rows")
 
 
 def verify(
@@ -48,19 +54,24 @@ def verify(
             else []
         )
         try:
+            connect = partial(_reconnected, nodes.config.path, stored.window, summary.loss_name)
             with resources.thread_pool() as pool:
-                found = recompute(folder, _Stored(folder, stored, pool), None, memory_bytes, tell)
+                found = by_ranges.recompute(folder, stored, connect, mapped, memory_bytes, tell) or recompute(
+                    folder, by_ranges.StoredInput(summary, stored, pool), None, memory_bytes, tell
+                )
         except UnknownLabel as error:
             raise UnknownLabel("; ".join([str(error), *note])) from None
         return found if found.agrees else replace(found, disagreements=[*found.disagreements, *note])
 
     if name := dataset_in(data):
-        from elastic_cp.client.api.cluster import connected
-
+        require_whole(folder)
         options = msgspec.convert(summary.options, InputOptions)
         options = replace(options, modes=options.modes or folder.modes)
-        with connected(cluster or cluster_of_dataset(data)) as nodes:
-            return nodes.read_dataset(name, options, summary.loss_name, of_dataset)
+        with workers.started(_FOR_WORKERS, summary.nnz) as mapped:
+            from elastic_cp.client.api.cluster import connected
+
+            with connected(cluster or cluster_of_dataset(data)) as nodes:
+                return nodes.read_dataset(name, options, summary.loss_name, of_dataset)
     data = given_cells(data) if summary.only_given else data
     with as_paths(data) as paths, resources.thread_pool() as pool:
         source = Input(folder, files_of(folder, paths), pool)
@@ -74,15 +85,10 @@ def verify(
     return found
 
 
-class _Stored(Rows):
-    def __init__(self, result: ResultFolder, stored: "StoredRows", pool: ThreadPoolExecutor) -> None:
-        super().__init__(result, pool)
-        self._stored, self.schema, self.pieces, self.rows = (
-            stored,
-            stored.schema,
-            stored.pieces(),
-            stored.rows,
-        )
+@contextlib.contextmanager
+def _reconnected(cluster: Location, window: "FoundWindow", loss: str) -> Iterator["StoredRows"]:
+    from elastic_cp.client.api.cluster import Cluster
+    from elastic_cp.client.api.stored_rows import StoredRows
 
-    def batches(self, piece: int) -> Iterator[Batch]:
-        return self._stored.read(self.pieces[piece], self.schema)
+    with Cluster(cluster) as own:
+        yield StoredRows(own._control, own._bridge, window.record.name, window.options, loss, window)

@@ -1,16 +1,20 @@
 """A mode's factor as each label's expected counts."""
 
+import functools
 import math
+from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from elastic_cp import resources
+from elastic_cp.client import workers
+from elastic_cp.client.results.factor import Factor
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.spread import memberships, spread_of
-from elastic_cp.client.results.synced import written
+from elastic_cp.client.results.synced import write_synced
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import Poisson, loss_named
@@ -18,6 +22,7 @@ from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.factor_files import LABEL
 
 MOST_ERROR = 0.02
+_BATCH_ROWS = 1 << 13
 
 
 def require_counts(result: ResultFolder, mode: str) -> None:
@@ -50,27 +55,36 @@ def _are_small_odds(result: ResultFolder, mode: str, total: float) -> bool:
     return bool(odds <= MOST_ERROR * math.sqrt(total / result.shape[result.mode_index(mode)]))
 
 
-def write_assignment(result: ResultFolder, mode: str, folder: Path, unit: float = 1.0) -> None:
+def writers_for(result: ResultFolder, mode: str) -> AbstractContextManager[workers.Map]:
+    return workers.started([__name__], result.shape[result.mode_index(mode)] * result.rank // 4)
+
+
+def write_assignment(
+    result: ResultFolder, mode: str, folder: Path, mapped: workers.Map, unit: float = 1.0
+) -> None:
     """One file for each row group of the factor. `unit` is the count that a model of 1 stands for."""
-    groups = result.groups(mode)
-    weights = (unit * result.weights)[:, None]
-
-    def write(number: int) -> None:
-        batches = [_batch(result, labels, rows.T * weights) for labels, rows in groups[number]]
-        with written(folder / f"part-{number:06d}.parquet") as file:
-            pq.write_table(
-                pa.Table.from_batches(batches),
-                file,
-                compression="zstd",
-                use_dictionary=["component"],
-                write_statistics=False,
-            )
-
-    with resources.thread_pool() as pool:
-        list(pool.map(write, range(len(groups))))
+    factor = result.stored(mode)
+    paths = [folder / f"part-{number:06d}.parquet" for number in range(factor.group_count)]
+    for path in paths:
+        path.touch()  # With this process's permissions.
+    write = functools.partial(_write, factor, result.components, (unit * result.weights)[:, None])
+    list(mapped(write, [{number: paths[number] for number in own} for own in workers.shares(len(paths))]))
 
 
-def _batch(result: ResultFolder, labels: pa.Array, counts: Array) -> pa.RecordBatch:
+def _write(factor: Factor, components: Sequence[str], weights: Array, paths: dict[int, Path]) -> None:
+    groups = factor.groups()
+    for number, path in paths.items():
+        batches = [
+            _batch(components, labels[at : at + _BATCH_ROWS], rows.T[:, at : at + _BATCH_ROWS] * weights)
+            for labels, rows in groups[number]
+            for at in range(0, len(rows), _BATCH_ROWS)
+        ]
+        table, sink = pa.Table.from_batches(batches), pa.BufferOutputStream()
+        pq.write_table(table, sink, compression="zstd", use_dictionary=["component"], write_statistics=False)
+        write_synced(path, sink.getvalue())
+
+
+def _batch(names: Sequence[str], labels: pa.Array, counts: Array) -> pa.RecordBatch:
     """`counts` has a row for each component. A label with no count has no component."""
     totals, most, largest = counts.sum(axis=0), counts.max(axis=0), np.zeros(len(labels), np.int32)
     for component in reversed(range(len(counts))):  # `argmax` would turn the whole array first.
@@ -81,4 +95,6 @@ def _batch(result: ResultFolder, labels: pa.Array, counts: Array) -> pa.RecordBa
     starts = np.cumsum(np.bincount(rows + 1, minlength=len(labels) + 1), dtype=np.int32)
     member_of = pa.ListArray.from_arrays(as_arrow(starts), as_arrow(own[np.argsort(rows, kind="stable")]))
     columns = [labels, components, as_arrow(totals), *map(as_arrow, counts.astype(np.float32)), member_of]
-    return pa.RecordBatch.from_arrays(columns, [LABEL, "component", "count", *result.components, "member_of"])
+    named = zip([LABEL, "component", "count", *names, "member_of"], columns, strict=True)
+    schema = pa.schema(pa.field(name, own.type, nullable=name not in names) for name, own in named)
+    return pa.RecordBatch.from_arrays(columns, schema=schema)

@@ -62,6 +62,7 @@ class Factor:
         schema = self._groups[0].footer.schema.to_arrow_schema()
         self._number = np.float32 if schema.field(components[0]).type == pa.float32() else np.float64
         self.label_type: pa.DataType = schema.field(LABEL).type
+        self.group_count = len(self._groups)
         self.nbytes = size * len(components) * np.dtype(self._number).itemsize
 
     def check_unchanged(self) -> None:
@@ -86,6 +87,16 @@ class Factor:
 
     def groups(self) -> list[Iterator[tuple[pa.Array, Array]]]:
         return [self._parts_of(group, use_threads=False) for group in self._groups]
+
+    def labels_of(self, group: int) -> pa.Array:
+        return pa.concat_arrays(
+            [batch.column(LABEL) for batch in self._batches(self._groups[group], [LABEL])]
+        )
+
+    def group(self, number: int) -> tuple[pa.Array, Array]:
+        labels, parts = zip(*self._parts_of(self._groups[number], use_threads=False), strict=True)
+        tiles = (tile for rows in parts for tile in np.array_split(rows, rows.size // _TILE_NUMBERS + 1))
+        return pa.concat_arrays(labels), np.concatenate(list(map(np.ascontiguousarray, tiles)))
 
     def _parts_of(self, group: _Group, use_threads: bool) -> Iterator[tuple[pa.Array, Array]]:
         for batch in self._batches(group, [LABEL, *self._components], use_threads):

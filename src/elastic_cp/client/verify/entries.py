@@ -47,6 +47,11 @@ class _ByArrow(InputOptions, frozen=True):
     decodes_natively = False
 
 
+def require_whole(result: ResultFolder) -> None:
+    if result.summary.erased_labels:
+        raise InputError(f"{result.location} cannot be verified, since `erase` has removed some of its rows")
+
+
 class Rows(abc.ABC):
     """Those that a result is held against."""
 
@@ -55,13 +60,9 @@ class Rows(abc.ABC):
     rows: int
     """Roughly."""
 
-    def __init__(self, result: ResultFolder, pool: ThreadPoolExecutor) -> None:
-        if result.summary.erased_labels:
-            raise InputError(
-                f"{result.location} cannot be verified, since `erase` has removed some of its rows"
-            )
-        self.pool, self._job = pool, result.summary.job
-        self.loss = loss_named(result.summary.loss_name, result.summary.epsilon)
+    def __init__(self, summary: Summary, pool: ThreadPoolExecutor) -> None:
+        self.pool, self._job = pool, summary.job
+        self.loss = loss_named(summary.loss_name, summary.epsilon)
 
     @abc.abstractmethod
     def batches(self, piece: int) -> Iterator[Batch]:
@@ -75,7 +76,8 @@ class Input(Rows):
         self, result: ResultFolder, files: list[InputFile], pool: ThreadPoolExecutor, *, apart: bool = False
     ) -> None:
         """With `apart`, small files are not joined, since other machines' files may come between them."""
-        super().__init__(result, pool)
+        require_whole(result)
+        super().__init__(result.summary, pool)
         self._options = msgspec.convert(result.summary.options, _ByArrow)
         self.numbers = numbers_in_job(result.summary, files) if self._options.key else {}
         """Of those files that the job read. Its order decides between rows, wherever the files are now."""
@@ -113,7 +115,7 @@ class Input(Rows):
             functools.partial(foreign, file, group) for file in others for group in range(file.groups)
         ]
         rows = self.rows + sum(file.rows for file in others)
-        found = keys.superseded(sources, rows, _budget(memory_bytes), self.pool)
+        found = keys.superseded(sources, rows, budget(memory_bytes), self.pool)
         self.superseded = found[found % (1 << _PIECE_SHIFT) > 0]
 
     def keys(self, piece: int) -> Iterator[tuple[Array, Array]]:
@@ -154,7 +156,7 @@ def numbers_in_job(summary: Summary, files: Sequence[InputFile]) -> dict[str, in
     return numbers
 
 
-def _budget(memory_bytes: int | None) -> int:
+def budget(memory_bytes: int | None) -> int:
     return memory_bytes or int(resources.memory_bytes() * _SHARE_OF_MEMORY)
 
 
@@ -198,13 +200,15 @@ def unknown_label(place: str, mode: Mode, label: pa.Scalar) -> UnknownLabel:
 class Entries:
     """The input's cells, with repeats summed, in terms of the positions of their labels."""
 
-    def __init__(self, source: Rows, labels: Sequence[pa.Array]) -> None:
+    def __init__(self, source: Rows, labels: Sequence[pa.Array], threads: int = 0) -> None:
         self._input = source
         self._lookups = list(map(RowLookup, map(comparable, labels, source.schema.modes)))
-        self._buckets = CellBuckets(list(map(len, labels)), source.rows, least_buckets=2 * resources.cores())
+        self._buckets = CellBuckets(
+            list(map(len, labels)), source.rows, least_buckets=2 * (threads or resources.cores())
+        )
 
     def add_to(self, sums: EntrySums, memory_bytes: int | None, tell: OnStep) -> None:
-        for wanted in self._passes(_budget(memory_bytes)):
+        for wanted in self._passes(budget(memory_bytes)):
             self._add(sums, wanted, tell)
 
     def _passes(self, budget_bytes: int) -> list[range]:

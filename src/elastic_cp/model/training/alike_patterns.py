@@ -10,7 +10,6 @@ from collections.abc import Callable, Iterator, Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.training.slice_rows import slice_of_entries
 
 DENSE, MANY = 0.5, 1000
 """The part of the mean pattern that lies on a slice's entries, and its total if the values are counts. With
@@ -34,12 +33,16 @@ def shares(
     The shares are of what was observed, which is that part of each slice's patterns.
     """
     rank, lengths = shared[0].shape[1], np.diff(run.starts)
-    masses = math.prod(mean.take(at) for mean, at in zip(mean_patterns, run.indices.T, strict=True))
-    owners, values = slice_of_entries(run), run.values.astype(np.float64)
+    of_long = np.flatnonzero(np.repeat(is_long := lengths >= 2 * rank, lengths))
+    masses = math.prod(mean.take(at) for mean, at in zip(mean_patterns, run.indices[of_long].T, strict=True))
+    owners, values = (
+        np.repeat(np.flatnonzero(is_long), lengths[is_long]),
+        run.values[of_long].astype(np.float64),
+    )
     covered, totals, fractions = (
         np.bincount(owners, each, len(lengths)) for each in (masses, values, values != np.rint(values))
     )
-    can_tell = (covered >= DENSE) & ((totals >= MANY) | (fractions > 0)) & (lengths >= 2 * rank)
+    can_tell = (covered >= DENSE) & ((totals >= MANY) | (fractions > 0))
     dense = np.flatnonzero(can_tell & (lengths * rank <= MOST_NUMBERS))
     for length in np.unique(lengths[dense]):
         alike = dense[lengths[dense] == length]

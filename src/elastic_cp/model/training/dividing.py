@@ -10,11 +10,12 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp import libraries
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.kernel import Inner, Kernel
 from elastic_cp.model.solvers.exposure import shares_of_columns
 from elastic_cp.model.training import alike_patterns
-from elastic_cp.model.training.slice_rows import CHUNK_ENTRIES, INNER, slice_of_entries, slice_totals
+from elastic_cp.model.training.slice_rows import CHUNK_ENTRIES, INNER, slice_totals
 
 LONG = 1 << 20
 """Entries. Sorting a longer slice would take too much memory, so it is fitted thoroughly instead."""
@@ -58,7 +59,7 @@ def divided(
             continue
         totals, is_long = slice_totals(run), lengths[first] > LONG
         own = np.full((end - first, rank), (totals[0] if is_long else 1) / rank, np.float32)
-        kernel = Kernel(run, rank, totals[0]) if is_long else Kernel(_canonical(run, keys), rank)
+        kernel = Kernel(run, rank, totals[0]) if is_long else Kernel(_canonical(run, keys, totals), rank)
         kernel.borrow_shared(lender)
         kernel.set_slices(own, np.ones(rank), own)
         kernel.set_inner(THOROUGH if is_long else CLOSE)
@@ -96,15 +97,16 @@ def _stirred(keys: Array, more: Array) -> Array:
     return np.asarray(keys ^ (keys >> np.uint64(32)))
 
 
-def _canonical(run: Block, keys: list[Array]) -> Block:
+def _canonical(run: Block, keys: list[Array], totals: Array) -> Block:
     """Each slice's entries in an order that their rows and values decide, and as parts of its total."""
-    values, slices = run.values.astype(np.float64), slice_of_entries(run)
-    hashes = _stirred(np.zeros(len(values), np.uint64), values.view(np.uint64))
-    for of_rows, indices in zip(keys, run.indices.T, strict=True):
-        hashes = _stirred(hashes, of_rows.take(indices))
-    # Empty slices are not counted, so the rest take at most 20 bits.
-    places = np.cumsum(np.diff(run.starts) > 0, dtype=np.uint64).take(slices)
-    order = np.argsort(places << np.uint64(44) | hashes >> np.uint64(20))
-    # With narrow indices the kernel may multiply in another order.
-    run = replace(run, indices=run.indices.take(order, axis=0).astype(np.uint32), values=values.take(order))
-    return replace(run, values=(run.values / slice_totals(run).take(slices)).astype(np.float32))
+    given = run.indices.astype(np.uint32)  # With narrow indices the kernel may multiply in another order.
+    indices, values = np.empty(given.shape, np.uint32), np.empty(len(given), np.float32)
+    marks, tables = (
+        np.empty(2 * np.diff(run.starts).max(), np.int64),
+        np.array(list(map(libraries.address, keys))),
+    )
+    shape, numbers = (run.starts, len(totals), len(keys), tables), (run.values.astype(np.float64), totals)
+    libraries.call(
+        libraries.load("model", "dividing"), "canonical", *shape, given, *numbers, marks, indices, values
+    )
+    return replace(run, indices=indices, values=values)

@@ -36,6 +36,7 @@ from elastic_cp.protocol.load.messages import ReadOrder
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
+from elastic_cp.protocol.windows.local import local_codes
 from elastic_cp.tensor import margins
 from elastic_cp.tensor.calendar import day_of
 from elastic_cp.tensor.input.reading import merge_schemas
@@ -45,6 +46,8 @@ from elastic_cp.tensor.repeats import superseded, verdict
 from elastic_cp.tensor.repeats.counts import CellSample, share_of
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import InputOptions, Schema, Seen
+from elastic_cp.tensor.stored.reading import NO_ROWS
+from elastic_cp.tensor.stored.window import Question
 
 BRANCHES = 8
 TRIES = 4
@@ -255,7 +258,18 @@ class Summer:
 
         def read(on_step: OnStep) -> tuple[Margin, CellSample]:
             margin, samples = Margin.empty(request.modes, request.clock, request.options), []
-            for placed in self._reader.placed(orders, request.schema, request.options, on_step):
+            for source, piece in ((order.source, order.piece) for order in orders):
+                if source.tiles and source.holding:
+                    on_step(source.name)
+                    question = Question(source.holding, request.schema, request.options, "poisson")
+                    gone = cancelled[source.name] if source.tiles.cancelled else NO_ROWS
+                    for coded in local_codes(
+                        self._host.disk.path(source.name), source.tiles, gone, question, piece
+                    ):
+                        margin.add_stored(coded)
+            for placed in self._reader.placed(
+                () if stored else orders, request.schema, request.options, on_step
+            ):
                 margin.add_batches([replaced.removed_from(placed).batch])
                 if request.sampled_share:
                     samples.append(CellSample.of(placed, request.schema, request.sampled_share))
@@ -263,7 +277,8 @@ class Summer:
 
         # A dataset's parts have checksums of their own, so a whole file is checked only after a failure.
         stored = list({order.source.name: order.source for order in orders if order.source.tiles}.values())
-        cancelled = await every(self._reader.check_upload(replace(own, upload=None)) for own in stored)
+        lists = await every(self._reader.check_upload(replace(own, upload=None)) for own in stored)
+        cancelled: dict[str, Any] = {own.name: rows for own, rows in zip(stored, lists, strict=True)}
         try:
             return await self._reader.watched("the input", read)
         except Refused as error:
@@ -273,5 +288,3 @@ class Summer:
                 with contextlib.suppress(Refused):
                     await self._reader.check_upload(source)
             raise Refused("unseen", fault_text(InputError(error), self._host.me.machine)) from None
-        finally:
-            del cancelled

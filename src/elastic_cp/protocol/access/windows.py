@@ -14,7 +14,7 @@ from elastic_cp.protocol.access.fetching import INVENTORY_TIMEOUT_S
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
 from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.ports import Unreachable
+from elastic_cp.protocol.core.ports import Member, Unreachable
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.core.tasks import first
@@ -33,7 +33,7 @@ class FoundWindow(NamedTuple):
     inputs: Inputs
     options: InputOptions
     """Completed from the dataset's."""
-    inventory: Inventory
+    holders: dict[str, list[Member]]
 
 
 async def find_window(control: Control, name: str, given: InputOptions) -> FoundWindow:
@@ -46,12 +46,14 @@ async def find_window(control: Control, name: str, given: InputOptions) -> Found
     inventory.holders.update({name: inventory.damaged(name) for name in names if not inventory.of(name)})
     for file in (file for file in files if not inventory.of(file.name)):
         raise _out_of_reach(file)
-    return FoundWindow(record, readable(inputs, inventory), options, inventory)
+    return FoundWindow(
+        record, readable(inputs, inventory), options, {name: inventory.of(name) for name in names}
+    )
 
 
 class WindowReader:
     def __init__(self, control: Control, window: FoundWindow) -> None:
-        self._control, self._inventory = control, window.inventory
+        self._control, self._holders = control, window.holders
 
     @functools.cached_property
     def _roll_call(self) -> RollCall:
@@ -71,7 +73,7 @@ class WindowReader:
     async def _from_any(
         self, file: Named, request: Get | GetParts, is_sound: Callable[[Array], bool]
     ) -> Array:
-        for holder in self._inventory.of(file.name):
+        for holder in self._holders[file.name]:
             asking = ask(self._control.network, holder.address, request, math.inf)
             data: Array | None = await first(asking, self._roll_call.until_lost(holder.incarnation))
             if data is not None and is_sound(data):

@@ -14,9 +14,11 @@ from elastic_cp.tensor.closed_dates import missing_days
 from elastic_cp.tensor.input.inspection import Census, FileFacts, Inspection, ModeFacts
 from elastic_cp.tensor.input.reading import Piece
 from elastic_cp.tensor.source import Batch, InputOptions, Schema
+from elastic_cp.tensor.stored.batches import ALL_HASHES
 from elastic_cp.tensor.stored.columns import Holding
 
 ROWS_READ = 4_000_000
+THREADS = 4
 
 
 class Stored(Protocol):
@@ -26,9 +28,9 @@ class Stored(Protocol):
     rows: int
     rows_by_day: dict[int, int]
 
-    def pieces(self, share: float = 1.0) -> list[Piece]: ...
+    def pieces(self, hashes: range = ALL_HASHES) -> list[Piece]: ...
 
-    def read(self, piece: Piece, schema: Schema, share: float = 1.0) -> Iterator[Batch]: ...
+    def read(self, piece: Piece, schema: Schema, hashes: range = ALL_HASHES) -> Iterator[Batch]: ...
 
 
 def inspect(stored: Stored, settings: Settings, nodes: int, rows_read: int = ROWS_READ) -> Inspection:
@@ -66,13 +68,19 @@ def _of_all(long: ModeFacts, share: float) -> ModeFacts:
 
 
 def _census(stored: Stored, share: float, pool: Executor) -> Census:
-    census = Census(stored.schema, stored.options, share * stored.rows)
+    hashes = range(int(share * ALL_HASHES.stop))
 
-    def read(piece: Piece) -> None:
-        for batch in stored.read(piece, census.with_days, share):
-            census.add(batch)
+    def read(pieces: list[Piece]) -> Census:
+        part = Census(stored.schema, stored.options, share * stored.rows)
+        for piece in pieces:
+            for batch in stored.read(piece, stored.schema, hashes):
+                part.add(batch)
+        return part
 
-    list(pool.map(read, stored.pieces(share)))
+    pieces = stored.pieces(hashes)
+    census, *parts = pool.map(read, [pieces[at::THREADS] for at in range(THREADS)])
+    for part in parts:
+        census.absorb(part)
     return census
 
 

@@ -1,10 +1,12 @@
 """What a fit would see in the input, found on this machine before anyone waits for it."""
 
+import copy
 import math
 import sys
-import threading
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from typing import Self
 
 import msgspec
 import numpy as np
@@ -16,24 +18,25 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.tensor import needs
-from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.calendar import DayHours, joined_hours
+from elastic_cp.tensor.arrays import as_arrow, as_numpy
+from elastic_cp.tensor.calendar import DayHours, date_of, joined_hours
 from elastic_cp.tensor.closed_dates import missing_days, require_dates
 from elastic_cp.tensor.grid import choose_grid, threads_for
 from elastic_cp.tensor.hours import hours_of_batch
 from elastic_cp.tensor.input import files as input_files
 from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.reading import (
+    Map,
     Piece,
     read_schemas,
 )
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.local_input import LocalInput
 from elastic_cp.tensor.numerals import refuse_pairs
+from elastic_cp.tensor.repeats.counts import CellSample
 from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputFile, InputOptions, Mode, Schema
 from elastic_cp.tensor.survey import (
     Survey,
-    encode_column,
     heaviest_shares,
     merge_surveys,
     survey,
@@ -46,7 +49,6 @@ COUNTED_LABELS = 1 << 16
 BUSY_PART = 0.05
 _ROWS_SURVEYED = 2_000_000
 """A survey costs more than all the rest, and only tells the busiest labels of long modes."""
-_MOST_THREADS = 16
 _BUSIEST_SHOWN = 3
 _SKETCH_HASHES = 1 << 16
 
@@ -110,27 +112,37 @@ def inspect(
     *,
     rows_read: int = ROWS_READ,
     nodes: int = 2,
+    mapped: Map = map,
 ) -> Inspection:
     """Reads up to about `rows_read` rows, and raises the errors that a fit would raise for them.
 
-    The memory is that of a fit by so many `nodes`.
+    The memory is that of a fit by so many `nodes`. `mapped` may work in other processes.
     """
+
+    def in_shares(
+        work: Callable[[Sequence[Piece]], "_FileCensus"], own: Sequence[Piece]
+    ) -> Iterable["_FileCensus"]:
+        size = -(-len(own) // resources.cores()) or 1
+        return mapped(work, [own[at : at + size] for at in range(0, len(own), size)])
+
     first_bad = loss_named(loss).first_bad
     files = input_files.local_files(patterns)
     if options.where:
         rows_read = sys.maxsize  # A sample cannot tell how many rows of the other pieces are kept.
     manifests.check_here(patterns, files, options)
-    with resources.thread_pool(min(resources.cores(), _MOST_THREADS)) as pool:
-        schema = read_schemas(files, options, pool)
+    with resources.thread_pool() as pool:
+        schema = read_schemas(files, options, pool, mapped=mapped)
         pieces = (source := LocalInput(files, schema, options, first_bad, pool)).pieces
         share = min(1, rows_read / max(1, sum(file.rows for file in files)))
         chosen = np.linspace(0, len(pieces), math.ceil(len(pieces) * share), endpoint=False).astype(int)
         census = _FileCensus(source, schema, options, rows_read)
-        list(pool.map(lambda index: census.read(pieces[index]), chosen))
+        for part in list(in_shares(partial(census.after, _FileCensus.read), [pieces[at] for at in chosen])):
+            census.absorb(part)
         if not census.complete(files):
-            list(pool.map(census.sketch, pieces))
-            list(pool.map(census.seek_lists, pieces))
+            for part in list(in_shares(partial(census.for_the_rest().after, _FileCensus.skim), pieces)):
+                census.absorb(part)
         census.refuse_two_spellings()
+        source.samples = census.samples
         source.refuse_repeats()
     census.require_all()
     facts, complete = tuple(map(census.file_facts, files)), census.complete(files)
@@ -147,31 +159,39 @@ class _LabelCounts:
         self.rows: np.ndarray = np.empty(0)
         self.overflowed = False
         self._lowest_hashes: np.ndarray = np.empty(0, np.uint64)
-        self._lock = threading.Lock()
 
     def add(self, column: pa.Array) -> None:
         if self.overflowed and not pa.types.is_dictionary(column.type):
-            self.sketch(Labels.from_arrow(column))
+            self.sketch(Labels.from_arrow(column).hashes())
             return
-        labels, codes = encode_column(column)
-        self.sketch(labels)
-        rows = np.bincount(codes)
-        with self._lock:
-            if self.overflowed:
-                return
-            self.labels, codes = Labels.concatenate(
-                [self.labels, labels] if self.labels else [labels]
-            ).encode()
-            self.rows = np.bincount(codes, np.concatenate([self.rows, rows]))
-            self.overflowed = len(self.labels) > COUNTED_LABELS
+        if pa.types.is_dictionary(column.type):
+            labels, codes = Labels.from_arrow(column.dictionary), as_numpy(column.indices)
+        else:
+            labels, codes = Labels.from_arrow(column).encode()
+        used = np.flatnonzero(rows := np.bincount(codes))
+        self.sketch((labels := labels.take(used)).hashes())
+        self._count(labels, rows[used])
 
-    def sketch(self, labels: Labels) -> None:
-        hashes, lowest = labels.hashes(), self._lowest_hashes
-        if len(lowest) == _SKETCH_HASHES:
+    def absorb(self, other: Self) -> None:
+        self.sketch(other._lowest_hashes)
+        if other.labels:
+            self._count(other.labels, other.rows)
+        self.overflowed |= other.overflowed
+
+    def _count(self, labels: Labels, rows: np.ndarray) -> None:
+        if self.overflowed:
+            return
+        self.labels, codes = Labels.concatenate([self.labels, labels] if self.labels else [labels]).encode()
+        self.rows = np.bincount(codes, np.concatenate([self.rows, rows]))
+        self.overflowed = len(self.labels) > COUNTED_LABELS
+
+    def sketch(self, hashes: np.ndarray) -> None:
+        if len(lowest := self._lowest_hashes) == _SKETCH_HASHES:
             hashes = hashes[hashes < lowest[-1]]
-        with self._lock:
-            merged = np.sort(np.concatenate([self._lowest_hashes, hashes]))
-            self._lowest_hashes = merged[np.append(True, merged[1:] != merged[:-1])][:_SKETCH_HASHES]
+        merged = np.sort(np.concatenate([self._lowest_hashes, hashes]))
+        self._lowest_hashes = merged[np.append(True, merged[1:] != merged[:-1])[: len(merged)]][
+            :_SKETCH_HASHES
+        ]
 
     def distinct(self) -> int:
         if len(self._lowest_hashes) < _SKETCH_HASHES:
@@ -184,55 +204,56 @@ class _LabelCounts:
 
 
 class Census:
-    """What the reading threads have seen so far, in memory that does not grow with the rows."""
+    """What one reader has seen so far, in memory that does not grow with the rows."""
 
     def __init__(self, schema: Schema, options: InputOptions, rows: float) -> None:
         """`rows` are roughly those that will come."""
         self._schema, self._options, self._step = schema, options, max(1, int(rows / _ROWS_SURVEYED)) | 1
         self.rows = 0
-        timed = [schema.dated_mode] if schema.dated_mode else []
-        days = [replace(mode, kind="text", time_part="date", declared=None) for mode in timed]
-        self.with_days = replace(schema, modes=(*schema.modes, *days))
-        self._counts = [_LabelCounts() for _ in self.with_days.modes]
+        self._counts = [_LabelCounts() for _ in schema.modes]
         self._surveys: list[Survey] = []
         self._dropped = 0
         self.seen = NOTHING_SEEN
         self.hours: DayHours = ()
+        self._hours_met: DayHours = ()
+        """Of rows that were not counted."""
         self._value_range = math.inf, -math.inf
-        self._lock = threading.Lock()
-
-    def _note(self, batch: Batch) -> None:
-        hours = hours_of_batch(batch)
-        with self._lock:
-            self.seen |= batch.seen
-            self.hours = joined_hours(self.hours + hours)
 
     def add(self, batch: Batch) -> None:
-        self._note(batch)
-        with self._lock:
-            self._dropped += batch.dropped
+        self.seen, self.hours = self.seen | batch.seen, joined_hours(self.hours + hours_of_batch(batch))
+        self._dropped += batch.dropped
         if not len(batch.values):
             return
-        for counts, column in zip(self._counts, batch.labels, strict=True):
+        for counts, column in zip(self._counts, columns := list(batch.labels), strict=True):
             counts.add(column)
         some = np.arange(0, len(batch.values), self._step)
-        labels = [column.take(as_arrow(some)) for column in batch.labels[: len(self._schema.modes)]]
+        labels = [column.take(as_arrow(some)) for column in columns]
         seen = survey(Batch(labels, batch.values[some]), self._schema)
         low, high = float(batch.values.min()), float(batch.values.max())
-        with self._lock:
-            self.rows += len(batch.values)
-            self._surveys = [merge_surveys([*self._surveys, seen])]
-            self._value_range = min(self._value_range[0], low), max(self._value_range[1], high)
+        self.rows += len(batch.values)
+        self._surveys = [merge_surveys([*self._surveys, seen])]
+        self._value_range = min(self._value_range[0], low), max(self._value_range[1], high)
+
+    def absorb(self, other: Self) -> None:
+        for own, its in zip(self._counts, other._counts, strict=True):
+            own.absorb(its)
+        self.rows, self._dropped = self.rows + other.rows, self._dropped + other._dropped
+        self.seen, self.hours = self.seen | other.seen, joined_hours(self.hours + other.hours)
+        self._hours_met = joined_hours(self._hours_met + other._hours_met)
+        self._surveys += other._surveys
+        lows, highs = zip(self._value_range, other._value_range, strict=True)
+        self._value_range = min(lows), max(highs)
 
     def require_all(self) -> None:
         """Refuses the input for a label, a date or entries that it lacks."""
         self._options.require_lists_used(self.seen)
         self._options.require_matches(self.seen, has_entries=self.rows > 0)
-        require_dates(self.hours, self._options.closed_by_filters(self.seen))
+        require_dates(joined_hours(self.hours + self._hours_met), self._options.closed_by_filters(self.seen))
         if not self.rows:
             raise InputError("the input has no entries")
 
     def modes(self, rows: int, *, complete: bool) -> list[ModeFacts]:
+        self._surveys = [merge_surveys(self._surveys)]
         shares = heaviest_shares(self._surveys[0], rows // self._step)
         modes = [
             _mode_facts(*parts, complete=complete)
@@ -259,7 +280,6 @@ class Census:
             needs.average_extent(seen, shape, rows, grid, self._schema.key), grid, settings
         )
         by_node = [[memory] if node < grid.blocks else [] for node in range(nodes)]
-        days = self._counts[-1].by_label() if len(self._counts) > len(modes) else {}
         return Inspection(
             modes=tuple(modes),
             value=self._schema.value,
@@ -269,7 +289,7 @@ class Census:
             dropped=self._dropped,
             complete=complete,
             files=files,
-            rows_by_day=dict(days),
+            rows_by_day={str(date_of(day)): own.rows for day, own in self.hours},
             rank=rank,
             memory_bytes=int(needs.CLIENT_BYTES + needs.host_bytes(by_node, resources.memory_bytes())),
             version_bytes=needs.version_bytes(shape, rank),
@@ -279,29 +299,60 @@ class Census:
 class _FileCensus(Census):
     def __init__(self, source: LocalInput, schema: Schema, options: InputOptions, rows_a_piece: int) -> None:
         super().__init__(schema, options, min(rows_a_piece, sum(file.rows for file in source.files)))
-        self._source, self._rows_a_piece = source, rows_a_piece
+        self._source, self._rows_a_piece = source.branch(), rows_a_piece
         self._rows: Counter[str] = Counter()
         self._pieces: Counter[str] = Counter()
+        self._sampled_hours: DayHours = ()
+
+    def after(self, step: Callable[[Self, Piece], None], pieces: Sequence[Piece]) -> Self:
+        """A copy that has seen these pieces."""
+        part = copy.deepcopy(
+            self, {id(self._source): self._source.branch(), id(self._options): self._options}
+        )
+        for piece in pieces:
+            step(part, piece)
+        return part
+
+    def absorb(self, other: Self) -> None:
+        super().absorb(other)
+        self._rows.update(other._rows)
+        self._pieces.update(other._pieces)
+        self._source.samples += other._source.samples
+
+    @property
+    def samples(self) -> list[CellSample]:
+        return self._source.samples
+
+    def for_the_rest(self) -> "_FileCensus":
+        """It has no rows, and knows which modes are long, and which lists and days are due."""
+        rest = _FileCensus(self._source, self._schema, self._options, self._rows_a_piece)
+        rest.seen, rest._sampled_hours = self.seen, self.hours
+        for own, its in zip(self._counts, rest._counts, strict=True):
+            its.overflowed = own.overflowed
+        return rest
+
+    def skim(self, piece: Piece) -> None:
+        self._sketch(piece)
+        self._seek_lists(piece)
 
     def read(self, piece: Piece) -> None:
         files, first = piece.run or [piece.file], self._source.first_pieces[piece.file.path]
         rows = np.zeros(len(files), np.int64)
-        for placed in self._source.read(piece, self.with_days):
+        for placed in self._source.read(piece, self._schema):
             if not piece.run and rows[0] > self._rows_a_piece:
                 return  # A compressed file is one piece, however long.
             self.add(batch := placed.batch)
-            self._source.note(placed, self.with_days)
+            self._source.note(placed, self._schema)
             if isinstance(placed.file, int):
                 rows[placed.file - first] += len(batch.values)
             else:
                 np.add.at(
                     rows, (placed.file if batch.kept_at is None else placed.file[batch.kept_at]) - first, 1
                 )
-        with self._lock:
-            self._rows.update({file.path: own for file, own in zip(files, rows.tolist(), strict=True)})
-            self._pieces.update(file.path for file in files)
+        self._rows.update({file.path: own for file, own in zip(files, rows.tolist(), strict=True)})
+        self._pieces.update(file.path for file in files)
 
-    def sketch(self, piece: Piece) -> None:
+    def _sketch(self, piece: Piece) -> None:
         """A sample cannot count a long mode: in files sorted by rider, it never meets a rider twice."""
         long = [
             (mode, counts)
@@ -314,13 +365,16 @@ class _FileCensus(Census):
         schema = replace(schema, value=schema.value if self._options.drop_incomplete else None)
         for placed in self._source.read(piece, schema):
             for (_, counts), column in zip(long, placed.batch.labels, strict=False):
-                counts.sketch(Labels.from_arrow(column))
+                counts.sketch(Labels.from_arrow(column).hashes())
 
-    def seek_lists(self, piece: Piece) -> None:
+    def _seek_lists(self, piece: Piece) -> None:
         """A fit refuses a list that matches no row, and a sample may miss the few rows that it matches."""
-        if self._options.unused_lists(self.seen) or missing_days(self.hours, self._options):
+        if self._options.unused_lists(self.seen) or missing_days(
+            joined_hours(self._sampled_hours + self._hours_met), self._options
+        ):
             for placed in self._source.read(piece, self._schema):
-                self._note(placed.batch)
+                self.seen |= placed.batch.seen
+                self._hours_met = joined_hours(self._hours_met + hours_of_batch(placed.batch))
 
     def refuse_two_spellings(self) -> None:
         refuse_pairs(self._schema.modes, (counts.labels for counts in self._counts), self.seen)

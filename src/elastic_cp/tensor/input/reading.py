@@ -1,9 +1,10 @@
 """Reading input files as batches of checked entries. A call uses one thread, mostly without the GIL."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import suppress
-from typing import NamedTuple
+from functools import partial
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -84,6 +85,9 @@ def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Sch
     return None
 
 
+Map = Callable[[Callable[[Any], Any], Sequence[Any]], Iterator[Any]]
+
+
 def read_schemas(
     files: Sequence[InputFile],
     options: InputOptions,
@@ -91,18 +95,21 @@ def read_schemas(
     fitted: Sequence[str] | None = None,
     *,
     is_refit: bool = False,
+    mapped: Map | None = None,
 ) -> Schema:
-    """The one schema of files that are all on this machine. `merge_schemas` explains the last two."""
-
-    def describe(run: Sequence[InputFile]) -> list[tuple[InputFile, Schema]]:
-        if len(run) > 1 and (schema := read_joined_schema(run, options)):
-            return [(run[0], schema)]
-        return [(file, schema) for file in run if (schema := read_schema(file, options))]
-
+    """The one schema of files on this machine, as `merge_schemas` gives it. `mapped` replaces the pool."""
     if not (is_refit or options.key):
         refuse_twins({file: full_hash(file, None) for file in suspected_twins(files)})
-    described = pool.map(describe, small_files.runs(files, lambda file: file))
+    described = (mapped or pool.map)(
+        partial(_described, options), list(small_files.runs(files, lambda file: file))
+    )
     return merge_schemas([pair for pairs in described for pair in pairs], options, fitted, is_refit=is_refit)
+
+
+def _described(options: InputOptions, run: Sequence[InputFile]) -> list[tuple[InputFile, Schema]]:
+    if len(run) > 1 and (schema := read_joined_schema(run, options)):
+        return [(run[0], schema)]
+    return [(file, schema) for file in run if (schema := read_schema(file, options))]
 
 
 def read_piece(

@@ -1,6 +1,5 @@
 """A stored file's rows as batches, for whatever cannot use its tiles as they lie."""
 
-import functools
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
@@ -13,20 +12,25 @@ from elastic_cp.tensor.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import Coding
-from elastic_cp.tensor.source import Batch
+from elastic_cp.tensor.source import Batch, Mode
 from elastic_cp.tensor.stored.columns import VALUE, as_values, each
 from elastic_cp.tensor.stored.file_format import HEADS, Index, Span
 from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion, unpacked_heads
 from elastic_cp.tensor.stored.rows import HASHES
 from elastic_cp.tensor.stored.window import Question, Window
 
+ALL_HASHES = range(1 << 64)
 PIECE_ROWS = 2_000_000
-BATCH_ROWS = 1 << 18
+BATCH_ROWS = 1 << 19
 """Tiles are joined up to this, since each batch pays for the whole lists of the short columns."""
 
 
 def count_pieces(rows: int) -> int:
     return -(-rows // PIECE_ROWS)
+
+
+def prefixes_of(hashes: range) -> tuple[int, int]:
+    return hashes.start // HASHES, -(-hashes.stop // HASHES)
 
 
 def batches(
@@ -35,15 +39,27 @@ def batches(
     cancelled: Array,
     question: Question,
     piece: int,
-    high: int = HASHES,
+    hashes: range = ALL_HASHES,
 ) -> Iterator[Batch]:
+    return (own.batch() for own in coded_batches(read, end, cancelled, question, piece, hashes))
+
+
+def coded_batches(
+    read: Callable[[Span], Array],
+    end: Span,
+    cancelled: Array,
+    question: Question,
+    piece: int,
+    hashes: range = ALL_HASHES,
+) -> Iterator["Coded"]:
     """`read` gives bytes of the file that match a span, and `end` is the span of its index.
 
-    Only the long column's labels whose hashes begin below `high` are read.
+    Only the long column's labels with these hashes are read.
     """
     index, columns = Index.decode(read(end)), question.read_columns
     first, stop = np.searchsorted(index.first_rows[:-1], (piece * PIECE_ROWS, (piece + 1) * PIECE_ROWS))
-    if not (tiles := range(first, min(stop, index.tiles_between(0, high).stop))):
+    within = index.tiles_between(*(prefixes := prefixes_of(hashes)))
+    if not (tiles := range(max(first, within.start), min(stop, within.stop))):
         return
     coded = (at for at in columns if index.columns[at].coding != Coding.PLAIN)
     lists = {at: unpacked_heads(read(index.span_of_list(at)), index.columns[at]).labels for at in coded}
@@ -52,47 +68,81 @@ def batches(
     spans = {section: index.span(section, tiles) for section in (HEADS, *columns)}
     portion = Portion(file, tiles, {section: span.split(read(span)) for section, span in spans.items()})
     cuts: list[Cut] = []
-    for cut in portion.cuts(0, high):
+    for cut in portion.cuts(*prefixes):
         is_full = sum(own.size for own in cuts) >= BATCH_ROWS
         if cuts and (is_full or cut.value_type != cuts[0].value_type):
-            yield _batch(question, window, cuts)
+            yield Coded(question, window, cuts)
             cuts = []
-        cuts.append(cut)
+        cuts.append(cut if hashes == ALL_HASHES else _within(cut, hashes))
     if cuts:
-        yield _batch(question, window, cuts)
+        yield Coded(question, window, cuts)
 
 
-def _batch(question: Question, window: Window, cuts: list[Cut]) -> Batch:
-    """Times are to the quarter of an hour, which is all that a mode can tell."""
-    schema, before = question.schema, window.dropped
-    kept = [(cut, window.rows(0, cut)) for cut in cuts]
-    count = sum(len(rows) for _, rows in kept)
+def _within(cut: Cut, hashes: range) -> Cut:
+    own = cut.labels.hashes()
+    if (is_inside := (hashes.start <= own) & (own <= hashes.stop - 1)).all():
+        return cut
+    return cut._replace(is_live=np.repeat(is_inside, cut.lengths) & (cut.is_live is None or cut.is_live))
 
-    @functools.cache
-    def numbers(column: int) -> Array:
-        return np.concatenate([each(cut.numbers(column, rows), len(rows)) for cut, rows in kept])
 
-    labels, seconds = [], {}
-    for mode in schema.modes:
-        if (column := question.column_of(mode)) is None:
-            starts = pairwise(offsets_of(np.array([len(cut.labels) for cut in cuts])))
-            codes = (
-                np.repeat(np.arange(*ends, dtype=np.int32), cut.lengths).take(rows)
-                for ends, (cut, rows) in zip(starts, kept, strict=True)
+class Coded:
+    """The wanted rows of some cuts. No mode tells more of a time than its quarter of an hour."""
+
+    def __init__(self, question: Question, window: Window, cuts: list[Cut]) -> None:
+        self.question, self._lists, before = question, window.lists, window.dropped
+        self._kept = [(cut, window.rows(0, cut)) for cut in cuts]
+        self._numbers: dict[int, Array] = {}
+        self.seen, self._dropped = window.seen, window.dropped - before
+        self.values = (
+            as_values(self._column(VALUE), cuts[0].value_type)
+            if question.schema.value
+            else np.ones(sum(len(rows) for _, rows in self._kept), np.uint8)
+        )
+
+    def codes(self, mode: Mode) -> Array:
+        """Each row's place in `labels` and `times`."""
+        if (column := self.question.column_of(mode)) is not None:
+            return self._column(column)
+        starts = pairwise(offsets_of(np.array([len(cut.labels) for cut, _ in self._kept])))
+        parts = []
+        for ends, (cut, rows) in zip(starts, self._kept, strict=True):
+            own = np.repeat(np.arange(*ends, dtype=np.int32), cut.lengths)
+            parts.append(own if len(rows) == cut.size else own.take(rows))
+        return np.concatenate(parts)
+
+    def labels(self, mode: Mode) -> Labels:
+        """Some may have no row, and a part of the time may repeat."""
+        if (column := self.question.column_of(mode)) is None:
+            return Labels.concatenate([cut.labels for cut, _ in self._kept])
+        if mode.time_part:
+            return Labels.from_arrow(time_labels(self.times(mode), mode.time_part))
+        return self._lists[column]
+
+    def times(self, mode: Mode) -> Array:
+        return np.asarray(self._lists[self.question.column_of(mode) or 0].values * QUARTER_S)
+
+    def batch(self) -> Batch:
+        schema, count, labels, seconds = self.question.schema, len(self.values), [], {}
+        for mode in schema.modes:
+            codes = self.codes(mode)
+            if mode.time_part:
+                seconds[mode.name] = self.times(mode).take(codes)
+                labels.append(time_labels(self.times(mode), mode.time_part).take(as_arrow(codes)))
+            else:
+                labels.append(_cells(self.labels(mode), codes))
+        dated_by = schema.dated_mode.name if schema.dated_mode and count else None
+        kept_at = np.arange(count) if self._dropped else None
+        return Batch(labels, self.values, self._dropped, kept_at, self.seen, seconds, dated_by=dated_by)
+
+    def _column(self, column: int) -> Array:
+        if column not in self._numbers:
+            self._numbers[column] = np.concatenate(
+                [
+                    each(cut.numbers(column, None if len(rows) == cut.size else rows), len(rows))
+                    for cut, rows in self._kept
+                ]
             )
-            labels.append(
-                _cells(Labels.concatenate([cut.labels for cut in cuts]), np.concatenate(list(codes)))
-            )
-        elif mode.time_part:
-            times = window.lists[column].values * QUARTER_S
-            seconds[mode.name] = times.take(numbers(column))
-            labels.append(time_labels(times, mode.time_part).take(as_arrow(numbers(column))))
-        else:
-            labels.append(_cells(window.lists[column], numbers(column)))
-    values = as_values(numbers(VALUE), cuts[0].value_type) if schema.value else np.ones(count, np.uint8)
-    dropped, dated_by = window.dropped - before, schema.dated_mode.name if schema.dated_mode else None
-    kept_at = np.arange(count) if dropped else None
-    return Batch(labels, values, dropped, kept_at, window.seen, seconds, dated_by=dated_by if count else None)
+        return self._numbers[column]
 
 
 def _cells(labels: Labels, codes: Array) -> pa.Array:
