@@ -17,6 +17,7 @@ from pathlib import Path
 
 from job import COMMAND, evict, timed_fit, watched
 from one_machine import generated
+from spans import by_name
 
 from elastic_cp import Cluster
 
@@ -45,6 +46,7 @@ class Weekly:
         options = ["--modes", COLUMNS, *["--key", "card,transaction"] * args.key]
         seconds = sum(self._dataset("add", files, *options) for files in inputs)
         shutil.rmtree(week)
+        self.show_spans()
         self._counted.write_text(json.dumps(self.taps))
         return seconds
 
@@ -60,6 +62,7 @@ class Weekly:
         )
         if total != taps or not run["converged"] or run["failures"]:
             raise SystemExit(f"total {total} of {taps}: {run}")
+        self.show_spans()
         with Cluster(self.cluster[1]) as cluster:
             cluster.job(cluster.jobs()[-1].job).delete()
         return {key: run[key] for key in ("seconds", "fit", "nnz", "exchanges", "phases")}
@@ -73,6 +76,17 @@ class Weekly:
         with Cluster(self.cluster[1]) as cluster:
             record = cluster._run(cluster._control.jobs())[-1]
         return {phase: round(spent, 2) for phase, spent in record.seconds.items()}
+
+    def show_spans(self) -> None:
+        """Of the last job: those of over 0.1 s a node, as their wall and their processor seconds."""
+        if not self._args.spans:
+            return
+        with Cluster(self.cluster[1]) as cluster:
+            cluster.job(cluster.jobs()[-1].job).trace(path := self._folder / "trace.json")
+        events = json.loads(path.read_text())["traceEvents"]
+        spans = by_name([event for event in events if event["ph"] == "X" and event["pid"] > 1])
+        shown = (own for own in spans if own.seconds > 0.1 and own.nodes > 1)
+        show("spans", {own.name: f"{own.seconds:.2f}/{own.cpu_s:.2f}" for own in shown})
 
     def _first_day(self) -> date:
         return date.fromisoformat(self.show()["dates"][1]) - timedelta(7 * self._args.weeks - 1)
@@ -117,6 +131,7 @@ def main() -> None:
     parser.add_argument("--key", action="store_true", help="with late, repeated and corrected rows")
     parser.add_argument("--cold", action="store_true", help="drop the dataset from the page cache too")
     parser.add_argument("--nightly", action="store_true", help="add each day by itself")
+    parser.add_argument("--spans", action="store_true", help="show where the nodes spent their time")
     parser.add_argument("--keep", action="store_true", help="drop no week")
     parser.add_argument("--beside-cold", action="store_true", help="end with a cold fit of the same window")
     args = parser.parse_args()

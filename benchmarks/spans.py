@@ -10,7 +10,9 @@ import tempfile
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 from job import evict, resident_bytes
@@ -41,17 +43,32 @@ def print_phases(bars: list[dict], samples: list[tuple[float, ...]], began: floa
         print(line)
 
 
-def print_spans(bars: list[dict]) -> None:
-    print("span: count, nodes, from, to, seconds a node, its processor seconds meanwhile")
-    by_name = defaultdict(list)
+class Spans(NamedTuple):
+    name: str
+    number: int
+    nodes: int
+    start: float
+    end: float
+    seconds: float
+    cpu_s: float
+
+
+def by_name(bars: list[dict]) -> Iterator[Spans]:
+    found = defaultdict(list)
     for bar in sorted(bars, key=lambda bar: bar["ts"]):
-        by_name[bar["name"]].append(bar)
-    for name, named in by_name.items():
+        found[bar["name"]].append(bar)
+    for name, named in found.items():
         nodes = len({bar["pid"] for bar in named})
         start, end = named[0]["ts"] / 1e6, max(bar["ts"] + bar["dur"] for bar in named) / 1e6
         seconds = sum(bar["dur"] for bar in named) / 1e6 / nodes
         cpu_s = sum(bar["args"]["cpu_ms"] for bar in named) / 1e3 / nodes
-        print(f"{name} {len(named)} {nodes} {start:.2f} {end:.2f} {seconds:.2f} {cpu_s:.2f}")
+        yield Spans(name, len(named), nodes, start, end, seconds, cpu_s)
+
+
+def print_spans(bars: list[dict]) -> None:
+    print("span: count, nodes, from, to, seconds a node, its processor seconds meanwhile")
+    for own in by_name(bars):
+        print(*own[:3], *(f"{seconds:.2f}" for seconds in own[3:]))
 
 
 def load(job: elastic_cp.Job) -> str:

@@ -1,0 +1,84 @@
+"""The short way of opening events gives the very block, margins and counts of the general way."""
+
+from datetime import date
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from elastic_cp.protocol.load import opener
+from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.blocks.builder import content_hash
+from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.stored import opening
+from elastic_cp.tensor.stored.rows import merged_labels
+from tests.tensor.stored_support import HeldDataset
+
+QUESTIONS = [
+    {"modes": ["card", "station", "time:hour-of-week", "fare"]},
+    {"modes": ["card", "fare"]},
+    {"modes": ["mode", "card"]},
+    {"modes": ["station", "card", "gate"]},
+    {"modes": ["mode", "station", "gate", "card"]},
+    {"modes": ["card", "time:week", "station", "fare", "time:hour"]},
+    {"modes": ["card", "station", "gate", "fare"]},
+    {"modes": ["card", "time:date", "mode"], "since": date(2025, 3, 6), "until": date(2025, 3, 11)},
+    {
+        "modes": ["card", "time:hour"],
+        "where": [{"name": "fare", "keeps": True, "labels": ["1"], "is_list": True}],
+    },
+    {
+        "modes": ["card", "time:hour"],
+        "where": [{"name": "card", "keeps": False, "labels": ["c0", "c9"], "is_list": True}],
+    },
+]
+
+
+@pytest.fixture(scope="module")
+def dataset(tmp_path_factory):
+    """Stations and gates take 16 bits each, and the busiest card has cells of hundreds of rows."""
+    rng, count = np.random.default_rng(0), 90_000
+    columns = {"card": [f"c{int(2000 * each**5)}" for each in rng.random(count)]}
+    columns |= {name: rng.integers(45_000, size=count) for name in ("station", "gate")}
+    columns["time"] = np.datetime64("2025-03-03", "s") + rng.integers(20 * 86400, size=count)
+    columns |= {"fare": rng.integers(3, size=count), "mode": ["bus"] * count}
+    pq.write_table(pa.table(columns), path := tmp_path_factory.mktemp("events") / "taps.parquet")
+    held = HeldDataset(modes=list(columns))
+    held.add([path], 3)
+    return held
+
+
+def described(opened, unsent):
+    lists = [own.to_list() for own in opened.labels], [own.tolist() for own in opened.margins]
+    counts = opened.totals, opened.rows, opened.tally.repeats, opened.tally.hours
+    return content_hash(opened.block), lists, counts, msgspec.to_builtins(unsent, order="deterministic")
+
+
+@pytest.mark.parametrize("question", QUESTIONS)
+def test_both_ways_agree(dataset, monkeypatch, question):
+    monkeypatch.setattr(opener, "BUCKET_ROWS", 9000)
+    found = []
+    # Without vectors every bucket goes the general way, and with a low limit some do.
+    for bits, longest in ((0, 10**5), (256, 10**5), (512, 10**5), (512, 1000)):
+        call("wide_allow", bits)
+        monkeypatch.setattr(opening, "LONGEST_SORTED", longest)
+        found.append([described(*own) for own in dataset.opened_blocks(2, **question)])
+    assert all(each == found[0] for each in found)
+
+
+@pytest.mark.parametrize("lists", [1, 5, 100])
+@pytest.mark.parametrize("as_text", [False, True])
+def test_lists_in_the_order_of_their_hashes_are_merged(lists, as_text):
+    rng = np.random.default_rng(lists)
+    parts = [Labels(rng.integers(300, size=rng.integers(200)) ** 5) for _ in range(lists)]
+    parts = [(own.as_text() if as_text else own).in_hash_order()[0] for own in parts]
+    (labels, rows), (expected, its_rows) = merged_labels(parts), Labels.concatenate(parts).in_hash_order()
+    assert (labels.to_list(), rows.tolist()) == (expected.to_list(), its_rows.tolist())
+
+
+def test_labels_that_share_a_hash_are_not_merged(monkeypatch):
+    monkeypatch.setattr(Labels, "hashes", lambda own: np.zeros(len(own), np.uint64))
+    labels, rows = merged_labels([Labels.from_strings(own) for own in (["b"], ["a", "b"])])
+    assert (labels.to_list(), rows.tolist()) == (["a", "b"], [1, 0, 1])
