@@ -59,6 +59,7 @@ from elastic_cp.protocol.train.owner import Rows
 from elastic_cp.protocol.train.predicting import gather_and_fit
 from elastic_cp.protocol.train.rank_scores import ScoreFolds, score_folds
 from elastic_cp.protocol.train.serving import Serving
+from elastic_cp.protocol.train.whole_scores import ScoreWhole, score_whole
 from elastic_cp.protocol.train.worker import Working
 from elastic_cp.protocol.windows.parts import GetParts, Parts
 from elastic_cp.protocol.windows.progress import GetShareDone, share_done
@@ -161,6 +162,7 @@ class Roles:
             train.ScoreBlock: (working.score, ("step", "block")),
             train.CrossValidate: (working.cross_validate, ("step", "block")),
             train.FitAfresh: (functools.partial(gather_and_fit, session), ("block",)),
+            ScoreWhole: (functools.partial(score_whole, session), ("step", "block")),
             ScoreFolds: (functools.partial(score_folds, session), ("step",)),
         }
 

@@ -58,18 +58,21 @@ class Deal:
 
 
 def can_deal(view: View) -> bool:
-    """A sampled score depends on the blocks, and `verify` could not repeat it on others."""
+    """Not where the user has chosen the blocks, or they were cut for want of memory."""
     if (layout := view.writer.record.layout) is None or view.spec.grid:
         return False
     problem, blocks = layout.problem, layout.grid.blocks
     return (
         problem.has_private_slices
         and 1 < min(blocks, len(view.workers)) <= most_workers(layout)
-        and layout.alike
+        and layout.grid.bounds is None
         and all(holdings.sizes(layout))
         and layout.grid.threads == layout.sharding.per_layer[problem.slice_mode] == 1
-        and (loss_of(problem).closed_form or problem.settings.only_given)
     )
+
+
+def is_scored_whole(layout: Layout) -> bool:
+    return not (loss_of(layout.problem).closed_form or layout.problem.settings.only_given)
 
 
 def most_workers(layout: Layout) -> int:
@@ -133,16 +136,19 @@ async def hand_out(view: View, deal: Deal) -> None:
 
 
 def saving(view: View, deal: Deal, save: SaveBlock) -> tuple[Member, Request[dict[int, Stored]]]:
-    """The call that stores a block's copy, from its parts."""
-    parts = deal.parts[save.block]
-    node, holders = saver(view, parts), [view.blocks[part.block] for part in parts]
+    """The call that stores a block's copy."""
+    node, sources = gathering(view, deal, save.block)
+    return node, m.SaveRanges(view.epoch, save, sources)
+
+
+def gathering(view: View, deal: Deal, block: int) -> tuple[Member, m.Sources]:
+    """The node that puts a stored block together when it is needed whole, and from where."""
+    node, holders = saver(view, deal.parts[block]), view.blocks
     sources = (
-        m.HeldRange(part.range, holder.address, holder.host != node.host)
-        for part, holder in zip(parts, holders, strict=True)
+        m.HeldRange(own, holders[at].address, holders[at].host != node.host)
+        for own, at, _ in deal.parts[block]
     )
-    return node, m.SaveRanges(
-        view.epoch, save, m.Sources(tuple(sources), private_shard(deal.stored, save.block))
-    )
+    return node, m.Sources(tuple(sources), private_shard(deal.stored, block))
 
 
 def saver(view: View, parts: Iterable[Part]) -> Member:
@@ -178,6 +184,7 @@ def _memory(layout: Layout, dealt: Mapping[Member, Sequence[Range]]) -> list[nee
 
     def of(share: float) -> needs.Memory:
         fitting = max(most.fitting * max(share, 1), most.kept * (1 + share) + 1e6 * most.rows_mb / 2)
+        fitting += is_scored_whole(layout) * (most.kept + most.fitting / 2) * max(share, 1)
         return replace(most, kept=int(most.kept * max(share, 1)), fitting=int(fitting))
 
     return [of(size_of(own) / size) for own in dealt.values()]

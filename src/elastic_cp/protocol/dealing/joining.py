@@ -45,7 +45,7 @@ async def get_range(session: Session | None, request: m.GetRange) -> StoredBlock
 
 async def join_ranges(session: Session, request: m.JoinRanges) -> None:
     for block, sources in request.blocks.items():
-        joined = await _gathered(session, sources, keeps=True)
+        joined = await gathered(session, sources, keeps=True)
         if request.ranges:
             session.spare, session.blocks = session.holdings(), {}
         session.blocks[block] = replace(joined, ranges=request.ranges)
@@ -64,10 +64,10 @@ async def tell_pace(session: Session, _: m.GetPace) -> float | None:
 
 
 async def save_ranges(session: Session, request: m.SaveRanges) -> dict[int, Stored]:
-    return await save_runs(session, await _gathered(session, request.sources), request.save)
+    return await save_runs(session, await gathered(session, request.sources), request.save)
 
 
-async def _gathered(session: Session, sources: m.Sources, *, keeps: bool = False) -> HeldBlock:
+async def gathered(session: Session, sources: m.Sources, *, keeps: bool = False) -> HeldBlock:
     """With `keeps`, what has come need not come again if the epoch ends."""
     turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(ASKED_AT_ONCE))
 

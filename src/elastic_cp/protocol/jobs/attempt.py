@@ -177,7 +177,7 @@ class Attempt:
                 view, layout, resuming.from_the_ledger(self._writer.record, layout, deal), deal
             )
             self._writer.enter("train")
-            await self._train(layout, start, earned, pacing)
+            await self._train(layout, start, earned, pacing, deal)
 
         async def tend_blocks() -> None:
             nonlocal resumed
@@ -209,7 +209,9 @@ class Attempt:
         if record.fruitless_epochs >= MOST_FRUITLESS_EPOCHS // 2 and snapshot.sealed_in > record.waited_in:
             await self._writer.write(lambda record: replace(record, waited_in=snapshot.sealed_in))
 
-    async def _train(self, layout: Layout, start: Start, earned: State | None, pacing: Pacing) -> None:
+    async def _train(
+        self, layout: Layout, start: Start, earned: State | None, pacing: Pacing, deal: dealing.Deal | None
+    ) -> None:
         view, record, memory = self.view, self._writer.record, start.snapshot.controller
         controller = view.cluster.numerics.make_controller(layout.problem, memory, record.setbacks)
         if earned:
@@ -217,7 +219,7 @@ class Attempt:
         if share := time_shares.of_the_rank(view):
             controller.keep_to(share.limit_s, share.left_s, now())
         steps = Steps(view, layout, controller, start, resumable=not earned)
-        versions = Versions(view, layout, steps, earned)
+        versions = Versions(view, layout, steps, earned, deal)
         self.training = Training(controller, steps, versions)
         steps.should_pause = functools.partial(pacing.is_deal_due, controller)
         stepping = every([steps.run(versions.wants_pin, versions.take), asyncio.Future()])

@@ -92,11 +92,19 @@ def _dealt_orders(view: View, deal: Deal, start: Start) -> dict[Member, m.DealtO
         for block, node in enumerate(view.blocks)
     }
     for stored, parts in deal.parts.items():
-        orders[saver(view, parts)].saves[private_shard(deal.stored, stored)] = tuple(
-            (view.blocks[block].address, private_shard(deal.layout, block), m.Run(mode, at, at + own.size))
-            for own, block, at in parts
+        orders[saver(view, parts)].saves[private_shard(deal.stored, stored)] = private_parts(
+            view, deal, stored
         )
     return orders
+
+
+def private_parts(view: View, deal: Deal, stored_block: int) -> tuple[tuple[str, int, m.Run], ...]:
+    """The address, shard and rows of each, in order."""
+    mode = deal.stored.problem.slice_mode
+    return tuple(
+        (view.blocks[block].address, private_shard(deal.layout, block), m.Run(mode, at, at + own.size))
+        for own, block, at in deal.parts[stored_block]
+    )
 
 
 def _require(view: View, folder: Folder, what: str) -> None:

@@ -25,13 +25,14 @@ from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
+from elastic_cp.protocol.dealing.deal import Deal, is_scored_whole
 from elastic_cp.protocol.epochs.messages import Confirm
 from elastic_cp.protocol.epochs.view import REPEATED_ANSWER_S, View, some
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train import predicting, rank_scores, ranks
+from elastic_cp.protocol.train import predicting, rank_scores, ranks, whole_scores
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 
 FIRST_SAVE_AFTER_S = 0.5
@@ -68,8 +69,10 @@ class Outdone(Exception):
 
 
 class Versions:
-    def __init__(self, view: View, layout: Layout, steps: Steps, earned: State | None = None) -> None:
-        self._earned = earned
+    def __init__(
+        self, view: View, layout: Layout, steps: Steps, earned: State | None = None, deal: Deal | None = None
+    ) -> None:
+        self._earned, self._deal = earned, deal
         self._view = view
         self._layout = layout
         self._steps = steps
@@ -248,6 +251,8 @@ class Versions:
 
     async def _score(self, pin: Pin) -> Score:
         view = self._view
+        if self._deal and is_scored_whole(self._layout):
+            return await whole_scores.score(view, self._deal, pin)
         return await view.total(
             [
                 (node, m.ScoreBlock(view.epoch, pin.step, block, block in pin.named))
