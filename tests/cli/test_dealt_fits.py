@@ -30,7 +30,7 @@ def site(tmp_path_factory):
         {},
         {"unknown": [{"rider": rider, "station": rider % 40, "weight": 0.5} for rider in range(0, 1500, 3)]},
         {"loss": "gaussian"},
-        {"loss": "bernoulli-odds"},
+        {"loss": "negative-binomial:2"},
     ],
     ids=lambda options: options.get("loss", "masked" if options else "poisson"),
 )
@@ -48,7 +48,7 @@ def test_the_result_verifies_and_fits_as_well(site, tmp_path, options):
 
 
 def _moving_node(host):
-    """Jobs of that name pause after their first step, for an uneven deal. Its second block's node then ends."""
+    """Jobs of that name pause after their first step, for an uneven deal. One of its nodes then ends."""
     can_deal, exchange = deal.can_deal, Link.exchange
 
     def is_deal_due(self, controller, tally):

@@ -133,7 +133,10 @@ async def double(world, deals):
     job = await training(world, exchanges=40, method="sync", period_ms=1000)
     for number in range(4, 8):
         world.add_place(f"m{number}").start()
+    epoch = world.records[job].epoch
+    early = world.when(lambda seen: request("GetRange")(seen) and world.records[job].epoch == epoch)
     await finished(world, job, 28)  # The first four would take over 37 s.
+    assert early.done()
     (dealt,) = deals.values()
     assert len(dealt) == 8 and is_even(dealt) and not world.counts["refitted slices"]
 

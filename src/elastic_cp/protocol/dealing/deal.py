@@ -90,7 +90,7 @@ async def place(view: View, layout: Layout, *, is_searching: bool) -> Deal | Non
     """
     if can_deal(view) and (not is_searching or any(opened.ranges for opened in view.opened.values())):
         whole, found = await copies.places(view, layout), await holdings.find(view, layout)
-        if _is_due(view, layout, whole, found) and _fits(view, layout, _dealt(view, layout, found)):
+        if _is_due(view, layout, whole, found) and _fits(view, layout, found):
             view.blocks, missing = whole, holdings.missing(layout, found)
             view.place_shards(layout.sharding)
             await copies.bring_back(view, layout, set(range(len(whole))).difference(missing))
@@ -155,9 +155,9 @@ def saver(view: View, parts: Iterable[Part]) -> Member:
     return view.blocks[max(parts, key=lambda part: part.range.size).block]
 
 
-def _speeds(view: View, layout: Layout, found: Holdings) -> dict[Member, float]:
+def _speeds(workers: Sequence[Member], view: View, layout: Layout, found: Holdings) -> dict[Member, float]:
     holders = {node for node, _ in found}
-    workers = sorted(placement.spread(view.workers), key=lambda node: node not in holders)
+    workers = sorted(placement.spread(workers), key=lambda node: node not in holders)
     return {node: view.cluster.members.speeds.pace(node) for node in workers[: most_workers(layout)]}
 
 
@@ -168,14 +168,16 @@ def _is_due(view: View, layout: Layout, whole: Sequence[Member], found: Holdings
     if is_scattered or len(set(whole)) < len(whole):
         return True
     longest = 1 / min(map(view.cluster.members.speeds.pace, whole))
-    return longest >= LEAST_GAIN * len(whole) / sum(_speeds(view, layout, found).values())
+    return longest >= LEAST_GAIN * len(whole) / sum(_speeds(view.workers, view, layout, found).values())
 
 
-def _dealt(view: View, layout: Layout, found: Holdings) -> dict[Member, tuple[Range, ...]]:
+def dealt_among(
+    workers: Sequence[Member], view: View, layout: Layout, found: Holdings
+) -> dict[Member, tuple[Range, ...]]:
     held: dict[Member, list[Range]] = defaultdict(list)
     for node, own in found:
         held[node] += own
-    return ranges.deal(holdings.sizes(layout), _speeds(view, layout, found), held)
+    return ranges.deal(holdings.sizes(layout), _speeds(workers, view, layout, found), held)
 
 
 def _memory(layout: Layout, dealt: Mapping[Member, Sequence[Range]]) -> list[needs.Memory]:
@@ -190,13 +192,14 @@ def _memory(layout: Layout, dealt: Mapping[Member, Sequence[Range]]) -> list[nee
     return [of(size_of(own) / size) for own in dealt.values()]
 
 
-def _fits(view: View, layout: Layout, dealt: Mapping[Member, Sequence[Range]]) -> bool:
+def _fits(view: View, layout: Layout, found: Holdings) -> bool:
+    dealt = dealt_among(view.workers, view, layout, found)
     view.blocks = list(dealt)
     return bool(layout.memory) and len(dealt) > 1 and room.all_fits(view, _memory(layout, dealt))
 
 
 def _placed(view: View, stored: Layout, found: Holdings) -> Deal:
-    dealt, mode = _dealt(view, stored, found), stored.problem.slice_mode
+    dealt, mode = dealt_among(view.workers, view, stored, found), stored.problem.slice_mode
     counts = tuple(len(dealt) if n == mode else 1 for n in range(len(stored.grid.counts)))
     sizes = tuple(map(size_of, dealt.values()))
     working = replace(

@@ -10,9 +10,10 @@ from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Layout
-from elastic_cp.protocol.core.tasks import Signal, first, now
+from elastic_cp.protocol.core.tasks import Signal, first
 from elastic_cp.protocol.dealing import deal
 from elastic_cp.protocol.dealing.messages import GetPace
+from elastic_cp.protocol.dealing.prefetching import prefetch
 from elastic_cp.protocol.epochs.view import Recover, View
 
 UNEVEN_STEPS = 3
@@ -39,7 +40,7 @@ class Pacing:
         """A placing that left so much, as for want of memory, would leave it again."""
         self._can_join = not was_weighed and len(self._slices) < len(view.blocks)
         self._known = {node for node in view.usable if not self._members.is_slow(node)} | {*view.workers}
-        self._joined_at = -math.inf
+        self._is_preparing = False
         self._uneven_steps = 0
         self._stepped = Signal()
 
@@ -47,8 +48,8 @@ class Pacing:
         if self._gain() >= deal.LEAST_GAIN:
             await self._end_epoch()
 
-    async def beside_training(self, paused: asyncio.Event) -> None:
-        await first(paused.wait(), self._keep_timing(), self._note_newcomers())
+    async def beside_training(self, paused: asyncio.Event, dealt: deal.Deal | None) -> None:
+        await first(paused.wait(), self._keep_timing(), self._prepare_newcomers(dealt))
         await self._end_epoch()
 
     def is_deal_due(self, controller: Controller, tally: Tally) -> bool:
@@ -57,9 +58,9 @@ class Pacing:
         is_uneven |= bool(controller.stragglers() or self._members.speeds.paces)
         self._uneven_steps = self._uneven_steps + 1 if is_uneven else 0
         self._stepped.notify()
-        if controller.plan.final or not controller.plan.passes or now() < self._joined_at + JOINING_S:
+        if controller.plan.final or not controller.plan.passes:
             return False
-        if (gain := self._gain()) < deal.LEAST_GAIN:
+        if self._is_preparing or (gain := self._gain()) < deal.LEAST_GAIN:
             return False
         periods = 1 + math.log(max(controller.status().get("residual", math.inf), 1), FALL_A_PERIOD)
         return (periods * (1 - 1 / gain) - COST_PERIODS) * tally.longest_s > COST_S
@@ -86,12 +87,17 @@ class Pacing:
         await writer.write(lambda record: writer.noted(record, "moving work to other nodes"))
         raise Recover
 
-    async def _note_newcomers(self) -> Never:
-        known = self._newcomers()
-        while True:
-            await self._members.changed.wait()
-            if self._can_deal and (found := self._newcomers()) != known:
-                known, self._joined_at = found, now()
+    async def _prepare_newcomers(self, dealt: deal.Deal | None) -> None:
+        def are_worth_it() -> bool:
+            return self._can_deal and bool(self._newcomers()) and self._gain() >= deal.LEAST_GAIN
+
+        await self._members.changed.until(are_worth_it)
+        self._is_preparing, new = True, list[Member]()
+        while len(new) < len(new := self._newcomers()):
+            await asyncio.sleep(JOINING_S)
+        await prefetch(self._view, dealt, new)
+        self._is_preparing = False
+        await asyncio.Future()
 
     async def _keep_timing(self) -> Never:
         """Nodes on one computer share its processors, so none has a pace of its own."""

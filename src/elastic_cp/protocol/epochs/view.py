@@ -236,6 +236,8 @@ class View:
         self.keepers = refuges.keepers(share.keepers, cluster.members.known(), share.refuges, self.topology)
         self.blind, self.hung = blind, blind.hung
         self.opened: dict[Member, m.Opened] = {}
+        self.opening: Callable[[Member], m.Open]
+        """Once it is open: the request that lets one more node in."""
         self.inventory = Inventory({})
         self.blocks: list[Member] = []
         """Each block's node, once placed."""
@@ -286,6 +288,7 @@ class View:
             asking = ask(self.cluster.peers, other.address, listing, timeout_s)
             return await self.cluster.members.while_alive(other, asking)
 
+        self.opening = request
         self.opened, listed = await both(self.each(self.members, request), every(map(list_on, others)))
         listings = [(member, opened.files) for member, opened in self.opened.items()]
         self.inventory = Inventory.from_listings([*listings, *zip(others, listed, strict=True)])

@@ -223,4 +223,4 @@ class Attempt:
         self.training = Training(controller, steps, versions)
         steps.should_pause = functools.partial(pacing.is_deal_due, controller)
         stepping = every([steps.run(versions.wants_pin, versions.take), asyncio.Future()])
-        await first(versions.run(), stepping, pacing.beside_training(steps.paused))
+        await first(versions.run(), stepping, pacing.beside_training(steps.paused, deal))

@@ -139,7 +139,7 @@ async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) 
     if placement.share_a_host(view.members) and not has_failed:
         return
     if not has_failed:
-        await _until_copies_pay(view)
+        await _until_copies_pay(view, is_dealt=bool(saving))
     await _store(view, range(layout.grid.blocks), saving)
     if has_failed:
         await view.each(loaders, lambda _: m.EndLoading(view.epoch))
@@ -147,12 +147,13 @@ async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) 
         await _say_loaded(view)
 
 
-async def _until_copies_pay(view: View) -> None:
+async def _until_copies_pay(view: View, *, is_dealt: bool) -> None:
     """They insure the load, and slow the fit. A fit that ends this soon is at risk for less long without."""
     record, members = view.writer.record, view.cluster.members
     after_s = UNINSURED_SHARE * reading_s(record)
     if all(source.machines is None for source in (await job_inputs(view)).sources):
         after_s = max(after_s, COPY_AFTER_S)
+    after_s += is_dealt * record.fit_seconds  # The deal has dropped any copies that were under way.
     await first(
         asyncio.sleep(min(after_s, LONGEST_UNINSURED_S) - record.fit_seconds),
         members.changed.until(lambda: any(map(members.roster.is_drained, members.alive()))),

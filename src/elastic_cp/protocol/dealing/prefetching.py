@@ -1,0 +1,33 @@
+"""Has new nodes fetch their ranges while training goes on. The next deal leaves them what they then hold."""
+
+import contextlib
+from collections.abc import Sequence
+
+from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.dealing import deal as dealing
+from elastic_cp.protocol.dealing import holdings
+from elastic_cp.protocol.dealing.messages import JoinRanges
+from elastic_cp.protocol.epochs.view import View
+
+
+async def prefetch(view: View, deal: dealing.Deal | None, new: Sequence[Member]) -> None:
+    """A node that fails in it, or may lack the memory, is left to the deal itself."""
+    layout, peers, members = view.writer.record.layout, view.cluster.peers, view.cluster.members
+    assert layout is not None
+    held = deal.ranges if deal else [(holdings.whole(layout, block),) for block in range(len(view.blocks))]
+    found: holdings.Holdings = [*zip(view.blocks, held, strict=True)]
+    dealt, giving = (
+        dealing.dealt_among([*view.workers, *new], view, layout, found),
+        holdings.Giving(view, found),
+    )
+    least_bytes = min(node.memory_bytes for node in view.blocks) * min(1, len(set(view.blocks)) / len(dealt))
+
+    async def fetch(node: Member) -> None:
+        request = JoinRanges(view.epoch, {0: giving.sources(node, dealt[node], 0)}, dealt[node])
+        with contextlib.suppress(Refused, Unreachable):
+            await peers.call(node.address, view.opening(node))
+            await peers.call(node.address, request)
+
+    able = (node for node in new if node in dealt and node.memory_bytes >= least_bytes)
+    await every(members.while_alive(node, fetch(node)) for node in able if node not in view.opened)
