@@ -23,6 +23,7 @@ from elastic_cp.tensor.grid import Sharding
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.needs import Extent
 from elastic_cp.tensor.repeats.superseded import Superseded
+from elastic_cp.tensor.scatter.arenas import Loan
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
 from elastic_cp.tensor.scatter.row_format import RowFormat
@@ -104,6 +105,26 @@ class Shuffle(Request[int], frozen=True):
     blocks: tuple[int, ...] | None
     """Those that lack these rows. None: all that are to be built."""
     of_keys: bool = False
+
+
+class Lent(msgspec.Struct, frozen=True):
+    data: np.ndarray
+    checksum: int
+    stamp: tuple[int, int, int] | None
+
+
+class LendFile(Request[Lent], frozen=True):
+    epoch: Epoch
+    source: Source
+
+
+class BorrowFile(Request[Stored], frozen=True):
+    """Has a node copy an input file from the lender to its own disk."""
+
+    epoch: Epoch
+    source: Source
+    lender: str
+    name: str
 
 
 class Resend(Request[None], frozen=True):
@@ -251,6 +272,8 @@ class Parcel(msgspec.Struct, frozen=True, array_like=True):
     stretches: tuple[Stretch, ...]
     chunk: Chunk | None
     """The block's share of those rows of the input, if it has any."""
+    loan: Loan | None = None
+    """In place of the chunk, from a node of the same host."""
 
 
 class Deliver(Request[None], frozen=True):
