@@ -4,10 +4,9 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.exchange import Plan
-from elastic_cp.model.solvers import robust
 from elastic_cp.model.solvers.absent import EveryCell
 from elastic_cp.model.solvers.cells import Cells, WholeSlices
-from elastic_cp.model.solvers.large_cells import large_cells
+from elastic_cp.model.solvers.large_cells import WORK_PER_ENTRY, large_cells
 from tests.model.planted import fitted, full, planted
 
 SHAPES = pytest.mark.parametrize("shape", [(9, 30), (12, 5, 40), (8, 6, 20, 7)])
@@ -22,7 +21,8 @@ def factors_of(shape, rank=5):
 @pytest.mark.parametrize("threshold", [2.0, 20.0, 1e9])
 def test_exactly_the_cells_beyond_the_threshold_are_listed(shape, threshold):
     rows, *others = factors = factors_of(shape)
-    cells, m = large_cells(rows, others, threshold, 10**6)
+    cells = large_cells(rows, others, threshold, 10**6)
+    m = cells.predict(rows, others)
     found = np.zeros(shape)
     np.add.at(found, (np.repeat(np.arange(len(rows)), np.diff(cells.starts)), *cells.indices.T), m)
     assert found == pytest.approx(full(factors) * (np.abs(full(factors)) > threshold), rel=1e-4)
@@ -33,9 +33,9 @@ def test_listing_gives_up_where_the_cells_are_many():
     assert large_cells(rows, others, 0.01, 1000) is None
 
 
-@pytest.mark.parametrize("work", [0, robust.LISTING_WORK], ids=["drawn", "listed"])
+@pytest.mark.parametrize("work", [0, WORK_PER_ENTRY], ids=["drawn", "listed"])
 def test_huber_gauges_its_loss_whether_or_not_it_can_list_the_large_cells(monkeypatch, work):
-    monkeypatch.setattr(robust, "LISTING_WORK", work)
+    monkeypatch.setattr("elastic_cp.model.solvers.large_cells.WORK_PER_ENTRY", work)
     job = fitted(planted("poisson", (400, 40, 20), 3, mean=0.1)[1], (2, 1, 1), rank=3, loss="huber:0.5")
     gauges = [each.train(Plan(), job.read(n), bool)[1].gauge for n, each in enumerate(job.replicas)]
     assert [each._steps.exact for each in job.replicas] == [bool(work)] * 2

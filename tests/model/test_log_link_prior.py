@@ -94,7 +94,7 @@ def test_tied_converges_where_blocks_share_sparse_slices(monkeypatch):
     assert tied.verdict is Verdict.CONVERGED and tied.fit() > 0.98 * usual.fit()
 
 
-@pytest.mark.parametrize("pooled", [64])
+@pytest.mark.parametrize("pooled", [0, 64], ids=["drawn", "whole"])
 def test_rank_1_comes_to_rest_on_sparse_noise(monkeypatch, pooled):
     monkeypatch.setattr(steps, "POOLED_PER_LISTED", pooled)
     monkeypatch.setattr(gauging, "LEAST_LOG_DRAWS", 1 << 15)

@@ -5,7 +5,7 @@ Least squares leads a random component to a strong pattern in what the others le
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -19,8 +19,9 @@ from elastic_cp.model.solvers.arithmetic import row_dots
 from elastic_cp.model.solvers.cells import MOST_RANK, Cells, aligned
 from elastic_cp.model.solvers.chunks import other_sizes
 from elastic_cp.model.solvers.linear import Hessian
+from elastic_cp.model.solvers.steps import NO_VALUE
 from elastic_cp.model.solvers.thresholds import NEAR
-from elastic_cp.model.solvers.units import ridge_in_units, unit_of
+from elastic_cp.model.solvers.units import ridge_in_units, scaled, unit_of
 
 LEAST_FRESH = 8
 """Components. At the highest ranks, old ones make room for so many."""
@@ -67,24 +68,23 @@ class _Sample:
 
     def __init__(self, problem: Problem, sample: Sample) -> None:
         block = sample.block
-        x, unit = block.values.astype(np.float64), unit_of(problem)
-        roots = np.sqrt(loss_of(problem).in_units(unit).value(x / unit, np.zeros(1)))
-        self._block, self._ridge = block, ridge_in_units(problem)
-        loss = loss_of(problem)
-        self._is_far = np.abs(x) >= (NEAR * loss.parameter if isinstance(loss, Huber) else np.inf)
-        self._by_mode = [
-            (
-                Cells.of_slices(block, 0, len(block.starts) - 1),
-                sample.weighed(np.copysign(roots, x).astype(np.float32)).values,
-            )
-        ]
+        loss, roots = loss_of(problem).in_units(unit_of(problem)), scaled(block.values, 1 / unit_of(problem))
+        self._block, self._ridge, self._is_far = block, ridge_in_units(problem), np.zeros(0, bool)
+        if isinstance(loss, Huber):
+            self._is_far = np.abs(roots) >= NEAR * loss.parameter
+            roots = np.copysign(np.sqrt(loss.value(roots, NO_VALUE)), roots)
+        self._by_mode = [(Cells.of_slices(block, 0, len(block.starts) - 1), sample.weighed(roots).values)]
 
     def swept(self, shared: list[Array], sweeps: int, stopped: Callable[[], bool]) -> list[Array]:
         factors = [shared[0], *map(aligned, shared)]
+        grams = [rows.T @ rows for rows in factors]
         for _ in range(sweeps):
             for mode in range(0 if stopped() else len(factors)):
-                rows, _ = self._solved(mode, factors[:mode] + factors[mode + 1 :])
-                factors[mode] = aligned(rows / (np.linalg.norm(rows, axis=0) + np.float32(1e-20)))
+                rows, _ = self._solved(mode, *(each[:mode] + each[mode + 1 :] for each in (factors, grams)))
+                factors[mode], grams[mode] = aligned(rows), rows.T @ rows
+                scales = 1 / (np.sqrt(np.diag(grams[mode])) + np.float32(1e-18))
+                factors[mode] *= scales
+                grams[mode] *= np.outer(scales, scales)
         return factors[1:]
 
     def pruned(self, shared: list[Array], rank: int) -> list[Array]:
@@ -161,13 +161,13 @@ class _Sample:
         rows, target = self._solved(0, shared)
         return float(np.sum(rows * target, dtype=np.float64))
 
-    def _solved(self, mode: int, others: list[Array]) -> tuple[Array, Array]:
+    def _solved(self, mode: int, others: list[Array], grams: Sequence[Array] = ()) -> tuple[Array, Array]:
         """A mode's best rows, and the right side of their equations. The slice mode is mode 0."""
         while len(self._by_mode) <= mode:
             self._by_mode.append(self._sorted_by(len(self._by_mode)))
         cells, x = self._by_mode[mode]
         target = cells.sum_into_slices(x, others)
-        gram = np.prod([rows.T @ rows for rows in others], axis=0, dtype=np.float64)
+        gram = np.prod(grams or [rows.T @ rows for rows in others], axis=0, dtype=np.float64)
         hessian = Hessian(gram, np.diag(gram), self._ridge / 2, sparing.DAMPING)
         return hessian.solve(target, np.ones(1, np.float32)), target
 

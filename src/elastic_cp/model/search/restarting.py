@@ -34,8 +34,6 @@ ENTRIES = (15, 50_000, 1_000_000)
 """As in `samples.py`."""
 STEPS = (1, 1, 1, 1, 1, 1 / 2, 1 / 4, 1 / 8)
 MOMENTUM, EXACT_MOMENTUM = 0.5, 0.85
-MOST_FURTHER_PASSES = 16
-"""Of exact steps: one for each time that the sample goes into the tensor, whose own passes they save."""
 SPARE = 6
 """Components beyond the rank, in a start that is to be pruned."""
 WIDE_FITS = 2
@@ -71,9 +69,6 @@ class RestartingSearcher:
         self._block = block = run_of_slices(validation, 0, min(count, len(validation.starts) - 1))
         values, lengths = np.abs(block.values, dtype=np.float64), np.diff(block.starts)
         total = float(values.sum())
-        if pools_whole_slices(problem):
-            more = min(problem.totals.nnz // max(len(values), 1), MOST_FURTHER_PASSES)
-            self._steps = (1,) * more + self._steps
         self._momentum = EXACT_MOMENTUM if pools_whole_slices(problem) else MOMENTUM
         if is_completion:
             ridge = problem.settings.ridge or GIVEN_RIDGE * problem.totals.nnz / math.prod(problem.shape)

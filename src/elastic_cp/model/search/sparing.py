@@ -18,8 +18,8 @@ from elastic_cp.model.solvers.arithmetic import all_but_each
 MOST_HEIRS = 7
 """One less than `MEMBERS` in native/sparing/sparing.c."""
 MOST_SWEEPS = 30
-SETTLED = 1e-3
-"""The sweeps end when no price falls by this part of the mean component's squares."""
+SETTLED = 2e-4
+"""A component's sweeps end when its price falls by less than this part of the mean component's squares."""
 DAMPING = 1e-4
 ALIKE = 0.1
 """An heir that is less alike takes over nothing."""
@@ -77,12 +77,11 @@ def _hand_over(grams: Sequence[Array], likeness: Array) -> Handovers:
     old *= alike[:, :, None] & alike[:, None, :] | np.eye(heirs + 1, dtype=bool)
     old = np.pad(old, [(0, 0)] * 2 + [(0, MOST_HEIRS - heirs)] * 2)
     mixtures, kept = np.zeros(old.shape) + np.eye(MOST_HEIRS + 1, k=1), np.empty(len(members))
-    whole, prices = old.prod(axis=0).sum(axis=(1, 2)), np.full(len(members), np.inf)
+    whole = old.prod(axis=0).sum(axis=(1, 2))
     tolerance = SETTLED * np.prod([np.diag(gram) for gram in grams], axis=0).mean()
     library, damping = libraries.load("model", "sparing"), ctypes.c_double(DAMPING)
-    for _ in range(MOST_SWEEPS):
-        libraries.call(library, "sweep_heirs", len(grams), len(members), heirs, damping, old, mixtures, kept)
-        before, prices = prices, whole - kept
-        if (before - prices <= tolerance).all():
-            break
-    return Handovers(prices, members, mixtures[..., :heirs, : heirs + 1].mT)
+    limits = MOST_SWEEPS, ctypes.c_double(tolerance)
+    libraries.call(
+        library, "fit_heirs", len(grams), len(members), heirs, damping, *limits, old, mixtures, kept
+    )
+    return Handovers(whole - kept, members, mixtures[..., :heirs, : heirs + 1].mT)

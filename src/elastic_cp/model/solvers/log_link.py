@@ -47,7 +47,7 @@ MOST_CAUTIOUS_POOLS = 8
 MOST_POOL_NUMBERS = 1 << 21
 """Bounds draws times rank."""
 ITERATIONS = 3
-"""Of conjugate gradients."""
+"""Of conjugate gradients. Beside `EXACT_PRIOR`, a slice needs one less."""
 EXACT_STEP, EXACT_PRIOR = 0.5, 0.5
 """Where no cell is drawn: the part of its move that a slice takes, beyond which the momentum swings, and the
 weight of the Hessian that all rows share."""
@@ -370,7 +370,7 @@ class LogLinkSteps(NewtonSteps):
             times_hessian,
             lambda rest: hessian.solve(rest, curvatures + surplus + holds[:, 0]),
             gradient,
-            ITERATIONS,
+            ITERATIONS - self.pooled,
             row_dots,
         )
 

@@ -142,7 +142,8 @@ class NewtonSteps(Steps):
 
     def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
         grams = [len(other) * self._moment(mode, other) for mode, other in enumerate(others)]
-        hessians = all_but_each([len(rows) * moment(rows, None), *grams])
+        is_replaced = self._systems and not self.mean_cells
+        hessians = all_but_each([grams[0] if is_replaced else len(rows) * moment(rows, None), *grams])
         # A step that the damping decided must be weighed by it too.
         found = [hessian + self.damping * np.diag(np.diag(hessian)) for hessian in hessians]
         # Tilts undo any bias by themselves, and add up to zero only if all rows are weighed alike.

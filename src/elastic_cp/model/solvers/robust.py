@@ -1,5 +1,6 @@
 """Local steps for Huber's loss, which each slice smooths as far as `thresholds.py` says."""
 
+import functools
 import math
 from collections.abc import Sequence
 
@@ -10,15 +11,13 @@ from elastic_cp.model.losses import Huber
 from elastic_cp.model.solvers.arithmetic import all_but_each, column_sums, row_dots
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import Chunk
-from elastic_cp.model.solvers.large_cells import large_cells
+from elastic_cp.model.solvers.large_cells import WatchedCells
 from elastic_cp.model.solvers.newton import NewtonSteps, System, Term
 from elastic_cp.model.solvers.squares import GaussianSteps
-from elastic_cp.model.solvers.steps import LEAST_DRAWS, NO_VALUE
+from elastic_cp.model.solvers.steps import NO_VALUE
 from elastic_cp.model.solvers.thresholds import Thresholds
 
 LENGTHS = np.array([1, 4, 16, 64], np.float32)
-LISTING_WORK = 64
-"""Numbers for each nonzero, beyond which drawing absent cells is cheaper than finding the large ones."""
 EXACT = (0.9, 1.0, 1e-4, math.inf)
 """The momentum, fine step, damping and largest growth of exact steps."""
 
@@ -100,6 +99,10 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
     _listed: tuple[Array, Cells, Array] | None = None
     """Of the latest terms: the model at the nonzeros, the cells beyond the threshold, and the model there."""
 
+    @functools.cached_property
+    def _watched(self) -> WatchedCells:
+        return WatchedCells(self._own)
+
     def soften(self, step: float) -> bool:
         is_raised = super().soften(step)
         self._is_listing = self.may_list and self._thresholds.allow_listing
@@ -120,8 +123,8 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
         if not self._listed:
             return None
         (m, cells, large), loss = self._listed, self._loss
-        present = chunk.nonzeros.per_slice(loss.value(chunk.x, m) - loss.value(NO_VALUE, m))
-        saved = cells.per_slice(np.square(np.abs(large) - self._own))
+        present = chunk.nonzeros.per_slice(loss.value(chunk.x, m) - m * m)
+        saved = cells.per_slice(np.square(large - large.clip(-self._own, self._own)))
         return np.asarray(self._squares_of(rows) + present - saved)
 
     def begin(self, others: Sequence[Array]) -> None:
@@ -194,11 +197,10 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
         m, own = chunk.nonzeros.predict(rows, self.others), self._own
         self._listed, self._kinkless, self._is_added = None, [], False
         if self._is_listing and not self._thresholds.are_raised:
-            if found := large_cells(rows, self.others, own, LISTING_WORK * max(len(chunk.x), LEAST_DRAWS)):
-                (cells, large), self._listed = found, (m, *found)
-                present = 2 * ((m - chunk.x).clip(-own, own) - m.clip(-own, own))
-                beyond = 2 * (large.clip(-own, own) - large)
-                return [Term(chunk.nonzeros, present, NO_VALUE), Term(cells, beyond, NO_VALUE)]
+            if cells := self._watched.of(chunk, rows, self.others):
+                self._listed = m, cells, (large := cells.predict(rows, self.others))
+                present, beyond = (m - chunk.x).clip(-own, own) - m, large.clip(-own, own) - large
+                return [Term(chunk.nonzeros, 2 * present, NO_VALUE), Term(cells, 2 * beyond, NO_VALUE)]
             self.may_list = self._is_listing = False
         return self._sampled_terms(chunk, rows, m)
 

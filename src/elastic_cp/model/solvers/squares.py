@@ -41,7 +41,6 @@ class GaussianSteps(NewtonSteps):
 
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)
-        self._gram: Array | None = None
         if self.exact:
             self._mean_moment = self._mean_squares = None
 
@@ -57,14 +56,13 @@ class GaussianSteps(NewtonSteps):
         return np.asarray(rows - self._slice_move(chunk, rows, gradient, curvature))
 
     def refitted_losses(self, chunk: Chunk, rows: Array) -> Array | None:
-        own = self._squares_of(rows) + row_dots(self._pulls, rows.astype(np.float64))
+        own = self._squares_of(rows) + row_dots(self._pulls, rows)
         return np.asarray(self.null_losses(chunk, ()) + own - self.lost_squares(chunk, rows))
 
     def _squares_of(self, rows: Array) -> Array:
         """Each slice's sum of the model's squares."""
-        if self._gram is None:
-            self._gram = np.prod([(wide := x.astype(np.float64)).T @ wide for x in self.others], axis=0)
-        return row_dots((wide := rows.astype(np.float64)) @ self._gram, wide)
+        gram = self._each_slice_curvature() / 2 * self._slice_hessian.moments
+        return row_dots(rows @ gram.astype(np.float32), rows).astype(np.float64)
 
     def null_losses(self, chunk: Chunk, means: Sequence[Array]) -> Array:
         squares = np.square(chunk.x if chunk.observed is None else chunk.x / np.sqrt(chunk.observed))

@@ -1,4 +1,4 @@
-/* One sweep of alternating least squares for each component's heirs; search/sparing.py says what for.
+/* Alternating least squares for each component's heirs; search/sparing.py says what for.
  * The systems are so small that a library's solver spends most of its time in being called. */
 #include <stdint.h>
 
@@ -71,28 +71,33 @@ static void step(Row *mixture, Products *system, int64_t heirs, double damping) 
 
 /* `old` and `mixtures` have MEMBERS rows for each mode and component: the members' Gram matrix, and the heirs'
  * columns. `kept` gets the squares of the members' model, less those of its change. */
-void sweep_heirs(int64_t modes, int64_t components, int64_t heirs, double damping, const Row *old, Row *mixtures,
-                 double *kept) {
+void fit_heirs(int64_t modes, int64_t components, int64_t heirs, double damping, int64_t most_sweeps,
+               double tolerance, const Row *old, Row *mixtures, double *kept) {
     for (int64_t component = 0; component < components; component++) {
         Products by_mode[MOST_MODES], joint;
         for (int mode = 1; mode < modes; mode++) {
             int64_t at = (mode * components + component) * MEMBERS;
             measure(by_mode + mode, heirs, old + at, mixtures + at);
         }
-        for (int mode = 0; mode < modes; mode++) {
-            int64_t at = (mode * components + component) * MEMBERS;
-            multiply(&joint, by_mode, modes, heirs, mode);
-            step(mixtures + at, &joint, heirs, damping);
-            measure(by_mode + mode, heirs, old + at, mixtures + at);
-        }
-        multiply(&joint, by_mode, modes, heirs, -1);
-        Row sums = {0};
-        for (int heir = 0; heir < heirs; heir++) {
-            sums += 2 * joint.across[heir] - joint.among[heir];
-        }
-        kept[component] = 0;
-        for (int member = 0; member < MEMBERS; member++) {
-            kept[component] += sums[member];
+        for (int sweep = 0; sweep < most_sweeps; sweep++) {
+            for (int mode = 0; mode < modes; mode++) {
+                int64_t at = (mode * components + component) * MEMBERS;
+                multiply(&joint, by_mode, modes, heirs, mode);
+                step(mixtures + at, &joint, heirs, damping);
+                measure(by_mode + mode, heirs, old + at, mixtures + at);
+            }
+            multiply(&joint, by_mode, modes, heirs, -1);
+            double sum = 0;
+            for (int heir = 0; heir < heirs; heir++) {
+                for (int member = 0; member < MEMBERS; member++) {
+                    sum += 2 * joint.across[heir][member] - joint.among[heir][member];
+                }
+            }
+            int is_settled = sweep > 0 && sum - kept[component] <= tolerance;
+            kept[component] = sum;
+            if (is_settled) {
+                break;
+            }
         }
     }
 }
