@@ -7,12 +7,12 @@ import pytest
 
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.resources import thread_pool
-from elastic_cp.tensor.blocks.builder import BlockBuilder
+from elastic_cp.tensor.blocks.builder import BlockBuilder, content_hash
 from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.input.files import list_files
-from elastic_cp.tensor.input.reading import read_schemas
-from elastic_cp.tensor.local_input import LocalInput
+from elastic_cp.tensor.input.reading import read_piece, read_schemas
 from elastic_cp.tensor.scatter.chunks import split
+from elastic_cp.tensor.scatter.placed import of_piece
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import InputOptions
 from tests.simulation.spills import small_pool
@@ -20,24 +20,49 @@ from tests.simulation.spills import small_pool
 from .reading_support import write
 
 ROWS, BUDGET = 4_000_000, 5_000_000
-WHOLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slice's rows are sorted in memory")
 
 
-@pytest.mark.parametrize("cash_share", [0, pytest.param(0.8, marks=WHOLE)])
+def builder_of(path, pool, **options):
+    files, options = list_files([str(path)], None), InputOptions.for_new_job(options)
+    with thread_pool(1) as threads:
+        schema = read_schemas(files, options, threads)
+    form = RowFormat.for_rows(schema, Grid((1, 1, 1), 0), files[0].pieces, files[0].rows)
+    builder = BlockBuilder(form, 0, pool=pool)
+    for piece in range(files[0].pieces):
+        for batch in of_piece(read_piece(files[0], piece, schema, options, lambda _: None), piece, piece):
+            builder.add(*split([batch], form).values())
+    return builder
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_bucket_that_is_opened_in_parts_gives_the_same_block(tmp_path, seed):
+    random, rows = np.random.default_rng(seed), 90_000
+    cards = random.integers(0, 500, rows) * (random.random(rows) < random.choice([0.01, 0.5]))
+    columns = {
+        "card": cards.astype(str) if seed % 2 else cards,
+        "stop": random.integers(0, random.choice([1, 30, 70_000]), rows),
+        "time": np.datetime64("2025-03-03", "s") + 600 * random.integers(0, 1000, rows),
+        "tap": random.integers(0, rows, rows),
+        "riders": random.choice([[1], [0, 1, 300], [-0.1, 0.1, 7.3]][seed // 4], rows),
+    }
+    options = {"modes": ["card", "stop", "time:hour"], "key": ["card", "tap"] if seed % 4 < 2 else None}
+    path, found = write(tmp_path / "taps.parquet", columns), []
+    for pool in (None, small_pool(10**6, disk=SpillFolder(tmp_path))):
+        opened = builder_of(path, pool, value="riders", **options)._open()
+        tally = opened.tally.repeats, opened.tally.superseded, opened.tally.equals.rows
+        found.append((content_hash(opened.block), tally, [own.to_list() for own in opened.labels]))
+        found.append(np.concatenate(opened.margins))
+    assert found[0] == found[2]
+    np.testing.assert_allclose(found[1], found[3])
+
+
+@pytest.mark.parametrize("cash_share", [0, 0.8])
 def test_a_block_is_opened_within_its_budget(tmp_path, cash_share):
     random = np.random.default_rng(0)
     columns = {name: random.integers(0, 2000, ROWS) for name in ("card", "stop", "line")}
     columns["card"][random.random(ROWS) < cash_share] = 0
-    files = list_files([str(write(tmp_path / "taps.parquet", columns))], None)
-    options = InputOptions.for_new_job({"modes": list(columns)})
-    with thread_pool(1) as threads:
-        schema = read_schemas(files, options, threads)
-        source = LocalInput(files, schema, options, lambda _: None, threads)
-    form = RowFormat.for_rows(schema, Grid((1, 1, 1), 0), len(source.pieces), ROWS)
-    builder = BlockBuilder(form, 0, pool=small_pool(BUDGET, disk=SpillFolder(tmp_path)))
-    for piece in source.pieces:
-        for batch in source.read(piece, schema):
-            builder.add(*split([batch], form).values())
+    pool = small_pool(BUDGET, disk=SpillFolder(tmp_path))
+    builder = builder_of(write(tmp_path / "taps.parquet", columns), pool, modes=list(columns))
     tracemalloc.start()
     try:
         builder.sort()

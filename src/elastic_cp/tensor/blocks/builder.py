@@ -24,7 +24,7 @@ from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.tiles.lanes import Lanes
 from elastic_cp.tensor.tiles.tile import Tile
-from elastic_cp.tensor.tiles.waiting import WaitingTiles
+from elastic_cp.tensor.tiles.waiting import Bucket, WaitingTiles
 
 
 class Built(msgspec.Struct, frozen=True, eq=False):
@@ -74,7 +74,7 @@ class BlockBuilder:
                 self._seal()
                 opener = KeyOpener(self._form)
                 for _, tiles in self._buckets():
-                    opener.open(tiles)
+                    opener.open(list(tiles))
                 self._superseded = opener.finish()
             return self._superseded
 
@@ -82,7 +82,7 @@ class BlockBuilder:
         """In place of `sort`, for rows to store: a field's labels by code, and the buckets that have rows."""
         with self._lock:
             self._seal()
-            return self._lanes.labels, self._buckets()
+            return self._lanes.labels, ((bucket, list(tiles)) for bucket, tiles in self._buckets())
 
     def adopt(self, opened: Opened) -> None:
         """In place of `add` and `sort`, for a block that was opened from a dataset's tiles."""
@@ -147,10 +147,10 @@ class BlockBuilder:
             raise RuntimeError("the block could not be sorted")
         self._is_sealed = True
 
-    def _buckets(self) -> Iterator[tuple[int, list[Tile]]]:
+    def _buckets(self) -> Iterator[tuple[int, Bucket]]:
         """Each bucket's tiles, which are let go as the block grows."""
         for bucket, tiles in enumerate(self._tiles.take()):
-            tiles += filter(None, [self._lanes.tile(bucket)])
+            tiles.hold(self._lanes.tile(bucket))
             if tiles:
                 yield bucket, tiles
         self._lanes.close()

@@ -4,7 +4,7 @@ import contextlib
 import ctypes
 import math
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -22,11 +22,17 @@ from elastic_cp.tensor.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
-from elastic_cp.tensor.repeats.superseded import Superseded
+from elastic_cp.tensor.repeats.superseded import NONE, Superseded
 from elastic_cp.tensor.scatter.row_format import NO_TEXTS, RowFormat, Settling
 from elastic_cp.tensor.source import MOST_MODES, Mode
+from elastic_cp.tensor.tiles import dealing
+from elastic_cp.tensor.tiles.dealing import Field
 from elastic_cp.tensor.tiles.tile import Tile
+from elastic_cp.tensor.tiles.waiting import Bucket, most_opened_rows
 
+GIANT, SAMPLED_A_PART = 2, 100
+"""A bucket is opened in parts only if it makes more than so many. So many rows choose where each begins."""
+_PIECE, _ROW = 2, 3
 _CARRIED, _COMPARED = 1, 2
 _BINARY, _WITH_ZEROS = 1, 2
 _KEYED_USES = {"void": _CARRIED, "piece": _CARRIED, "row": _CARRIED, "key": _COMPARED}
@@ -118,6 +124,8 @@ class _Opener:
 class KeyOpener(_Opener):
     def __init__(self, form: RowFormat) -> None:
         super().__init__(form)
+        self._native.settling, self._native.modes = Settling.LIST_SUPERSEDED, 1
+        self._native.slice_mode = self._slice_mode = 0
         self._found: list[Superseded] = []
 
     def open(self, tiles: Sequence[Tile]) -> None:
@@ -142,7 +150,7 @@ class BlockOpener(_Opener):
     ) -> None:
         """`labels_of` gives a field's labels by code, and `rows` are those of all the tiles."""
         super().__init__(form)
-        native, self._rows = self._native, rows
+        native, self._rows, self._form, self._pool = self._native, rows, form, pool or Pool()
         self._labels: list[list[Labels]] = []
         self._margins: list[list[Array]] = [[] for _ in form.schema.modes]
         self._has_zeros: list[list[Array]] = [[] for _ in form.schema.modes]
@@ -160,7 +168,7 @@ class BlockOpener(_Opener):
             self._extend(at, labels)
 
         others, kind = len(self._labels) - 1, np.dtype(index_type(native.sizes, self._slice_mode))
-        self.entries = Entries(pool or Pool(), rows, others, kind)
+        self.entries = Entries(self._pool, rows, others, kind)
         native.entries = _BINARY * binary + _WITH_ZEROS * form.schema.keeps_zeros
         native.index_bytes = kind.itemsize
         self._with_equals, self._shares = np.zeros(form.pieces, np.int64), np.zeros(form.pieces, np.bool_)
@@ -173,22 +181,93 @@ class BlockOpener(_Opener):
         self._dated = [np.zeros(len(self._quarters), kind) for kind in (np.int64, np.int64, np.float64)]
         native.dated_ones, native.dated_rows, native.dated_amounts = map(address, self._dated)
 
-    def open(self, tiles: Sequence[Tile]) -> None:
+    def open(self, bucket: Sequence[Tile] | Bucket) -> None:
+        rows = bucket.rows if isinstance(bucket, Bucket) else sum(tile.rows for tile in bucket)
+        if rows > GIANT * most_opened_rows(self._pool):
+            return self._open_in_parts(bucket, rows, int(most_opened_rows(self._pool)))
+        tiles = list(bucket)
         labels, slices = Labels.concatenate([tile.labels for tile in tiles]).in_hash_order()
-        with self._bucket(labels, sum(tile.rows for tile in tiles)):
-            self._open(tiles, slices, len(labels))
+        with self._bucket(labels, rows):
+            return self._open(tiles, slices, len(labels))
 
-    @contextlib.contextmanager
-    def _bucket(self, labels: Labels, rows: int) -> Iterator[object]:
+    def _open_in_parts(self, tiles: Iterable[Tile], rows: int, at_once: int) -> None:
+        """Each is a range of the cells. Rows of one key may be of any cells, so keys are settled first."""
+        native, count = self._native, -(-rows // at_once)
+        names = (tile.labels.take(np.arange(len(tile.labels))) for tile in tiles)  # Copies, so the tiles go.
+        labels, _ = Labels.concatenate(list(names)).in_hash_order()
+        fields = [field for mode, field in enumerate(native.mode_fields) if mode != self._slice_mode]
+        losers = self._losers(tiles, count, at_once)
+        native.superseded += len(losers)
+
+        def cell_of(tile: Tile) -> Callable[[Array, Field], Array]:
+            slices = tile.labels.positions_in(labels).astype(np.int64)
+
+            def cells(places: Array, field: Field) -> Array:
+                found, size = slices.take(places), len(labels)
+                for number, by_code in zip(fields, self._rows_by_code, strict=False):
+                    if (size := size * len(by_code)) < 1 << 63:
+                        found = found * len(by_code) + by_code.take(field(number))
+                return found
+
+            return cells
+
+        step = max(1, at_once // SAMPLED_A_PART)
+        sample = [own[::step].copy() for tile in tiles for own in dealing.numbers(tile, cell_of, at_once)]
+        cuts = np.quantile(np.concatenate(sample), np.arange(1, count) / count, method="lower")
+
+        def part_of(tile: Tile) -> Callable[[Array, Field], Array]:
+            cells = cell_of(tile)
+
+            def parts(places: Array, field: Field) -> Array:
+                found = np.asarray(np.searchsorted(cuts, cells(places, field)))
+                if len(losers):
+                    own = Superseded.of(field(_PIECE), field(_ROW)).positions
+                    found[losers.take(np.searchsorted(losers, own), mode="clip") == own] = count
+                return found
+
+            return parts
+
+        self._begin(labels)
+        for part in dealing.dealt(tiles, part_of, count, at_once, self._pool):
+            slices = Labels.concatenate([tile.labels for tile in part]).positions_in(labels).astype(np.uint32)
+            with self._room_for(sum(tile.rows for tile in part)):
+                self._open(part, slices, len(labels))
+
+    def _losers(self, tiles: Iterable[Tile], count: int, at_once: int) -> Array:
+        if self._form.settling != Settling.KEEP_LAST:
+            return NONE.positions
+
+        def part_of(tile: Tile) -> Callable[[Array, Field], Array]:
+            def parts(places: Array, field: Field) -> Array:
+                hashes = tile.labels.hashes().take(places)
+                for number in (at for at, own in enumerate(self._form.body) if own.role == "key"):
+                    hashes = Labels(hashes.view(np.int64) ^ field(number)).hashes()
+                return np.asarray(hashes % np.uint64(count))
+
+            return parts
+
+        opener = KeyOpener(self._form)
+        for part in dealing.dealt(tiles, part_of, count, at_once, self._pool):
+            opener.open(part)
+        return opener.finish().positions
+
+    def _bucket(self, labels: Labels, rows: int) -> contextlib.AbstractContextManager[object]:
         """Gives the native opening, with room for these slices and rows."""
+        self._begin(labels)
+        return self._room_for(rows)
+
+    def _begin(self, labels: Labels) -> None:
         self._extend(self._slice_mode, labels)
         self._ends.append(np.zeros(len(labels), np.int64))
-        native, entries = self._native, self.entries
+
+    @contextlib.contextmanager
+    def _room_for(self, rows: int) -> Iterator[object]:
+        native, entries, ends = self._native, self.entries, np.zeros_like(self._ends[-1])
         entries.expect(rows)
         native.indices, native.values = address(entries.indices), address(entries.values)
-        native.slice_ends, native.sizes[self._slice_mode] = address(self._ends[-1]), len(labels)
+        native.slice_ends, native.sizes[self._slice_mode] = address(ends), len(ends)
         yield ctypes.byref(native)
-        self._ends[-1] += entries.moved
+        np.add(ends, entries.moved, out=self._ends[-1], where=ends > 0)
         native.count = entries.move_on(native.count, native.value_type)
 
     def finish(self) -> Opened:

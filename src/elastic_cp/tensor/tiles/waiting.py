@@ -1,6 +1,7 @@
 """A block's tiles until they are opened: in memory while there is room, and else on the node's disk."""
 
-from collections.abc import Iterator
+import itertools
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -12,15 +13,46 @@ from elastic_cp.tensor.tiles.tile import Tile
 
 WRITERS = 8
 """Each takes a range of buckets, so that the disk is freed while the block grows."""
+BUDGET_BYTES_A_ROW, LEAST_OPENED_ROWS = 400, 10_000
+"""A row takes up to 100 bytes while it is opened, for which there is a quarter of a node's memory."""
 _HEAD_BYTES = 64
+
+
+def most_opened_rows(pool: Pool) -> float:
+    return max(pool.budget / BUDGET_BYTES_A_ROW, LEAST_OPENED_ROWS)
+
+
+class Bucket:
+    """Its tiles, of which those on the disk are read one by one."""
+
+    def __init__(self, pool: Pool) -> None:
+        self._pool, self.rows = pool, 0
+        self.held: list[Tile] = []
+        self.pages: list[Page] = []
+
+    def __len__(self) -> int:
+        return len(self.held) + len(self.pages)
+
+    def __iter__(self) -> Iterator[Tile]:
+        yield from self.held
+        yield from (_unpacked(*self._pool.fetch([page])()) for page in self.pages)
+
+    def whole(self) -> Callable[[], list[Tile]]:
+        """Begins to read them all."""
+        fetched = self._pool.fetch(self.pages)
+        return lambda: [*self.held, *map(_unpacked, fetched())]
+
+    def hold(self, tile: Tile | None) -> None:
+        if tile:
+            self.held.append(tile)
+            self.rows += tile.rows
 
 
 class WaitingTiles:
     def __init__(self, buckets: int, pool: Pool) -> None:
         self.claim = Claim(pool)
         self._pool = pool
-        self._held: list[list[Tile]] = [[] for _ in range(buckets)]
-        self._spilled: list[list[Page]] = [[] for _ in range(buckets)]
+        self._buckets = [Bucket(pool) for _ in range(buckets)]
         self._writers = [(Writer(pool), each.tolist()) for each in np.array_split(range(buckets), WRITERS)]
 
     def add(self, lanes: Lanes) -> None:
@@ -29,28 +61,33 @@ class WaitingTiles:
         if self.claim.grow(lanes.held_bytes):
             tiles = lanes.empty()
             self.claim.resize(before + sum(map(_bytes, filter(None, tiles))))
-            for held, tile in zip(self._held, tiles, strict=True):
-                held += filter(None, [tile])
+            for own, tile in zip(self._buckets, tiles, strict=True):
+                own.hold(tile)
             return
         for writer, buckets in self._writers:
-            pages = {bucket: Page(_packed(tile)) for bucket in buckets if (tile := lanes.tile(bucket))}
-            writer.spill(list(pages.values()))
-            for bucket, page in pages.items():
-                self._spilled[bucket].append(page)
+            pages = {
+                bucket: (Page(packed(tile)), tile.rows) for bucket in buckets if (tile := lanes.tile(bucket))
+            }
+            writer.spill([page for page, _ in pages.values()])
+            for bucket, (page, rows) in pages.items():
+                self._buckets[bucket].pages.append(page)
+                self._buckets[bucket].rows += rows
         lanes.forget()
 
-    def take(self) -> Iterator[list[Tile]]:
-        """Each bucket's, which are let go when the next are asked for."""
-        ahead = self._pool.fetch(self._spilled[0])
-        for tiles, spilled, following in zip(
-            self._held, self._spilled, [*self._spilled[1:], []], strict=True
-        ):
-            packed, ahead = ahead(), self._pool.fetch(following)
-            self.claim.resize(max(0, self.claim.size - sum(map(_bytes, tiles))))
-            tiles += map(_unpacked, packed)
-            yield tiles
-            tiles.clear()
-            spilled.clear()
+    def take(self) -> Iterator[Bucket]:
+        """Each is let go when the next is asked for. Only one that is too large still has pages."""
+
+        def begin(bucket: Bucket) -> Callable[[], list[Tile]] | None:
+            return bucket.whole() if bucket.rows <= most_opened_rows(self._pool) else None
+
+        ahead = begin(self._buckets[0])
+        for bucket, following in itertools.pairwise([*self._buckets, Bucket(self._pool)]):
+            self.claim.resize(max(0, self.claim.size - sum(map(_bytes, bucket.held))))
+            if ahead:
+                bucket.held, bucket.pages = ahead(), []
+            ahead = begin(following)
+            yield bucket
+            bucket.held, bucket.pages = [], []
 
 
 def _arrays(tile: Tile) -> list[Array]:
@@ -63,7 +100,7 @@ def _bytes(tile: Tile) -> int:
     return sum(each.nbytes for each in _arrays(tile))
 
 
-def _packed(tile: Tile) -> Array:
+def packed(tile: Tile) -> Array:
     arrays, head = _arrays(tile), np.zeros(_HEAD_BYTES // 8, np.int64)
     head[: 2 + len(arrays)] = tile.rows, len(arrays), *(each.nbytes for each in arrays)
     return np.concatenate([each.view(np.uint8) for each in (head, *arrays)])

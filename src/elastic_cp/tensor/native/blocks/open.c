@@ -171,6 +171,20 @@ VECTORISED Status open_bucket(Opening *opening, const Tile *tiles, int64_t count
     return OK;
 }
 
+Status open_stride(const Ranges *ranges, int64_t *bytes_a_record) {
+    *bytes_a_record = packing_for(ranges).stride;
+    return OK;
+}
+
+Status open_field(const Ranges *ranges, const uint8_t *records, int64_t rows, int64_t field, uint64_t *restrict out) {
+    Packing packing = packing_for(ranges);
+    Place place = packing.places[field];
+    records += packing.offsets[place.word];
+    for (int64_t i = 0; i < rows; i++)
+        out[i] = (load(records + i * packing.stride, 8) >> place.shift & place.mask) + place.base;
+    return OK;
+}
+
 Status open_end(Opening *opening) {
     _Static_assert(sizeof opening->buffers == BUFFERS * sizeof(Buffer), "one for each name");
     for (int i = 0; i < BUFFERS; i++) buffer_free(&opening->buffers[i]);
