@@ -5,6 +5,7 @@ A node has one for the rows and one for the keys, which go first if they cannot 
 
 import asyncio
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -17,6 +18,7 @@ from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.bundle import Bundle
 from elastic_cp.protocol.load.drafts import Drafts, Split
+from elastic_cp.protocol.load.lending import Lender, chunk_of
 from elastic_cp.protocol.load.post import Post
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor.blocks.draft import Draft
@@ -24,16 +26,16 @@ from elastic_cp.tensor.input.reading import Joined
 from elastic_cp.tensor.labels import Labels
 from elastic_cp.tensor.needs import Extent, split_rows
 from elastic_cp.tensor.repeats.superseded import Superseded
+from elastic_cp.tensor.scatter.arenas import Arena
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.receipts import Stretch, stamp_hashes
 from elastic_cp.tensor.source import Batch
 from elastic_cp.tensor.survey import Survey, survey
 
-SPLIT_ROWS = 2_000_000
-"""With text. Integers wait in far less memory, so a whole bundle of them makes one message for each peer."""
-INTEGER_SPLITS = 3
-PEERS_A_SPLIT = 48
-"""Among more, text waits longer too, since a message costs as much as reading 10,000 rows."""
+SPLIT_ROWS = 6_000_000
+"""A whole bundle makes one message for each peer if there is room. Each costs as much as 10,000 rows."""
+ROOM_A_ROW, USUAL_ROW_BYTES = 32, 16
+"""A split's chunks may take the first for each of `split_rows`. The second is assumed until one is made."""
 ABSORB_BYTES = 2 << 20
 """Chunks wait until there is this much, since each trip to a thread begins with empty caches."""
 MOST_WAITING_ABSORBS = 8
@@ -49,6 +51,8 @@ class Shuffler:
         self._drafts = drafts
         self._prepared: tuple[m.Prepare, Post[m.Parcel]] | None = None
         self._has_plan = session.scope.signal()
+        self._lender = Lender()
+        self._row_bytes: float = USUAL_ROW_BYTES
         self._building = asyncio.Lock()
         """Work waits here and not in threads, since each thread keeps memory of its own."""
         self._reading = asyncio.Semaphore(session.host.cores)
@@ -96,7 +100,7 @@ class Shuffler:
         for order in request.orders:
             await self._check_upload(order.source)
         form, notes, blocks = plan.form, self._drafts.notes, request.blocks or tuple(plan.destinations)
-        rows = self._rows_a_split(plan)
+        room = ROOM_A_ROW * split_rows(self._session.pool.budget)
         how = form.schema, plan.options, plan.loss
 
         def read(order: m.ReadOrder) -> Iterator[Batch]:
@@ -120,28 +124,34 @@ class Shuffler:
 
         keeps = plan.keeps_chunks and self._drafts.kept_bytes < MOST_KEPT_SHARE * self._session.pool.budget
 
-        def split_next(on_step: OnStep) -> Split:
+        def split_next(rows: int, arena: Arena | None, on_step: OnStep) -> Split:
             def unless_ended(name: str) -> None:
                 on_step(name)
                 if self._session.scope.closed:
                     raise Refused("stale", "the epoch has ended")
 
             noted: dict[int, Stretch] = {}
-            batches = bundle.take(rows, noted, unless_ended)
+            batches, before = bundle.take(rows, noted, unless_ended), bundle.rows
             wanted, expected = None if keeps else blocks, min(rows, bundle.rows_left)
-            chunks = split(batches, form, wanted, squeeze=plan.squeeze, expected_rows=expected)
+            chunks = split(batches, form, wanted, squeeze=plan.squeeze, expected_rows=expected, arena=arena)
+            if chunks:
+                self._row_bytes = sum(map(len, chunks.values())) / max(1, bundle.rows - before)
             return Split(tuple(map(with_stamp, noted.values())), chunks)
 
         while not bundle.is_read:
             async with self._reading:
+                rows, arena = min(SPLIT_ROWS, 1 + int(room / self._row_bytes)), None
+                if not (plan.squeeze or keeps):
+                    arena = self._lender.arena(min(rows, bundle.rows_left), 2 * room)
                 with span("read"):
-                    made = await self._reader.watched("the input", split_next, plan.read_patience_s)
+                    work = partial(split_next, rows, arena)
+                    made = await self._reader.watched("the input", work, plan.read_patience_s)
             if keeps and made.stretches:
                 self._drafts.keep(made)
             parcels = made.parcels(blocks)
             with span("send", bytes=sum(len(each.chunk) for each in parcels if each.chunk is not None)):
-                await post.send(parcels)
-            del parcels, made
+                await self._lender.send(post, parcels, arena)
+            del parcels, made, arena, work
         # A node that falls behind with its own blocks holds up every sender, so it asks for no more to read.
         for draft in list(self._drafts.by_block.values()):
             while draft.waiting_bytes >= ABSORB_BYTES and not draft.receipts.are_complete():
@@ -150,7 +160,10 @@ class Shuffler:
 
     async def deliver(self, request: m.Deliver) -> None:
         _, post = await self._state()
-        await both(post.pass_on(request.parcels), self._take(post.own(request.parcels)))
+        if len(own := post.own(request.parcels)) == len(request.parcels):
+            await self._take(own)
+        else:
+            await both(post.pass_on(request.parcels), self._take(own))
 
     async def count_labels(self, _: m.CountLabels) -> tuple[int, ...]:
         extents = [await self._sort(draft) for draft in list(self._drafts.by_block.values())]
@@ -161,13 +174,6 @@ class Shuffler:
         if not settled:
             raise Refused("stale", "loading has ended")
         return Superseded.union(each.of_pieces(request.pieces) for each in settled)
-
-    def _rows_a_split(self, plan: m.Prepare) -> int:
-        schema, room = plan.form.schema, split_rows(self._session.pool.budget)
-        if all(mode.kind != "text" for mode in (*schema.modes, *schema.key)):
-            return min(SPLIT_ROWS, room) * INTEGER_SPLITS
-        splits = min(max(1, len(set(plan.destinations.values())) / PEERS_A_SPLIT), INTEGER_SPLITS)
-        return room if room < SPLIT_ROWS else int(SPLIT_ROWS * splits)
 
     async def _superseded(self, plan: m.Prepare, orders: Sequence[m.ReadOrder]) -> Superseded:
         request = m.GetSuperseded(plan.epoch, tuple(order.number for order in orders))
@@ -186,7 +192,7 @@ class Shuffler:
             if (draft := self._drafts.by_block.get(parcel.block)) is None:
                 raise Refused("stale", f"block {parcel.block} is already loaded")
             was_complete = draft.receipts.are_complete()
-            draft.accept(parcel.stretches, parcel.chunk)
+            draft.accept(parcel.stretches, chunk_of(parcel))
             # It need not wait for the other blocks. A failure is raised again when the block is used.
             if draft.receipts.are_complete() and not was_complete and not self.plan.form.is_stored:
                 self._session.scope.spawn(self._settle(draft) if self.plan.of_keys else self._sort(draft))

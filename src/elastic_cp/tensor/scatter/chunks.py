@@ -14,6 +14,7 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, plain
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.hours import in_quarters
 from elastic_cp.tensor.labels import Labels, row_hashes
+from elastic_cp.tensor.scatter.arenas import Arena
 from elastic_cp.tensor.scatter.ids import integer_ids, listed, text_ids
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.scatter.row_format import Field, RowFormat, Settling
@@ -45,11 +46,12 @@ def split(
     *,
     squeeze: bool = False,
     expected_rows: int = 0,
+    arena: Arena | None = None,
 ) -> dict[int, Chunk]:
     """The chunks by block. Each batch is let go before the next is read, which can then take its memory."""
     is_wanted = np.full(form.grid.blocks, wanted is None)
     is_wanted[list(wanted or ())] = True
-    chunks = GrowingChunks(form.grid.blocks, expected_rows)
+    chunks = GrowingChunks(form.grid.blocks, expected_rows, arena)
 
     def add(placed: Placed) -> None:
         for rows in filter(lambda rows: len(rows.batch.values), _rows_to_send(placed, form)):

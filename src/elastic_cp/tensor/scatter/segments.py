@@ -10,9 +10,10 @@ from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import RANGES_WORDS, call
 from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.scatter.arenas import Arena
 from elastic_cp.tensor.scatter.row_format import HEAD, RowFormat
 
-_MOST_EXPECTED_BATCHES = 24
+_MOST_EXPECTED_BATCHES = 64
 
 
 class Column(NamedTuple):
@@ -37,21 +38,21 @@ class Groups(NamedTuple):
 class GrowingChunks:
     """One for each block. Segments are written where they will be sent from."""
 
-    def __init__(self, blocks: int, expected_rows: int) -> None:
+    def __init__(self, blocks: int, expected_rows: int, arena: Arena | None) -> None:
         self._buffers: dict[int, Array] = {}
         self._addresses, self._used, self._sizes = np.zeros((3, blocks), np.int64)
-        self._expected_rows = expected_rows
+        self._expected_rows, self._arena = expected_rows, arena
 
     def ends(self, room: Array, rows: int) -> Array:
         """Makes that room for a batch, and gives where it is, or 0 for none."""
-        batches = min(max(0, self._expected_rows) // rows + 1, _MOST_EXPECTED_BATCHES)
+        batches = min(max(1, 1.125 * self._expected_rows / rows), _MOST_EXPECTED_BATCHES)
         self._expected_rows -= rows
-        sizes = self._used + np.maximum(self._used // 2, batches * (room + room // 16))
+        sizes = self._used + np.maximum(self._used // 2, (batches * room).astype(np.int64))
         short = np.flatnonzero(self._used + room > self._sizes)
         for block, used, size in zip(
             short.tolist(), self._used[short].tolist(), sizes[short].tolist(), strict=True
         ):
-            larger = np.empty(size, np.uint8)
+            larger = self._arena.take(size) if self._arena else np.empty(size, np.uint8)
             if used:
                 larger[:used] = self._buffers[block][:used]
             self._buffers[block], self._addresses[block], self._sizes[block] = larger, address(larger), size
@@ -61,9 +62,12 @@ class GrowingChunks:
         np.subtract(ends, self._addresses, out=self._used, where=ends != 0)
 
     def finish(self) -> dict[int, Array]:
-        for block, buffer in self._buffers.items():
-            buffer.resize(self._used[block], refcheck=False)
-        return dict(sorted(self._buffers.items()))
+        chunks = {}
+        for block, buffer in sorted(self._buffers.items()):
+            if buffer.flags.owndata:
+                buffer.resize(self._used[block], refcheck=False)
+            chunks[block] = buffer[: self._used[block]]
+        return chunks
 
 
 def add_segments(
