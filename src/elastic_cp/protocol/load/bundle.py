@@ -46,14 +46,14 @@ class Bundle:
         return self._all_rows - self.rows
 
     def take(self, rows: int, stretches: dict[int, Stretch], on_step: OnStep) -> Iterator[Placed]:
-        """Notes in `stretches`, by piece, which rows these are."""
+        """Notes in `stretches`, by piece, which rows these are. A few more may complete a piece."""
         enough = self.rows + rows
         while self._unread:
             order, batches = self._unread[-1]
             had = max(order.start, self._reached)
             start = stretches[order.number].start if order.number in stretches else had
             on_step(order.source.name)
-            if order.number in self._runs and self.rows >= enough:
+            if not self._reached and self.rows >= enough:
                 break
             if (run := self._runs.pop(order.number, None)) and (joined := self._read_joined(run)):
                 yield self._take_run(run, joined, stretches)
@@ -64,7 +64,7 @@ class Bundle:
                 self._unread.pop()
                 self._reached, self._unsent = 0, Unsent()
                 continue
-            if self.rows >= enough:  # Only now, so that a piece's end needs no chunk of its own.
+            if self.rows >= enough + rows // 4:  # Only now, so that a piece's end needs no chunk of its own.
                 self._ahead = placed
                 break
             is_new = had == self._reached
