@@ -98,3 +98,11 @@ def test_labels_are_put_in_hash_order_as_numpy_puts_them(count, as_text):
     distinct, (ordered, rows) = labels.encode()[0], labels.in_hash_order()
     assert ordered.equals(distinct.take(distinct.hash_order()))
     assert ordered.take(rows).equals(labels)
+
+
+@pytest.mark.parametrize("slab_bytes", [1, 5000])
+@pytest.mark.parametrize("seed", range(200, 206))
+def test_tiles_fill_slabs_of_any_size(monkeypatch, slab_bytes, seed):
+    monkeypatch.setattr("elastic_cp.tensor.tiles.lanes.SLAB_BYTES", slab_bytes)
+    monkeypatch.setattr("elastic_cp.tensor.blocks.builder.LANE_BYTES", 1)
+    check(*random_case(seed))

@@ -9,6 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from elastic_cp import objects
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import both, every
@@ -55,8 +56,10 @@ class Shuffler:
         self._row_bytes: float = USUAL_ROW_BYTES
         self._building = asyncio.Lock()
         """Work waits here and not in threads, since each thread keeps memory of its own."""
-        self._reading = asyncio.Semaphore(session.host.cores)
+        self._reading = asyncio.Semaphore(max(1, session.host.cores // session.pool.nodes))
         """Bundles that shared a core would all be read late, and leave the network idle until then."""
+        self._fetching = asyncio.Semaphore(session.host.cores)
+        """In its place for object storage, where one bundle fills another's waits."""
 
     @property
     def plan(self) -> m.Prepare:
@@ -138,8 +141,9 @@ class Shuffler:
                 self._row_bytes = sum(map(len, chunks.values())) / max(1, bundle.rows - before)
             return Split(tuple(map(with_stamp, noted.values())), chunks)
 
+        is_remote = any(objects.is_url(order.source.file.path) for order in request.orders)
         while not bundle.is_read:
-            async with self._reading:
+            async with self._fetching if is_remote else self._reading:
                 rows, arena = min(SPLIT_ROWS, 1 + int(room / self._row_bytes)), None
                 if not (plan.squeeze or keeps):
                     arena = self._lender.arena(min(rows, bundle.rows_left), 2 * room)

@@ -42,8 +42,8 @@ class _Rows(NamedTuple):
 class _Ranks:
     """Numbers that order the keyed rows of each piece, in fewer bits than their own.
 
-    A segment's rows stay in their order, so one number serves them all. None exceeds its row's own, with which
-    a later split of the piece begins.
+    A segment's rows stay in their order, so one number serves them all. None exceeds its row's own, with
+    which a later split of the piece begins.
     """
 
     def __init__(self) -> None:

@@ -28,17 +28,11 @@ class _MadeTile(ctypes.Structure):
     )
 
 
-class _Slabs:
-    """Memory for tiles that wait. Neighbouring buckets share a slab, which goes when they are opened."""
-
-    def __init__(self) -> None:
-        self._free: Array = np.empty(0, np.uint8)
-
-    def take(self, count: int) -> Array:
-        if len(self._free) < count:
-            self._free = fresh_bytes(max(count, SLAB_BYTES), huge=True)
-        taken, self._free = self._free[:count], self._free[count + -count % 8 :]
-        return taken
+def _tile_in(memory: Array, made: _MadeTile) -> Tile:
+    ends = made.ends[:]
+    ranges, values, lengths, records, text = (memory[part] for part in map(slice, [0, *ends], ends))
+    labels = Labels(values.view(np.int64), text if made.labels.text else None)
+    return Tile(labels, lengths.view(np.uint32), made.rows, ranges.view(np.int64), records)
 
 
 class Lanes:
@@ -66,22 +60,28 @@ class Lanes:
         call("lanes_add", self._native, bounds, len(chunks), held)
         self.rows, self.held_bytes = held.tolist()
 
-    def tile(self, bucket: int, slabs: _Slabs | None = None) -> Tile | None:
+    def tile(self, bucket: int) -> Tile | None:
         """Of the bucket's lane, if that has rows."""
         call("tile_make", self._native, bucket, ctypes.byref(made := _MadeTile()))
         if not made.rows:
             return None
-        ends = made.ends[:]
-        memory = slabs.take(ends[-1]) if slabs else np.empty(ends[-1], np.uint8)
-        call("tile_write", self._native, ctypes.byref(made), memory)
-        ranges, values, lengths, records, text = (memory[part] for part in map(slice, [0, *ends], ends))
-        labels = Labels(values.view(np.int64), text if made.labels.text else None)
-        return Tile(labels, lengths.view(np.uint32), made.rows, ranges.view(np.int64), records)
+        call("tile_write", self._native, ctypes.byref(made), memory := np.empty(made.ends[-1], np.uint8))
+        return _tile_in(memory, made)
 
     def empty(self) -> list[Tile | None]:
-        """Makes a tile of each bucket's lane, and forgets the rows."""
-        slabs = _Slabs() if self.held_bytes >= SLAB_BYTES else None
-        tiles = [self.tile(bucket, slabs) for bucket in range(self.buckets)]
+        """Makes a tile of each bucket's lane, and forgets the rows.
+
+        Neighbouring buckets share a slab of memory, which goes when they are opened.
+        """
+        tiles: list[Tile | None] = []
+        made, bucket = (_MadeTile * self.buckets)(), ctypes.c_int64()
+        while self.held_bytes >= SLAB_BYTES and len(tiles) < self.buckets:
+            slab = fresh_bytes(size := max(SLAB_BYTES, made[len(tiles)].ends[-1]), huge=True)
+            call("tile_make_many", self._native, ctypes.byref(bucket), made, slab, size)
+            for own in made[len(tiles) : bucket.value]:
+                tiles.append(_tile_in(slab, own) if own.rows else None)
+                slab = slab[own.ends[-1] + -own.ends[-1] % 8 :]
+        tiles += map(self.tile, range(len(tiles), self.buckets))
         self.forget()
         return tiles
 

@@ -16,7 +16,7 @@ from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.formats import damage, parquet_deltas
 from elastic_cp.tensor.input.formats.lines import open_stored
 from elastic_cp.tensor.input.formats.parquet_chunks import Described, described
-from elastic_cp.tensor.input.formats.parquet_pages import ChunkReader, Declined, is_simple
+from elastic_cp.tensor.input.formats.parquet_pages import ChunkReader, Declined, ask_ahead, is_simple
 from elastic_cp.tensor.input.formats.parquet_types import (
     INDEX_LEVEL,
     date_span,
@@ -143,6 +143,7 @@ class ParquetTable(Table):
         size: int,
     ) -> Iterator[list[pa.Array]]:
         """Arrow takes over at the first rows that are declined."""
+        ask_ahead(stream, (chunk for group in zip(*chunks.values(), strict=True) for chunk in group))
         for at, group in enumerate(groups):
             done, rows = 0, self._rows_in(group)
             try:

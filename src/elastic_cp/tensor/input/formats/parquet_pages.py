@@ -6,9 +6,12 @@ Arrow then reads those rows or names the damage.
 
 import ctypes
 import json
+import os
 import struct
+import sys
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -87,6 +90,19 @@ def is_simple(column: pq.ColumnSchema, chunk: pq.ColumnChunkMetaData, kind: pa.D
     return is_text(kind) and not width
 
 
+def ask_ahead(stream: pa.NativeFile, chunks: Iterable[pq.ColumnChunkMetaData]) -> None:
+    """Has the system read them while the first are decoded."""
+    for chunk in chunks if sys.platform == "linux" else ():
+        with suppress(OSError):
+            os.posix_fadvise(
+                stream.fileno(), _start_of(chunk), chunk.total_compressed_size, os.POSIX_FADV_WILLNEED
+            )
+
+
+def _start_of(chunk: pq.ColumnChunkMetaData) -> int:
+    return int(min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset))
+
+
 class ChunkReader:
     """Of one simple column in one row group."""
 
@@ -103,9 +119,8 @@ class ChunkReader:
         self._is_optional = bool(column.max_definition_level)
         self._codec = pa.Codec(name) if (name := _CODECS[chunk.compression]) else None
         self._stream, self._unread_rows = stream, chunk.num_values
-        self._at = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)
+        self._start = self._at = _start_of(chunk)
         self._end, self._size = self._at + chunk.total_compressed_size, chunk.total_uncompressed_size
-        self._start = self._at
         _require(0 < self._at < self._end <= stream.size())
         self._skipped = 0
         """The rows of the page at `_at` that have been taken."""

@@ -8,7 +8,7 @@
 enum { PLAIN_VALUES = 0, OLD_CODES = 2, DIFFERENCES = 5, CODES = 8 };
 enum { TRUE_FIELD = 1, FALSE_FIELD, I32_FIELD = 5, I64_FIELD, BYTES_FIELD = 8, STRUCT_FIELD = 12 };
 enum { DATA_PAGE = 0, DICTIONARY_PAGE = 2, DATA_PAGE_V2 = 3, LEVELS_IN_RUNS = 3, ABSENT = -1 };
-enum { HEADER_FIELDS = 9, DEEPEST_STRUCT = 2, UNPACKED = 512 };
+enum { HEADER_FIELDS = 9, DEEPEST_STRUCT = 2, UNPACKED = 512, WRITTEN_AHEAD = 2048 };
 
 /* Mirrored in input/formats/parquet_pages.py. Each text has COPIED_BYTES to spare. */
 typedef struct {
@@ -197,6 +197,7 @@ INLINE int64_t copy_alike(Unread *unread, int64_t length, int at_once, int64_t m
     int64_t copied = 0, step = 4 + length;
     for (int64_t left = smaller(unread->end - at - COPIED_BYTES, most * step); (left -= step) >= 0; at += step, copied++) {
         if (*(const Unaligned32 *)at != length) break;
+        __builtin_prefetch(text + copied * length + WRITTEN_AHEAD, 1);
         if (at_once) memcpy(text + copied * length, at + 4, at_once);
         for (int64_t done = 0; !at_once && done < length; done += COPIED_BYTES)
             memcpy(text + copied * length + done, at + 4 + done, COPIED_BYTES);

@@ -204,7 +204,7 @@ Status tile_make(Lanes *lanes, int64_t bucket, MadeTile *tile) {
 }
 
 /* Of the tile that was made last. */
-VECTORISED Status tile_write(const Lanes *lanes, const MadeTile *tile, uint8_t *memory) {
+VECTORISED static void write_tile(const Lanes *lanes, const MadeTile *tile, uint8_t *memory) {
     const void *parts[PARTS] = {&lanes->ranges[BODIES], tile->labels.values, tile->lengths, NULL, tile->labels.text};
     for (int64_t part = 0, start = 0; part < PARTS; start = tile->ends[part++])
         if (parts[part]) memcpy(memory + start, parts[part], tile->ends[part] - start);
@@ -219,5 +219,23 @@ VECTORISED Status tile_write(const Lanes *lanes, const MadeTile *tile, uint8_t *
         store_words(&body, words, count, records + start * body.stride);
     }
     memset(records + rows * body.stride, 0, PADDING);
+}
+
+Status tile_write(const Lanes *lanes, const MadeTile *tile, uint8_t *memory) {
+    write_tile(lanes, tile, memory);
+    return OK;
+}
+
+/* Makes tiles from `*bucket` on, one after another at multiples of 8 bytes. Stops at one that does not fit, which
+ * is made but not written. */
+Status tile_make_many(Lanes *lanes, int64_t *bucket, MadeTile *tiles, uint8_t *memory, int64_t room) {
+    for (int64_t used = 0; *bucket < 1 << lanes->bucket_bits; ++*bucket) {
+        MadeTile *tile = &tiles[*bucket];
+        TRY(tile_make(lanes, *bucket, tile));
+        if (!tile->rows) continue;
+        if (used + tile->ends[PARTS - 1] > room) break;
+        write_tile(lanes, tile, memory + used);
+        used += (tile->ends[PARTS - 1] + 7) & -8;
+    }
     return OK;
 }
