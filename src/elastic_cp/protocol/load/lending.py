@@ -16,7 +16,7 @@ from elastic_cp.tensor.scatter.arenas import Arena
 from elastic_cp.tensor.scatter.chunks import Chunk
 
 FEWEST_LENT_ROWS = 400_000
-KEPT_FOR_S = 0.2
+KEPT_FOR_S = 3.0
 """An arena that no bundle takes in this time is given back."""
 
 log = logging.getLogger(__name__)
@@ -52,6 +52,10 @@ class Lender:
             return await post.send(parcels)
         arena.clear()
         self._spare.append((arena, asyncio.get_running_loop().call_later(KEPT_FOR_S, self._spare.pop, 0)))
+
+    def let_go(self) -> None:
+        while self._spare:
+            self._spare.pop()[1].cancel()
 
     def _give_up(self, cause: Exception) -> None:
         log.info("chunks go through sockets: %s", cause)

@@ -170,6 +170,7 @@ class Shuffler:
             await both(post.pass_on(request.parcels), self._take(own))
 
     async def count_labels(self, _: m.CountLabels) -> tuple[int, ...]:
+        self._lender.let_go()
         extents = [await self._sort(draft) for draft in list(self._drafts.by_block.values())]
         return tuple(map(max, zip(*(extent.layers for extent in extents), strict=True)))
 

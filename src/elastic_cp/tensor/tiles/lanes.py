@@ -80,7 +80,7 @@ class Lanes:
             call("tile_make_many", self._native, ctypes.byref(bucket), made, slab, size)
             for own in made[len(tiles) : bucket.value]:
                 tiles.append(_tile_in(slab, own) if own.rows else None)
-                slab = slab[own.ends[-1] + -own.ends[-1] % 8 :]
+                slab = slab[own.ends[-1] + -own.ends[-1] % 8 :] if own.rows else slab
         tiles += map(self.tile, range(len(tiles), self.buckets))
         self.forget()
         return tiles
