@@ -75,6 +75,12 @@ def is_scored_whole(layout: Layout) -> bool:
     return not (loss_of(layout.problem).closed_form or layout.problem.settings.only_given)
 
 
+def pace_of(view: View, node: Member) -> float:
+    """As a share of the usual. A slow machine works only if the job has stalled without it."""
+    members = view.cluster.members
+    return members.speeds.paces.get(node) or members.slow.get(node.machine) or 1.0
+
+
 def most_workers(layout: Layout) -> int:
     return layout.problem.totals.nnz // LEAST_ENTRIES
 
@@ -158,7 +164,7 @@ def saver(view: View, parts: Iterable[Part]) -> Member:
 def _speeds(workers: Sequence[Member], view: View, layout: Layout, found: Holdings) -> dict[Member, float]:
     holders = {node for node, _ in found}
     workers = sorted(placement.spread(workers), key=lambda node: node not in holders)
-    return {node: view.cluster.members.speeds.pace(node) for node in workers[: most_workers(layout)]}
+    return {node: pace_of(view, node) for node in workers[: most_workers(layout)]}
 
 
 def _is_due(view: View, layout: Layout, whole: Sequence[Member], found: Holdings) -> bool:
@@ -167,7 +173,7 @@ def _is_due(view: View, layout: Layout, whole: Sequence[Member], found: Holdings
     is_scattered = any(node not in workers or view.opened[node].ranges for node, _ in found)
     if is_scattered or len(set(whole)) < len(whole):
         return True
-    longest = 1 / min(map(view.cluster.members.speeds.pace, whole))
+    longest = 1 / min(pace_of(view, node) for node in whole)
     return longest >= LEAST_GAIN * len(whole) / sum(_speeds(view.workers, view, layout, found).values())
 
 

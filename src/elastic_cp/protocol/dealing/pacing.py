@@ -1,6 +1,7 @@
 """When an epoch ends for a new deal: for nodes that have joined, or that differ in their pace."""
 
 import asyncio
+import functools
 import math
 import statistics
 from collections import Counter
@@ -72,7 +73,7 @@ class Pacing:
         return max(self._unevenness(self._newcomers()) / self._accepted, deal.LEAST_GAIN * self._can_join)
 
     def _unevenness(self, idle: list[Member]) -> float:
-        pace, slices = self._members.speeds.pace, self._slices
+        pace, slices = functools.partial(deal.pace_of, self._view), self._slices
         nodes = [*slices, *idle][: max(len(slices), deal.most_workers(self._layout))]
         return (
             max(size / pace(node) for node, size in slices.items()) * sum(map(pace, nodes)) / slices.total()

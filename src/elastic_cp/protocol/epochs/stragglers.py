@@ -24,8 +24,8 @@ ASK_EVERY_S, ASK_EVERY_S_A_NODE = 0.5, 0.004
 TRIAL_S = 0.25
 """Over two of the periods in which a container's share of the processors is dealt out."""
 COMPARED_MACHINES = 3
-PLAINLY_LATE = 6
-"""Of the time that the others take over a trial."""
+PLAINLY_LATE = {False: 6, True: 4}
+"""Of the time that the others take over a trial, by whether the machine was late before it."""
 HANDING_OVER_S = 5.0
 """A leader that has just turned slow hands over the sooner, the less else it does."""
 LATE_S = 1.0
@@ -44,7 +44,7 @@ async def keep_measuring(view: View) -> None:
 
 async def _end_work_that_was_left(view: View) -> None:
     members, request = view.cluster.members, EndWork(view.epoch.job, view.epoch.number)
-    left = (node for node in members.alive() if members.is_slow(node) and node.id not in view.by_id)
+    left = (node for node in members.alive() if members.is_slow(node) and node not in view.workers)
     await every(ask(view.cluster.peers, node.address, request, members.patience_s) for node in left)
 
 
@@ -66,6 +66,10 @@ async def _measure(view: View) -> None:
     while True:
         await asyncio.sleep(gap_s)
         found, late = await _speeds(view.down, view.members, 0.0, gap_s)
+        if 1 < len(late) <= len({node.machine for node in view.members}) / 4:
+            # Replies come up the tree together, so one machine may hold up its group's.
+            group = [node for node in view.members if node.machine in late]
+            _, late = await _speeds(view.cluster.peers, group, 0.0, ASK_EVERY_S)
         members.speeds.note(found, members.clock)
         doubted = {node.machine for node in members.usable() if lags(view, node)}
         if len(late) == 1:  # It may be too slow to answer in time. If several are, the cause is the load.
@@ -73,7 +77,7 @@ async def _measure(view: View) -> None:
         due = [machine for machine in sorted(doubted) if _begin_trial(view, machine)]
         try:
             if due:
-                await _judge(view, due)
+                await _judge(view, due, PLAINLY_LATE[late.issuperset(due)])
         except asyncio.CancelledError:
             for machine in due:
                 members.speeds.cancel_trial(machine)
@@ -90,12 +94,14 @@ def _begin_trial(view: View, machine: str) -> bool:
     )
 
 
-async def _judge(view: View, machines: list[str]) -> None:
+async def _judge(view: View, machines: list[str], patience: float) -> None:
     """A machine must fail two trials, or one plainly, since another program may briefly take its cores."""
-    members, shares = view.cluster.members, await _try(view, machines)
+    members, shares = view.cluster.members, await _try(view, machines, patience)
     failed = sorted(speeds.judged(members.slow, shares).keys() - members.slow.keys())
     if failed := [name for name in failed if shares[name] > speeds.PLAINLY_SLOW]:
-        shares = {name: shares[name] for name in shares if name not in failed} | await _try(view, failed)
+        shares = {name: shares[name] for name in shares if name not in failed} | await _try(
+            view, failed, patience
+        )
     await _name(view, shares)
 
 
@@ -121,7 +127,7 @@ async def _have_it_entered(view: View) -> None:
         members.changed.notify()
 
 
-async def _try(view: View, machines: list[str]) -> dict[str, float]:
+async def _try(view: View, machines: list[str], patience: float) -> dict[str, float]:
     """All of a machine's nodes at once, as in a job, beside those of a few others."""
     members = view.cluster.members
     groups = placement.by_machine([node for node in members.usable() if node.works])
@@ -142,7 +148,7 @@ async def _try(view: View, machines: list[str]) -> dict[str, float]:
         await run(are_doubted=False)
         # A loaded job moves at little cost, and a starved node may take many seconds to answer.
         is_pressing = view.writer.record.layout and not members.slow.keys() >= set(machines)
-        limit_s = (now() - began) * (PLAINLY_LATE - 1) if is_pressing else None
+        limit_s = (now() - began) * (patience - 1) if is_pressing else None
         await asyncio.wait([doubted], timeout=limit_s)
         if not doubted.done():
             shares = dict.fromkeys(machines, speeds.UNANSWERED)

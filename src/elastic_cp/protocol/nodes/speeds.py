@@ -54,9 +54,6 @@ class Speeds:
         self.paces: dict[Member, float] = {}
         """Of those that have lately trained at an unusual pace, over the usual one."""
 
-    def pace(self, node: Member) -> float:
-        return self.paces.get(node, 1.0)
-
     def note(self, speeds: Mapping[Member, float], now: float) -> None:
         """Of ordinary work. Nodes that wait for a slow one have none, so their earlier speeds count."""
         self._latest |= {node.id: (node, speed) for node, speed in speeds.items()}

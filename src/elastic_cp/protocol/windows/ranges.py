@@ -21,7 +21,11 @@ async def find(view: View, files: Iterable[Named]) -> None:
     members = view.cluster.members
     if names := [each.name for each in files if each.name not in view.inventory.holders]:
         weeks = tuple(sorted({name.rpartition("/")[2].partition("-")[0] for name in names}))
-        found = await Inventory.for_files(view.down, members.alive(), names, 2 * members.patience_s, weeks)
+        alive, timeout_s = members.alive(), 2 * members.patience_s
+        quick = [node for node in alive if view.spec.change or not members.is_slow(node)]
+        found = await Inventory.for_files(view.down, quick, names, timeout_s, weeks)
+        if quick != alive and not all(map(found.of, names)):
+            found = await Inventory.for_files(view.down, alive, names, timeout_s, weeks)
         holders = view.inventory.holders | {name: found.of(name) for name in names}
         if not view.spec.change:
             holders |= {name: found.damaged(name) for name in names if not holders[name]}
