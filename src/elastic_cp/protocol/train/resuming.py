@@ -71,6 +71,9 @@ async def newest(view: View, layout: Layout, deal: Deal | None = None) -> Start:
     holders = [
         Holder(node, block, position)
         for node, opened in view.opened.items()
+        if not (
+            deal and view.cluster.members.is_slow(node)
+        )  # Its rows are refitted sooner than it sends them.
         for block, position in opened.positions.items()
         if position.epoch > record.rolled_back_in and (deal or not position.ranges)
     ]
