@@ -73,13 +73,14 @@ class Changing:
         notes = self._stored_notes = await notes_of.load(view, dataset)
         if not view.spec.inputs:
             columns = existing(dataset.name, dataset)[1].schema
-            if (change.before or change.unloads) and not columns.dated_mode:
-                raise InputError(f"dataset {dataset.name} has no column of dates, so it has no days to drop")
             self._notes = _with_erasures(notes, dataset, columns, change)
-            return
-        options = schemas.options_of_add(dataset.name, view.spec.options, dataset.options, dataset.schema)
-        await complete_options(view, options)
-        self.inputs, self._notes = await adding.fixed_files(view, dataset, notes)
+        else:
+            options = schemas.options_of_add(dataset.name, view.spec.options, dataset.options, dataset.schema)
+            await complete_options(view, options)
+            self.inputs, self._notes = await adding.fixed_files(view, dataset, notes)
+            columns = self.inputs.schema if self.inputs else existing(dataset.name, dataset)[1].schema
+        if (change.before or change.unloads) and not columns.dated_mode:
+            raise InputError(f"dataset {dataset.name} has no column of dates, so it has no days to drop")
 
     def _kept(self) -> DatasetRecord:
         if (day := self._change.unloads) is None:
