@@ -1,4 +1,4 @@
-"""The last row of a key wins, though a segment's rows share one number."""
+"""The last row of a key wins, whichever way the rows travel."""
 
 import dataclasses
 
@@ -11,7 +11,7 @@ from elastic_cp.tensor.blocks import builder
 from elastic_cp.tensor.grid import Grid, plan_shards
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import of_piece
-from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
+from elastic_cp.tensor.scatter.row_format import RowFormat
 
 from .samples import batch_of, schema_of
 from .test_blocks import cells_of, finished
@@ -50,10 +50,3 @@ def test_within_batches_and_across_splits_that_come_in_any_order(monkeypatch, se
     assert cells_of(*finished(builders, SCHEMA, GRID, plan_shards(GRID, [2, 1], 8, 2))) == {
         cell: cells.count(cell) for cell in cells
     }
-
-
-def test_the_order_takes_no_bytes():
-    numbers = np.random.default_rng(0).integers(0, 256, (3, 100_000))
-    chunks = split(of_piece([keyed_batch(*numbers, np.ones(100_000, np.bool_))], 0, 0), FORM)
-    assert FORM.settling == Settling.KEEP_LAST
-    assert sum(map(len, chunks.values())) < 3.01 * 100_000

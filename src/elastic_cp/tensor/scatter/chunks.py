@@ -39,26 +39,6 @@ class _Rows(NamedTuple):
     """They were left out, and are sent only to supersede others."""
 
 
-class _Ranks:
-    """Numbers that order the keyed rows of each piece, in fewer bits than their own.
-
-    A segment's rows stay in their order, so one number serves them all. None exceeds its row's own, with
-    which a later split of the piece begins.
-    """
-
-    def __init__(self) -> None:
-        self._next: dict[int, int] = {}
-
-    def of(self, placed: Placed, *, stay_together: bool) -> Array | int:
-        if not isinstance(placed.piece, int):
-            return placed.rows()
-        rank = self._next.pop(placed.piece, placed.row)
-        if not (stay_together and isinstance(rank, int)):
-            return placed.rows()
-        self._next[placed.piece] = rank + min(1, placed.batch.rows_read)
-        return rank
-
-
 def split(
     batches: Iterable[Placed],
     form: RowFormat,
@@ -71,10 +51,10 @@ def split(
     """The chunks by block. Each batch is let go before the next is read, which can then take its memory."""
     is_wanted = np.full(form.grid.blocks, wanted is None)
     is_wanted[list(wanted or ())] = True
-    chunks, ranks = GrowingChunks(form.grid.blocks, expected_rows, arena), _Ranks()
+    chunks = GrowingChunks(form.grid.blocks, expected_rows, arena)
 
     def add(placed: Placed) -> None:
-        for rows in filter(lambda rows: len(rows.batch.values), _rows_to_send(placed, form, ranks)):
+        for rows in filter(lambda rows: len(rows.batch.values), _rows_to_send(placed, form)):
             add_segments(chunks, _grouped(rows, form), form, is_wanted, squeeze=squeeze)
 
     for placed in batches:
@@ -83,23 +63,20 @@ def split(
     return chunks.finish()
 
 
-def _rows_to_send(placed: Placed, form: RowFormat, ranks: _Ranks) -> Iterator[_Rows]:
+def _rows_to_send(placed: Placed, form: RowFormat) -> Iterator[_Rows]:
     batch = placed.batch
     if not form.has_keys:
         files = _at(placed.file, batch.kept_at) if form.settling == Settling.COUNT_EQUALS else 0
         yield _Rows(batch, files)
         return
-    keys, has_void = batch.keys, len(batch.keys[0]) > len(batch.values)
-    rows = (
-        placed.rows() if form.is_of_keys or form.is_stored else ranks.of(placed, stay_together=not has_void)
-    )
-    if has_void:
+    rows, keys = placed.rows(), batch.keys
+    if batch.kept_at is not None and len(keys[0]) > len(batch.values):
         keyed_at = np.arange(batch.rows_read) if batch.keyed_at is None else batch.keyed_at
         is_kept = np.zeros(batch.rows_read, np.bool_)
         is_kept[batch.kept_at] = True
         is_kept = is_kept[keyed_at]
         void, at = _void([key.filter(as_arrow(~is_kept)) for key in keys], form), keyed_at[~is_kept]
-        yield _Rows(void, _at(placed.piece, at), _at(rows, at), is_void=True)
+        yield _Rows(void, _at(placed.piece, at), rows[at], is_void=True)
         keys = [key.filter(as_arrow(is_kept)) for key in keys]
     kept = Batch(batch.labels, batch.values, seconds=batch.seconds, keys=keys)
     yield _Rows(kept, _at(placed.piece, batch.kept_at), _at(rows, batch.kept_at))

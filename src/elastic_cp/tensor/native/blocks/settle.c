@@ -27,11 +27,10 @@ INLINE uint32_t *mark_of(const Layout *layout, const uint64_t *rows, const uint6
     }
 }
 
-/* `row` comes after `other`. Rows of one segment may share their number, and are then still in their order. */
 INLINE bool is_later(const Layout *layout, const uint64_t *row, const uint64_t *other) {
     uint64_t piece = field_in(row, layout->fields[PIECE]), other_piece = field_in(other, layout->fields[PIECE]);
     if (piece != other_piece) return piece > other_piece;
-    return field_in(row, layout->fields[ROW]) >= field_in(other, layout->fields[ROW]);
+    return field_in(row, layout->fields[ROW]) > field_in(other, layout->fields[ROW]);
 }
 
 INLINE void copy_row(uint64_t *to, const uint64_t *from, int words) {
