@@ -152,6 +152,57 @@ def test_only_the_elastic_rules_seal_without_a_late_block(method):
     assert (controller.seal_at(ready, 2.0) < math.inf) == (method in ("elastic", "tied"))
 
 
+@pytest.mark.parametrize("loss", ["poisson", "gaussian"])
+def test_once_a_late_block_holds_the_center_only_its_exchange_ends_a_step(loss):
+    controller, ready = controller_for(loss=loss), dict.fromkeys(range(BLOCKS - 1), 0.0)
+    run(controller, lambda step: report(1 + 0.1 * step), steps=10, blocks=lambda _: ready)
+    assert controller.seal_at(ready, 10.0) == math.inf
+    assert controller.seal_at(dict.fromkeys(range(1, BLOCKS), 0.0), 10.0) < math.inf
+
+
+def test_no_rest_while_a_proposal_of_a_larger_step_stands():
+    def flat(_):
+        return report(precise=controller.plan.step < 1)
+
+    for heard_in, verdict in [((0, 1, 2), Verdict.CONTINUE), ((0, 1, 2, 3), Verdict.CONVERGED)]:
+        controller, late = controller_for(loss="gaussian"), [step not in heard_in for step in range(9)]
+        assert run(controller, flat, 9, [range(BLOCKS - each) for each in late].__getitem__)[0] is verdict
+
+
+@pytest.mark.parametrize(
+    ("loss", "method", "pass_s", "passes"),
+    [
+        ("gamma", "elastic", 0.5, 1),
+        ("gamma", "elastic", 0.15, 2),
+        ("gamma", "elastic", 0.01, 4),
+        ("gamma", "sync", 0.01, 1),
+        ("gaussian", "elastic", 0.01, 1),
+        ("poisson", "elastic", 0.01, 1),
+    ],
+)
+def test_periods_grow_with_the_cost_of_an_exchange_where_that_saves_any(loss, method, pass_s, passes):
+    controller = controller_for(loss=loss, method=method)
+    run(controller, lambda step: report(1 + 0.1 * step, seconds=pass_s), steps=3)
+    assert controller.plan.passes == passes
+
+
+@pytest.mark.parametrize(("pass_s", "is_thrifty"), [(10.0, True), (0.5, False)])
+def test_no_exchange_is_spent_to_save_a_pass_that_is_shorter(pass_s, is_thrifty):
+    totals = Totals(10**9, 1e9, 1e9, 1e9, 1.0)
+    problem = Problem(
+        settings=Settings(rank=2), shape=(10**7, 10), grid=(BLOCKS, 1), slice_mode=0, totals=totals
+    )
+    controller, now, plans = ToldController(problem, None, 0), 0.0, []
+    for step in range(9):
+        seconds = pass_s * controller.plan.share
+        now += 1 + seconds
+        gain = 0.1 * min(step, 2) + 1e-4 * step
+        plans.append(
+            controller.step(dict.fromkeys(range(BLOCKS), report(1 + gain, seconds=seconds)), now).plan
+        )
+    assert (plans[1].share < 1) == any(plan.look for plan in plans) == is_thrifty
+
+
 def test_a_block_that_was_late_is_not_waited_for_again():
     controller, ready = controller_for(), dict.fromkeys(range(BLOCKS - 1), 0.0)
     run(controller, lambda step: report(1 + 0.1 * step), steps=2, blocks=lambda _: ready)

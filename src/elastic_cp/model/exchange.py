@@ -71,6 +71,8 @@ class Gauge(msgspec.Struct, frozen=True, eq=False):
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     """What a worker tells the controller with an exchange. Small: no factor rows."""
 
+    turn: int | None = None
+    """The plan's, if the gauge depends on the shared rows alone. A late one then tells of the past."""
     seconds: float = 0.0
     """Time spent in `train`."""
     entries: int = 0

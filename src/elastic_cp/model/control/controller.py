@@ -21,14 +21,16 @@ The controller does no I/O, and knows no time but the `now` that it is given.
 
 import enum
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.control.quorum import Quorum
+from elastic_cp.model.control.lateness import SLIGHT, Lateness
+from elastic_cp.model.control.periods import Periods
+from elastic_cp.model.control.quorum import QUORUM_OF_WORK, Quorum
 from elastic_cp.model.control.stationarity import MANY_SLICES, SHORT_FIT, Stationarity, Trend
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
@@ -118,7 +120,12 @@ class Controller:
         if self._settings.method == "average" and self._loss.by_counts and not self._settings.period:
             self._memory.step = min(self._memory.step, AVERAGE_STEP)
         self._quorum = Quorum(problem.blocks, GRACE)
-        self._gauges = Stationarity(problem, self._memory.trend)
+        plain_stride = 1 + MOMENTUM[0] * self._loss.by_counts  # As in `_onward`.
+        self._lateness = Lateness(problem.blocks, self._memory.trend.travelled, plain_stride)
+        self._gauges = Stationarity(problem, self._memory.trend, self._lateness)
+        self._periods = Periods()
+        self._refined_in = 0
+        """The latest step that had a larger step size, or only a share of the slices."""
         self._is_em = self._loss.by_counts and self._settings.method in ("elastic", "sync")
         self._grow_share(first_share(problem))
         self._mass: Array | None = None
@@ -148,7 +155,10 @@ class Controller:
         """When to seal a step if no more blocks become ready."""
         if self.plan.barrier:
             return now if len(ready) == self._problem.blocks else math.inf
-        return self._quorum.close_at(ready, now)
+        close_at = self._quorum.close_at(ready, now, self._needed_work())
+        if self._lateness.is_held and self._quorum.absent.isdisjoint(ready) and not self._stopping:
+            return max(close_at, self._deadline - self._refit_s)
+        return close_at
 
     def step(self, tally: Tally, now: float) -> Decision:
         done, rule = self.plan, self._rule(tally)
@@ -170,6 +180,7 @@ class Controller:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
             return Decision(rule=rule, plan=done, verdict=verdict, doubt=self._doubt)
         work = {block: whole if done.look else entries for block, (entries, whole) in tally.work.items()}
+        self._periods.record(done, tally, now, in_time=self._quorum.absent.isdisjoint(work))
         self._quorum.close(work, now)
         if self.stage is Stage.START:
             self._memory.started += 1
@@ -188,7 +199,7 @@ class Controller:
             self.plan = Plan(barrier=True, passes=0, gauge=False)
         elif self._may_guess(tally):
             self._memory.guessed, self._ungauged = True, 0
-            plan = replace(self._refit_plan(final=True), gauge=True, look=has_long_passes(self._problem))
+            plan = replace(self._refit_plan(final=True), gauge=True, look=self._has_long_passes())
             self.plan = self._timed(plan, now)
         else:
             self.plan = self._timed(self._next_plan(first=done.refit and not done.final), now)
@@ -217,6 +228,15 @@ class Controller:
     def stragglers(self) -> list[int]:
         return sorted(self._quorum.behind)
 
+    def _needed_work(self) -> float:
+        """Without a part f of the work, the center gets about 1 / f of EM's plain steps for each late pass.
+
+        With every block and the momentum, a pass is worth the root of the travel so far. So a fit that
+        creeps does better to wait.
+        """
+        spared = max((1 + self._lateness.travelled) ** -0.5, SLIGHT) if self._is_em else 1
+        return float(max(QUORUM_OF_WORK, 1 - spared))
+
     def _is_out_of_time(self, tally: Tally, now: float) -> bool:
         """Whether another period and the last refit would end too late. Unless timed, a refit is a period."""
         took_s = tally.longest_s
@@ -238,6 +258,8 @@ class Controller:
         self._ungauged += passes
         memory.accelerated += 1
         memory.whole = memory.whole + 1 if done.share == 1 else 0
+        if done.share < 1:
+            self._refined_in = self._lateness.steps
         self._measure_pull(tally)
         self._status["period_passes"] = passes
         self._status["pass_seconds"] = tally.typical.pass_seconds
@@ -260,10 +282,10 @@ class Controller:
             self._caution, memory.accelerated = max(self._caution / 2, LEAST_CAUTION * self._most_caution), 0
 
         if len(gauges.rounds) > 1:
-            self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1)))
+            self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1), self._periods.cost))
         if not tally.precise:
-            if gauges.gain < PLATEAU:
-                memory.step /= 2
+            if gauges.gain < PLATEAU and self._is_refined(tally.work):
+                memory.step, self._refined_in = memory.step / 2, self._lateness.steps
                 gauges.restart()
         elif self._shows_rest() and memory.whole > 1:  # A share can miss a few busy slices.
             memory.stage, memory.converged = Stage.FINISH, not self._doubt
@@ -272,7 +294,12 @@ class Controller:
 
     def _shows_rest(self) -> bool:
         """A cold fit moves far in its first whole pass, so the next estimate's noise could hide a gain."""
-        return self._gauges.residual <= 1 and (self._problem.warm or self._estimated != 1)
+        is_flat = self._gauges.residual <= 1 and (self._problem.warm or self._estimated != 1)
+        return is_flat and self._is_refined(range(self._problem.blocks))
+
+    def _is_refined(self, blocks: Iterable[int]) -> bool:
+        """Whether their proposals, even if late, are of all their slices and of today's step size."""
+        return self._lateness.oldest_origin(blocks) >= self._refined_in
 
     def _grow_share(self, share: float) -> None:
         share = max(share, self._memory.share)
@@ -289,7 +316,7 @@ class Controller:
         is_whole = len(tally.work) == self._problem.blocks and not self.plan.refit
         if not (self.stage is Stage.TRAIN and is_cheap and is_whole and tally.precise):
             return False
-        if has_long_passes(self._problem):
+        if self._has_long_passes():
             residual, whole = self._gauges.residual, self._memory.whole
             is_early = self._problem.warm and whole <= 2
             return whole > 0 and self._is_gauge_due() and (is_early or residual <= NEAR_REST)
@@ -301,11 +328,20 @@ class Controller:
         expected = self._gauges.residual * min(max(fall, 1 / NEAR_REST), 1)
         return self._memory.whole > 1 and expected <= 1
 
+    def _has_long_passes(self) -> bool:
+        """Then an exchange more is worth a pass less."""
+        return has_long_passes(self._problem) and self._periods.cost < 1
+
+    def _passes(self) -> float:
+        """Only the multiplicative steps need fewer exchanges if their periods are longer."""
+        gains = self._loss.nonnegative and not self._loss.by_counts and self._problem.has_private_slices
+        return self._periods.passes if gains and self._settings.method == "elastic" else 1.0
+
     def _refit_plan(self, *, final: bool) -> Plan:
         return replace(self._common_plan(), barrier=True, anew=True, refit=True, final=final, gauge=False)
 
     def _common_plan(self) -> Plan:
-        return Plan(step=self._memory.step, tolerance=self._memory.tolerance, turn=self._gauges.steps)
+        return Plan(step=self._memory.step, tolerance=self._memory.tolerance, turn=self._lateness.steps)
 
     def _measure_pull(self, tally: Tally) -> None:
         """How far a block goes alone is the center's move plus the block's own noise. The pull is the ratio
@@ -319,7 +355,11 @@ class Controller:
     def _rule(self, tally: Tally) -> Rule:
         plan, problem = self.plan, self._problem
         if not self._loss.by_counts:
-            return Rule(rate=center_rate(problem, plan))
+            may_be_late = self._settings.method == "elastic" and plan.passes > 0 and not plan.refit
+            return Rule(
+                rate=center_rate(problem, plan),
+                standing=may_be_late and problem.has_private_slices and problem.blocks > 1,
+            )
         if plan.refit:
             return Rule(anew=True)
         before = np.zeros(self._settings.rank) if plan.anew or self._mass is None else self._mass
@@ -332,20 +372,24 @@ class Controller:
         memory, settings = self._memory, self._settings
         if self.stage is not Stage.TRAIN:
             return self._refit_plan(final=self.stage is Stage.FINISH)
-        # Only counts can be kept up block by block. Other steps add up to the right one only all together.
-        waits = first or settings.method in ("sync", "average") or self._loss.log_link
-        waits |= settings.method == "elastic" and not self._loss.by_counts
-        if gauge := self._is_gauge_due():
+        waits = first or settings.method in ("sync", "average")
+        waits |= settings.method == "tied" and self._loss.log_link
+        # Few blocks touch a shared slice, and one that is late would hold it fast.
+        waits |= settings.method == "elastic" and not (
+            self._loss.by_counts or self._problem.has_private_slices
+        )
+        if gauge := self._is_gauge_due() or bool(self._quorum.behind):
             self._ungauged = 0
         anchor = memory.share == 1 and not memory.whole and self._may_estimate()
         is_near = self._gauges.residual <= NEAR_REST and self._gauges.gain > 0 and self._deadline == math.inf
-        estimated = self._estimates > 0 and is_near
+        estimated = self._estimates > 0 and is_near and self._has_long_passes()
         self._estimates = MOST_ESTIMATES if anchor else (self._estimates - 1) * estimated
         return replace(
             self._common_plan(),
             barrier=waits,
             prompt=not self._quorum.behind,
             anew=waits,
+            passes=self._passes(),
             caution=self._caution,
             momentum=self._momentum(),
             onward=self._onward(),

@@ -3,8 +3,8 @@
 import math
 from collections.abc import Collection, Mapping
 
-QUORUM = 0.75
-"""Once this part of the members is ready, with this part of the work, the rest get a grace and no more."""
+QUORUM, QUORUM_OF_WORK = 0.75, 0.7
+"""Once this part of the members is ready, with that part of the work, the rest get a grace and no more."""
 
 
 class Quorum:
@@ -14,11 +14,12 @@ class Quorum:
         self.behind: set[int] = set()
         """Members that missed the latest round, or came to it a round late. Nobody waits for them."""
         self._work = [1.0] * members
-        self._absent: set[int] = set()
+        self.absent: set[int] = set()
+        """From the latest round."""
         self._began_at: float | None = None
         self._reached_at: float | None = None
 
-    def close_at(self, ready: Collection[int], now: float) -> float:
+    def close_at(self, ready: Collection[int], now: float, work: float = QUORUM_OF_WORK) -> float:
         """When to end the round if nobody else becomes ready."""
         members = len(self._work)
         if len(ready) == members:
@@ -26,7 +27,7 @@ class Quorum:
         if self._began_at is None or len(ready) < QUORUM * members:
             return math.inf
         if self._reached_at is None:
-            if sum(self._work[member] for member in ready) < QUORUM * sum(self._work):
+            if sum(self._work[member] for member in ready) < work * sum(self._work):
                 return math.inf
             self._reached_at = now
         if len(self.behind.union(ready)) == members:
@@ -41,5 +42,5 @@ class Quorum:
         for member, amount in work.items():
             self._work[member] = amount
         absent = set(range(len(self._work))) - work.keys()
-        self.behind, self._absent = absent | self._absent, absent
+        self.behind, self.absent = absent | self.absent, absent
         self.begin(now)

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.control.lateness import Lateness
 from elastic_cp.model.control.tally import Tally, add_gauges
 from elastic_cp.model.exchange import Gauge
 from elastic_cp.model.losses import loss_of
@@ -33,8 +34,6 @@ SHORT_FIT = 5
 LONGEST_WINDOW = 100
 LEAST_NOISY_WINDOW = 3
 """Where steps sample their zeros, one round may be flat by chance, and cannot show its own error."""
-STALE = 0.25
-"""Rounds, as a mean over the nonzeros. Blocks that are further behind would pin the center where it is."""
 DIVERGENCE = 0.5
 WORSE_THAN_NULL = {False: 0.01, True: 1.0}
 """Of the deviance. A fit that is so much worse may have diverged: by whether its loss is softened."""
@@ -60,16 +59,12 @@ class Trend(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Stationarity:
-    def __init__(self, problem: Problem, earlier: Trend) -> None:
+    def __init__(self, problem: Problem, earlier: Trend, lateness: Lateness) -> None:
         self._earlier = earlier
         self.rounds: list[Round] = []
         self._total = Gauge(0.0, 0.0, np.zeros(()))
         """Of every block's latest gauge."""
-        self._entries = np.zeros(problem.blocks)
-        self._heard_in = np.zeros(problem.blocks)
-        self._heard_before = self._heard_in
-        self.steps = 0
-        self._travelled = earlier.travelled
+        self._lateness = lateness
         self._first_loss = self._least_loss = np.inf
         self._count = 0
         self._least_explained = LEAST_DRAWN_GAIN * (loss_of(problem).log_link and samples_zeros(problem))
@@ -86,21 +81,27 @@ class Stationarity:
 
     def record(self, tally: Tally, gauged: bool) -> None:
         """Takes in a step. If it was `gauged`, it ends a round, which tells of the center before it."""
-        self.steps += 1
-        self._heard_before = self._heard_in.copy()
-        blocks = list(tally.work)
-        self._heard_in[blocks], self._entries[blocks] = self.steps, [size for _, size in tally.work.values()]
+        travelled = self._lateness.travelled
+        # A late gauge tells of gains that were made long ago.
+        if past := tally.before(self._lateness.steps):
+            groups = 0 if past.groups is None else past.groups
+            self.rounds = [
+                each._replace(loss=each.loss + past.loss, groups=each.groups + groups) for each in self.rounds
+            ]
+        self._lateness.record(tally)
         self._total = add_gauges([self._total, tally.change]) or self._total
         if gauged:
             loss = self._total.loss
-            latest = Round(self.steps, self._travelled, loss, np.asarray(self._total.groups))
+            latest = Round(self._lateness.steps, travelled, loss, np.asarray(self._total.groups))
             self.rounds = [*(self.rounds[-LONGEST_WINDOW:] or self._leading_to(latest)), latest]
             self._first_loss = self._first_loss if self._count else loss
             self._least_loss = min(self._least_loss, loss)
             self._count += 1
-            before, self.residual = self.residual, self._residual()
+            before, self.residual = (
+                self.residual,
+                np.inf if past and self._lateness.has_jumped else self._residual(),
+            )
             self.fall = self.residual / before if 0 < before < np.inf else 1.0
-        self._travelled += tally.strides / self._entries.sum()
 
     @property
     def null(self) -> float:
@@ -140,7 +141,7 @@ class Stationarity:
             [[each.travelled, each.loss, *each.groups.flat] for each in self.rounds[-1 - count :]]
         )
         rounds = [(each - flat[-1]).astype(np.float32).tobytes() for each in flat[:-1]]
-        return Trend(float(self._travelled), self._group_paces[-REMEMBERED_PACES:], rounds)
+        return Trend(self._lateness.travelled, self._group_paces[-REMEMBERED_PACES:], rounds)
 
     def diverged(self, softened: bool) -> bool:
         """Steps on a `softened` loss may well raise the user's. Shorter ones would only come back later."""
@@ -159,7 +160,7 @@ class Stationarity:
 
     def _residual(self) -> float:
         first = len(self.rounds) - 1 - self.window
-        while first >= 0 and self._staleness(self.rounds[first].step) > STALE:
+        while first >= 0 and self._lateness.is_stale(self.rounds[first].step):
             first -= 1
         if first < 0 or not self.rounds[-2].step:
             return np.inf
@@ -197,18 +198,13 @@ class Stationarity:
         """
         if self._has_small_groups and (self.rounds[-1].groups < 0).any():
             return HORIZON
-        now = self._travelled
+        now = self.rounds[-1].travelled
         earlier = [(then, its_pace) for then, its_pace in self._group_paces if 0 < then <= now / 2]
         if (
             len(self.rounds) > 2 or self._earlier.travelled
         ):  # The first round mostly undoes the smoothing of the start.
             self._group_paces.append((float(now), pace))
         return _worth(*earlier[-1], now, pace) if earlier else HORIZON
-
-    def _staleness(self, since: int) -> float:
-        """Of the blocks whose latest exchange had its effect before that step."""
-        ages = (self.steps - 1 - self._heard_before) * (self._heard_before < since)
-        return float(ages @ self._entries / self._entries.sum())
 
 
 def _worth(then: float, pace_then: float, now: float, pace: float, most_power: float = 1.0) -> float:

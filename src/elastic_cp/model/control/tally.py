@@ -35,6 +35,14 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     mass: np.ndarray | None
     change: Gauge | None
     """What the gauges have changed by, from none at first."""
+    turn: int | None = None
+    """The latest that any report gives."""
+    overdue: Gauge | None = None
+    """The part of the change that is of earlier turns."""
+
+    def before(self, turn: int | None) -> Gauge | None:
+        """The part of the change that is of turns before this one, or the tally's own."""
+        return self.overdue if self.turn in (turn, None) else self.change
 
     @classmethod
     def add(cls, terms: Sequence["Tally"]) -> "Tally":
@@ -43,6 +51,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
             return terms[0]
         typical = np.repeat([term.typical for term in terms], [len(term.work) for term in terms], axis=0)
         masses = [term.mass for term in terms if term.mass is not None]
+        turn = max((term.turn for term in terms if term.turn is not None), default=None)
         return cls(
             {block: work for term in terms for block, work in term.work.items()},
             Typical(*np.median(typical, axis=0).tolist()),
@@ -54,6 +63,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
             all(term.finite for term in terms),
             np.sum(masses, axis=0) if masses else None,
             add_gauges(term.change for term in terms),
+            turn,
+            add_gauges(term.before(turn) for term in terms),
         )
 
 
@@ -81,6 +92,7 @@ class Tallier:
             report.finite and (gauge is None or bool(np.isfinite(gauge.loss))),
             report.mass,
             _plus(gauge, last, -1) if gauge and last else gauge,
+            report.turn,
         )
 
 

@@ -1,0 +1,67 @@
+"""How far behind each block is, and so how firmly its standing proposal holds the center back."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from elastic_cp.model.control.tally import Tally
+
+STALE = 0.25
+"""Steps, as a mean over the nonzeros. A rest must be seen from the last exchange of blocks further behind."""
+HELD = 0.75
+"""The same. By then the others have settled around the late blocks' proposals."""
+SLIGHT = 1 / 32
+"""Of the nonzeros. Late blocks with no more let the center go as far as the most momentum carries it."""
+
+
+class Lateness:
+    def __init__(self, blocks: int, travelled: float, plain_stride: float) -> None:
+        """`plain_stride` is that of a step without momentum."""
+        self._plain_stride = plain_stride
+        self.steps = 0
+        self.travelled = travelled
+        """The strides of all steps so far."""
+        self._shares = np.zeros(blocks)
+        self._entries = np.zeros(blocks)
+        self._heard_in, self._heard_before, self._origins = np.zeros((3, blocks), int)
+        """By block: its latest step, the same before this one, and the step that its proposal came from."""
+        self._read_at, self._origins_at = np.full((2, blocks), travelled)
+        """The travel at the first and at the last of those."""
+
+    def record(self, tally: Tally) -> None:
+        self.steps += 1
+        self._heard_before, blocks = self._heard_in.copy(), list(tally.work)
+        self._origins[blocks], self._origins_at[blocks] = self._heard_in[blocks], self._read_at[blocks]
+        self._heard_in[blocks], self._entries[blocks] = self.steps, [size for _, size in tally.work.values()]
+        self._shares = self._entries / self._entries.sum()
+        self.travelled += float(min(tally.strides / self._entries.sum(), self._longest_stride()))
+        self._read_at[blocks] = self.travelled
+
+    @property
+    def is_held(self) -> bool:
+        """Whether only a late block's exchange can move the center much further."""
+        return bool((self.steps - self._heard_in) @ self._shares > HELD)
+
+    @property
+    def has_jumped(self) -> bool:
+        """Whether the latest step took in late blocks of some weight, whose effect no gauge has shown yet."""
+        returned = (self._heard_in == self.steps) & (self._heard_before < self.steps - 1)
+        return bool(returned @ self._shares > SLIGHT)
+
+    def oldest_origin(self, blocks: Iterable[int]) -> int:
+        return int(self._origins[list(blocks)].min())
+
+    def is_stale(self, since: int) -> bool:
+        """Of the blocks whose latest exchange had its effect before that step."""
+        return bool(
+            (self.steps - 1 - self._heard_before) * (self._heard_before < since) @ self._shares > STALE
+        )
+
+    def _longest_stride(self) -> float:
+        """A proposal pulls the center back to where it came from. Once the late ones' pull undoes a whole
+        step, the momentum is spent, and counting on it would make a held center seem to be at rest.
+        """
+        if not (late := self._shares * (self._heard_in < self.steps)).any():
+            return np.inf
+        pull = late @ (self.travelled - self._origins_at)
+        return max(float((self._plain_stride - pull) / late.sum()), self._plain_stride)

@@ -1,0 +1,44 @@
+"""Whole fits in which one block of eight is slow."""
+
+import functools
+
+import numpy as np
+import pytest
+
+from benchmarks import suite
+from elastic_cp.model.control.controller import barriers_in
+from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.scoring.baseline import baseline
+from tests.model.inprocess import Job, Partitioned
+
+SLOW, SLOWDOWN = 3, 10
+
+
+def with_and_without(drawn, settings):
+    tensor = Partitioned(drawn.coords, drawn.values, drawn.shape, (8, 1, 1))
+    make = functools.partial(Job, tensor, settings, entry_s=1e-3, searchers=1)
+    jobs = make(slowdowns={SLOW: SLOWDOWN}).run(), make().run()
+    assert all(job.verdict is Verdict.CONVERGED and not job.setbacks for job in jobs)
+    return jobs
+
+
+def gain_of_slow_block(job):
+    null = baseline(job.problem, SLOW, job.tensor.blocks[SLOW], job.tensor.block_margins(SLOW)).null
+    return null - job.replicas[SLOW].score(job.read(SLOW)).loss
+
+
+@pytest.mark.parametrize("loss", ["gaussian", "huber", "gamma", "bernoulli-odds", "poisson-log"])
+def test_every_loss_goes_on_without_it_and_fits_its_slices_as_well(loss):
+    drawn = suite.of_loss(np.random.default_rng(0), loss, (200, 20, 12), 3)
+    late, even = with_and_without(drawn, Settings(rank=3, loss=loss))
+    assert barriers_in(late.controller.memory()) <= 4 and late.now < 0.8 * SLOWDOWN * even.now
+    assert late.fit() > 0.997 * even.fit()
+    assert gain_of_slow_block(late) > 0.99 * gain_of_slow_block(even)
+
+
+def test_a_center_that_it_holds_in_place_is_not_taken_to_rest():
+    late, even = with_and_without(
+        suite.OVERLAP(np.random.default_rng(2), count=300), Settings(rank=8, seed=2)
+    )
+    assert late.fit() > 0.997 * even.fit()
