@@ -9,9 +9,10 @@ from elastic_cp.model.prediction.figure import HeldOut
 from elastic_cp.model.prediction.held_out import validated_blocks
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.replica import Replica
+from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.core.timeline import span
-from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.epochs.session import KeptRows, Session
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.link import Link
 from elastic_cp.protocol.train.owner import Rows, in_memory
@@ -77,12 +78,17 @@ class Working:
         return await self._session.threads.compute(lambda: replica.score(factors))
 
     async def recall(self, request: m.Recall) -> Rows:
-        kept = self._session.kept[request.block]
+        kept = self._kept(request.block)
         rows = request.run.of(kept.factors) if request.run else kept.of_shard(request.shard)
         return await in_memory(rows, self._session.threads)
 
     async def recall_snapshot(self, request: m.RecallSnapshot) -> bytes:
-        return self._session.kept[request.block].snapshot
+        return self._kept(request.block).snapshot
+
+    def _kept(self, block: int) -> KeptRows:
+        if block not in self._session.kept:
+            raise Refused("stale", f"the rows of block {block} have been dealt anew")
+        return self._session.kept[block]
 
     async def _refit(self, work: m.Work, replica: Replica, factors: list[Array]) -> list[Array]:
         session, mode = self._session, work.problem.slice_mode
