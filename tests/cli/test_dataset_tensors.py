@@ -108,3 +108,30 @@ def test_a_later_column_of_counts_is_not_passed_over(cluster, tmp_path):
     dataset.drop("2025-03-11")
     with pytest.raises(InputError, match=r"has no values.*b\.parquet has the column 'count'"):
         dataset.add(save(tmp_path / "b.parquet", rows | {"count": [7, 9]}))
+
+
+@pytest.mark.parametrize("before", ["2025-03-10", "2025-03-12"])
+def test_an_add_that_drops_is_one_version_with_the_rows_of_an_add_and_a_drop(cluster, tmp_path, before):
+    def taps(name, days, numbers):
+        times = [f"2025-03-{day:02} 08:00" for day in days]
+        return save(tmp_path / name, {"card": ["a"] * len(days), "time": times, "number": list(numbers)})
+
+    # The later file has a late row, and corrections that move a tap out of the window and into it.
+    old, new = taps("a.parquet", range(3, 17), range(14)), taps("b.parquet", [4, 5, 17, 18], [20, 13, 0, 21])
+    apart, together = (cluster.dataset(f"{name}-{before}") for name in ("apart", "together"))
+    for dataset in (apart, together):
+        dataset.add(old, modes=["card", "time"], key=["card", "number"])
+    with pytest.raises(InputError, match="03-99"):
+        together.add(taps("bad.parquet", [17, 99], [30, 31]), drop_before=before)
+    assert together.show().rows == 14
+    new = [new, taps("0.parquet", [19], [1])]  # A row that is being dropped supersedes this one.
+    apart.add(new), apart.drop(before)
+    assert [together.add(new, drop_before=before).version for _ in range(2)] == [2, 2]
+    days = {f"2025-03-{day}": 1 for day in range(int(before[-2:]), 19) if day != 16}
+    assert together.show().rows_by_day == apart.show().rows_by_day == days
+    assert together.add(new, drop_before="2025-03-18").rows == 1
+
+
+def test_an_add_cannot_drop_without_dates(cluster):
+    with pytest.raises(InputError, match="no days to drop"):
+        cluster.dataset("undated").add({"card": ["a"], "station": ["S"]}, drop_before="2025-03-10")

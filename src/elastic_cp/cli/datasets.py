@@ -29,6 +29,9 @@ def add(
     inputs: p.Inputs,
     cluster: p.ClusterPath,
     flags: p.ReadingFlags,
+    drop_before: Annotated[
+        str | None, Option(metavar="DATE", help="Also drop the days before this, in the same version.")
+    ] = None,
     upload: p.Upload = None,
     submitter: p.Submitter = None,
     priority: p.Priority = False,
@@ -39,7 +42,12 @@ def add(
     options = flags.options() | {"submitter": submitter, "priority": priority}
     with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
         changed = connected.dataset(name).add(
-            inputs, upload=upload, stall_timeout=stall_timeout, on_status=on_status, **options
+            inputs,
+            drop_before=drop_before,
+            upload=upload,
+            stall_timeout=stall_timeout,
+            on_status=on_status,
+            **options,
         )
     _announce(name, changed, as_json)
 

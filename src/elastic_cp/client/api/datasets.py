@@ -66,6 +66,7 @@ class Dataset:
         self,
         data: Any,
         *,
+        drop_before: date | str | None = None,
         upload: bool | None = None,
         stall_timeout: float = STALL_TIMEOUT_S,
         on_status: OnStatus | None = None,
@@ -76,11 +77,12 @@ class Dataset:
         party = {name: values.pop(name) for name in ("submitter", "priority") if name in values}
         for name in values.keys() - {"rank"} - ({*InputOptions.__struct_fields__} - _OF_FITS):
             raise InputError(f"--{name.replace('_', '-')} is for a fit of the dataset, and not for an add")
+        before = None if drop_before is None else checked_date("--drop-before", drop_before)
         is_table = paths_in(data) is None
         with as_paths(data) as paths:
             if named_by(tuple(paths)):
                 raise InputError("a dataset is made from files or tables, and not from another dataset")
-            spec = self._spec(Change(dataset=self.name), InputOptions.for_new_job(values))
+            spec = self._spec(Change(dataset=self.name, before=before), InputOptions.for_new_job(values))
             spec = replace(spec, inputs=tuple(paths), notes={"from_memory": "yes"} if is_table else {})
             job = self._submit(replace(spec, **party), is_table or upload, stall_timeout)
         return _outcome(job, stall_timeout, on_status)

@@ -38,7 +38,7 @@ async def write(
     kept = [own for own in files if own not in replaced]
     sources = (
         _by_range(view, [own for own in files if own in replaced]),
-        _by_range(view, kept if matches else ()),
+        _by_range(view, [own for own in dataset.tile_files if own not in replaced] if matches else ()),
     )
     requests = [
         m.Rewrite(epoch, block, plan, folder, *own) for block, own in enumerate(zip(*sources, strict=True))
