@@ -116,3 +116,16 @@ def test_no_pass_is_estimated_from_few_slices(long_passes, monkeypatch):
     monkeypatch.setattr(controller, "NEAR_REST", 1e6)
     plans = plans_of(job_on(week(2), job_on(week(1)).run().factors()))
     assert not any(plan.anchor or plan.estimated for plan in plans)
+
+
+def test_a_cold_fit_makes_one_whole_pass_and_does_not_rest_on_its_first_estimate(long_passes, monkeypatch):
+    random = np.random.default_rng(1)
+    means = 400_000 * full([random.dirichlet([0.1] * size, 4).T for size in (40_000, 14, 10)])
+    tensor = partitioned(random.poisson(means).astype(float), (3, 1, 1))
+    monkeypatch.setattr(budget, "LEAST_SHARE_ENTRIES", 1)
+    plans = plans_of(job := job_on(tensor, rank=4))
+    whole = [plan for plan in plans if plan.share == 1 and not plan.refit]
+    assert whole[0].anchor and len(whole) >= 3 and all(plan.estimated for plan in whole[1:])
+    monkeypatch.setattr(controller, "MOST_ESTIMATES", 0)
+    assert job.verdict is Verdict.CONVERGED
+    assert job.fit() == pytest.approx(job_on(tensor, rank=4).run().fit(), rel=1e-4)
