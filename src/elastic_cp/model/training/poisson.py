@@ -194,6 +194,7 @@ class PoissonReplica:
         if plan.share < 1 or anchor:
             proposals[mode], self._unproposed = None, own
         return proposals, Report(
+            turn=plan.turn,
             seconds=budget.seconds,
             entries=budget.done,
             passes=budget.passes,
