@@ -53,3 +53,24 @@ def test_a_foreign_manifest_icebergs_files_times_in_utc_and_a_limit_on_memory(re
     assert run_json(*fit)["null_loss"] == pytest.approx(before["null_loss"])
     assert elastic_cp.Result(new).labels("hour") == elastic_cp.Result(old).labels("hour")
     run("assign", new, taps, "--out", tmp_path / "cards")
+
+
+@pytest.mark.parametrize("release", ["6a687fa"], indirect=True)
+def test_a_cell_as_wide_as_rows_and_a_column_that_disagrees_with_its_times(release, tmp_path):
+    notes = {7: '"late\nlost, found, kept, sent"'}
+    rows = (f"{n % 9},{n % 4},2025-03-03 {n % 24:02}:{n % 60:02},{notes.get(n, 'ok')}\n" for n in range(90))
+    (taps := tmp_path / "taps.csv").write_text("".join(["card,stop,time,note\n", *rows]))
+    fit, old = ("fit", taps, "--modes", "card,stop,time:hour", "--rank", 1, "--out"), tmp_path / "old"
+    before = release.run_json(*fit, old)
+    run("verify", old, taps)
+    assert "--trust-quotes" in run("inspect", *fit[1:4], "--multiline", status=2).stderr
+    now = run_json(*fit, tmp_path / "new", "--multiline", "--trust-quotes")
+    assert (now["nnz"], now["null_loss"]) == (before["nnz"], pytest.approx(before["null_loss"]))
+
+    result, cell = elastic_cp.Result(old), {"card": [0], "stop": [0]}
+    times = {"time": ["2025-03-03 03:30"]}
+    with pytest.raises(InputError, match="leave out one of the two"):
+        result.predict(cell | times | {"hour": [20]})
+    by_time, by_hour = result.predict(cell | times), result.predict(cell | {"hour": [20]})
+    assert by_time == result.predict(cell | {"hour": [3]})
+    assert by_hour == pytest.approx(by_time * 3 / 4, rel=1e-3)
