@@ -3,6 +3,8 @@
 import math
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from elastic_cp.model.block import Block
 from elastic_cp.model.paging.paged import is_paged
 from elastic_cp.model.paging.pool import Pool
@@ -10,6 +12,8 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.tensor import needs
 from elastic_cp.tensor.grid import Grid
 
+OBSERVED_COPIES = 2
+"""Of the size of the private rows, where each has its own observed shares. They cannot be spilled."""
 LEAST_ROOM = 1 / 16
 """Of a node's budget, so that a small job never touches the disk."""
 ROOM_WHILE_LOADING = 0.75
@@ -37,7 +41,7 @@ def room_for_fitting(pool: Pool, problem: Problem, blocks: Sequence[Block]) -> f
     def peak(own: list[needs.Memory]) -> int:
         return needs.fitting_bytes([own] * busy + [[]] * (nodes - busy))
 
-    own = [needs.block_memory(_extent(block), grid, problem.settings) for block in blocks]
+    own = [_memory(block, grid, problem) for block in blocks]
     if peak(own) <= has:
         return math.inf
     left = (1 - needs.SHARE_FOR_STREAMING) * has - peak([each.least() for each in own])
@@ -53,6 +57,14 @@ def room_for_fetching(pool: Pool, blocks: Sequence[Block]) -> float:
 def _busy(nodes: int, grid: Grid) -> int:
     """The most of a host's nodes that have blocks."""
     return max(1, min(nodes // grid.threads, grid.blocks))
+
+
+def _memory(block: Block, grid: Grid, problem: Problem) -> needs.Memory:
+    memory = needs.block_memory(_extent(block), grid, problem.settings)
+    if not (block.mask and block.slice_mode in block.mask.modes):
+        return memory
+    shares = OBSERVED_COPIES * 4 * problem.settings.rank * block.sizes[block.slice_mode]
+    return replace(memory, fitting=memory.fitting + shares)
 
 
 def _extent(block: Block) -> needs.Extent:
