@@ -1,6 +1,7 @@
 """Where a block's rows wait, by bucket, until there are enough to make tiles of."""
 
 import ctypes
+import functools
 import weakref
 from collections.abc import Sequence
 
@@ -28,9 +29,19 @@ class _MadeTile(ctypes.Structure):
     )
 
 
+@functools.lru_cache(maxsize=4)
+def _even_offsets(length: int, count_bits: int) -> Array:
+    offsets = length * np.arange(1 << count_bits)
+    offsets.flags.writeable = False
+    return offsets
+
+
 def _tile_in(memory: Array, made: _MadeTile) -> Tile:
     ends = made.ends[:]
     ranges, values, lengths, records, text = (memory[part] for part in map(slice, [0, *ends], ends))
+    count = len(lengths) // 4
+    if not len(values):
+        values = _even_offsets(len(text) // count, count.bit_length())[: count + 1]
     labels = Labels(values.view(np.int64), text if made.labels.text else None)
     return Tile(labels, lengths.view(np.uint32), made.rows, ranges.view(np.int64), records)
 

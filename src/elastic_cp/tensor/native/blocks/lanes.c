@@ -23,6 +23,8 @@ typedef struct {
     Ranges ranges[LISTS];
 } Pending;
 
+static const Range NO_CODES = {INT64_MAX, 0};
+
 Status lanes_close(Lanes **opened) {
     Lanes *lanes = *opened;
     if (!lanes) return OK;
@@ -54,6 +56,7 @@ Status lanes_open(Lanes **opened, int64_t fields, const int64_t *codings, const 
     *lanes = (Lanes){fields, bucket_bits, hash_ranges, has_text_ids, vocabulary};
     for (int f = 0; f < fields; f++) {
         Coder *coder = &lanes->coders[f];
+        coder->used = NO_CODES;
         if ((coder->coding = codings[f]) != PLAIN) TRY(table_open(&coder->table, codings[f] == TEXTS));
         if (codings[f] == TEXTS) TRY(learn(coder, vocabularies[f]));
     }
@@ -64,6 +67,7 @@ Status lanes_open(Lanes **opened, int64_t fields, const int64_t *codings, const 
 Status lanes_empty(Lanes *lanes) {
     for (Slab *slab = lanes->slabs; slab; slab = slab->next) slab->used = sizeof(Slab);
     memset(lanes->ranges, 0, sizeof lanes->ranges);
+    for (int f = 0; f < lanes->fields; f++) lanes->coders[f].used = NO_CODES;
     lanes->runs = NULL;
     lanes->bytes = 0;
     return OK;
@@ -159,6 +163,11 @@ INLINE Status recode(Lanes *lanes, const Segment *segment, int field, uint64_t *
         uint64_t differs = 0; /* Rows in the order of time share their quarter of an hour. */
         for (int i = 0; i < count; i++) differs |= numbers[i] ^ numbers[0];
         TRY(table_add_integers(&lanes->coders[field].table, (const int64_t *)numbers, differs ? count : 1, codes));
+        uint32_t least = codes[0], greatest = codes[0];
+        for (int i = 0; differs && i < count; i++)
+            least = codes[i] < least ? codes[i] : least, greatest = codes[i] > greatest ? codes[i] : greatest;
+        Range *used = &lanes->coders[field].used;
+        *used = (Range){smaller(used->least, least), larger(used->greatest, greatest)};
         if (differs)
             for (int i = 0; i < count; i++) numbers[i] = codes[i];
         else
@@ -372,6 +381,8 @@ static Status make_run(Lanes *lanes, Pending *pending) {
     lanes->runs = run;
     lanes->rows += pending->counts[BODIES];
     for (int list = 0; list < LISTS; list++) include_ranges(&lanes->ranges[list], &pending->ranges[list]);
+    for (int f = HEAD_FIELDS; f < lanes->fields; f++)
+        if (lanes->coders[f].coding == INTEGERS) lanes->ranges[BODIES].of[f - HEAD_FIELDS] = lanes->coders[f].used;
     *pending = (Pending){pending->are_single};
     return OK;
 }

@@ -33,6 +33,7 @@ typedef struct {
     Coding coding;
     Table table;
     int64_t known; /* The vocabulary has the first codes. */
+    Range used;    /* The codes of INTEGERS in the lanes. Those of a time are a few of all. */
 } Coder;
 
 /* Scratch memory, first for adding and then for tiling. */

@@ -30,7 +30,7 @@ void plan_repacking(const Place *from, const Packing *to, uint64_t left_clear, R
         move[plan->count] = (__typeof__(*move)){old.word, new.word, shift};
         while (move->from != old.word || move->to != new.word || move->shift != shift) move++;
         plan->count += !move->mask;
-        move->mask |= (old.mask & new.mask) << old.shift;
+        move->mask |= old.mask << old.shift;
         plan->read |= (uint64_t)1 << old.word;
     }
 }

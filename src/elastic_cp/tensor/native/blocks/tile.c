@@ -196,9 +196,11 @@ Status tile_make(Lanes *lanes, int64_t bucket, MadeTile *tile) {
     place_rows(labels, lengths, groups, rows, next, places);
     place_bodies(lanes, bucket, &body, places, rows, placed);
     TRY(spell_labels(lanes, &id, numbering.count, &tile->labels));
-    int64_t count = numbering.count, bytes[PARTS] = {sizeof(Ranges), (count + lanes->has_text_ids) * sizeof(int64_t),
-                                                     count * sizeof(uint32_t), rows * body.stride + PADDING,
-                                                     tile->labels.values[count]};
+    const int64_t count = numbering.count, *values = tile->labels.values;
+    bool are_even = lanes->has_text_ids; /* Texts of one length need no offsets of their own. */
+    for (int64_t i = 1; are_even && i <= count; i++) are_even = values[i] == i * values[1];
+    int64_t bytes[PARTS] = {sizeof(Ranges), are_even ? 0 : (count + lanes->has_text_ids) * sizeof *values,
+                            count * sizeof(uint32_t), rows * body.stride + PADDING, values[count]};
     for (int64_t part = 0, end = 0; part < PARTS; part++) tile->ends[part] = end += bytes[part];
     return OK;
 }
