@@ -35,9 +35,9 @@ def site(tmp_path_factory):
     ids=lambda options: options.get("loss", "masked" if options else "poisson"),
 )
 def test_the_result_verifies_and_fits_as_well(site, tmp_path, options):
-    cluster, week = site
-    plain = cluster.submit(week, 4, **options).wait()
-    job = cluster.submit(week, 4, name=MOVED, **options)
+    (cluster, week), rank = site, 4 if options else 16  # Most of so many are zero, and are saved as such.
+    plain = cluster.submit(week, rank, **options).wait()
+    job = cluster.submit(week, rank, name=MOVED, **options)
     moved = job.wait()
     assert {"moving work to other nodes"} <= {
         event.text for event in job.logs()

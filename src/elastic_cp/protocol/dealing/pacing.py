@@ -13,6 +13,7 @@ from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import Signal, first
 from elastic_cp.protocol.dealing import deal
+from elastic_cp.protocol.dealing.holdings import Holdings
 from elastic_cp.protocol.dealing.messages import GetPace
 from elastic_cp.protocol.dealing.prefetching import prefetch
 from elastic_cp.protocol.epochs.view import Recover, View
@@ -93,10 +94,11 @@ class Pacing:
             return self._can_deal and bool(self._newcomers()) and self._gain() >= deal.LEAST_GAIN
 
         await self._members.changed.until(are_worth_it)
-        self._is_preparing, new = True, list[Member]()
-        while len(new) < len(new := self._newcomers()):
-            await asyncio.sleep(JOINING_S)
-        await prefetch(self._view, dealt, new)
+        self._is_preparing, new, fetched = True, list[Member](), Holdings()
+        while len(new) < len(self._newcomers()):
+            while len(new) < len(new := self._newcomers()):
+                await asyncio.sleep(JOINING_S)
+            await prefetch(self._view, dealt, new, fetched)
         self._is_preparing = False
         await asyncio.Future()
 

@@ -11,12 +11,14 @@ from elastic_cp.protocol.dealing.messages import JoinRanges
 from elastic_cp.protocol.epochs.view import View
 
 
-async def prefetch(view: View, deal: dealing.Deal | None, new: Sequence[Member]) -> None:
-    """A node that fails in it, or may lack the memory, is left to the deal itself."""
+async def prefetch(
+    view: View, deal: dealing.Deal | None, new: Sequence[Member], fetched: holdings.Holdings
+) -> None:
+    """Adds to what earlier ones have `fetched`. One that fails, or may lack the memory, is passed over."""
     layout, peers, members = view.writer.record.layout, view.cluster.peers, view.cluster.members
     assert layout is not None
     held = deal.ranges if deal else [(holdings.whole(layout, block),) for block in range(len(view.blocks))]
-    found: holdings.Holdings = [*zip(view.blocks, held, strict=True)]
+    found: holdings.Holdings = [*zip(view.blocks, held, strict=True), *fetched]
     dealt, giving = (
         dealing.dealt_among([*view.workers, *new], view, layout, found),
         holdings.Giving(view, found),
@@ -28,6 +30,8 @@ async def prefetch(view: View, deal: dealing.Deal | None, new: Sequence[Member])
         with contextlib.suppress(Refused, Unreachable):
             await peers.call(node.address, view.opening(node))
             await peers.call(node.address, request)
+            fetched.append((node, dealt[node]))
 
+    served = {*view.opened, *(node for node, _ in fetched)}
     able = (node for node in new if node in dealt and node.memory_bytes >= least_bytes)
-    await every(members.while_alive(node, fetch(node)) for node in able if node not in view.opened)
+    await every(members.while_alive(node, fetch(node)) for node in able if node not in served)
