@@ -10,6 +10,7 @@ from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.kernel import Kernel
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.training import budget, estimating
+from tests.model import masked
 from tests.model.inprocess import Job
 from tests.model.planted import full, partitioned
 
@@ -118,10 +119,14 @@ def test_no_pass_is_estimated_from_few_slices(long_passes, monkeypatch):
     assert not any(plan.anchor or plan.estimated for plan in plans)
 
 
-def test_a_cold_fit_makes_one_whole_pass_and_does_not_rest_on_its_first_estimate(long_passes, monkeypatch):
+@pytest.mark.parametrize("dark_modes", [(), (1, 2), (0, 2)])
+def test_a_cold_fit_makes_one_whole_pass_and_at_least_two_estimates(long_passes, monkeypatch, dark_modes):
     random = np.random.default_rng(1)
     means = 400_000 * full([random.dirichlet([0.1] * size, 4).T for size in (40_000, 14, 10)])
     tensor = partitioned(random.poisson(means).astype(float), (3, 1, 1))
+    if dark_modes:
+        seen = masked.weights(random, means.shape, dark_modes, 0.03, 0.1)
+        tensor = masked.with_mask(random.poisson(means * seen), seen, dark_modes, (3, 1, 1))
     monkeypatch.setattr(budget, "LEAST_SHARE_ENTRIES", 1)
     plans = plans_of(job := job_on(tensor, rank=4))
     whole = [plan for plan in plans if plan.share == 1 and not plan.refit]

@@ -13,6 +13,8 @@ REFIT_SHARE = 1 / 4
 """Of a time limit: what the search leaves for a refit of the slice mode, and the most that one may take."""
 SLOW_REFIT_SHARE = 3 / 4
 """What it leaves under a log link on a sparse tensor, whose slices need many rounds."""
+SIGNED_SHARE = 1 / 2
+"""What it leaves under the signed losses, whose first passes gain more than further trials."""
 LEAST_SLICES_PER_ROW = 160
 """Of the longest shared mode, in a share. Fewer would be learnt by heart, which takes passes to undo."""
 LEAST_SHARE_ENTRIES = 1 << 22
@@ -26,6 +28,8 @@ def has_long_passes(problem: Problem) -> bool:
 
 
 def share_after_search(problem: Problem) -> float:
+    if loss_of(problem).signed:
+        return SIGNED_SHARE
     is_slow = loss_of(problem).log_link and not are_listed(problem.shape, problem.totals.nnz)
     return SLOW_REFIT_SHARE if is_slow else REFIT_SHARE
 

@@ -12,7 +12,7 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.solvers.steps import are_listed
+from elastic_cp.model.solvers.steps import samples_zeros
 
 GAUGED_PART, MOST_GAUGED = 1 / 16, 1 << 26
 LEAST_GAUGED = {False: 1 << 20, True: 1 << 22}
@@ -45,7 +45,7 @@ class Groups:
         self._faintest = FAINTEST[loss_of(problem).signed]
         self._parts = problem.blocks // problem.grid[mode]
         self._count = min(max(REPORTED_GROUPS // problem.blocks, GROUPS[0]), GROUPS[1])
-        if not (loss_of(problem).closed_form or are_listed(problem.shape, problem.totals.nnz)):
+        if samples_zeros(problem):
             self._count = min(self._count, max(1, int(part * problem.shape[mode]) // LEAST_NOISY_SLICES))
         # A layer with fewer slices than there are groups must not always use the same ones.
         offset = np.random.default_rng(int(np.unravel_index(index, problem.grid)[mode])).random()

@@ -176,16 +176,22 @@ class PoissonReplica:
             self._kernel.seek(first_slice)
         start = self._start(ahead)
         self._solve_faint(start, own)
-        anchors = plan.anchor and self._total > 0 and not (self._block.mask or self._is_below_float32)
+        anchors = plan.anchor and self._total > 0 and not self._is_below_float32
+        observed = self._observed(start, start.own, [mode, *self._shared_modes])
+        self._expose_private(observed[0])
         sampled = self._count_the_sample(start, own, stopped) if anchor or anchors else []
+        self._anchor = anchor
+
+        def completed(seen: list[Array]) -> list[Array]:
+            if anchors:
+                self._anchor = Anchor([each.copy() for each in seen], sampled, self._sampled_part)
+            return self._completed(start, own, seen, observed)
+
         if anchor:
-            counts, looseness, weight = anchor.estimate(sampled), 0.0, 1.0
+            counts, looseness, weight = completed(anchor.estimate(sampled)), 0.0, 1.0
             budget.spend(entries)
         else:
-            counts, looseness, weight = self._run_period(plan, budget, start, own)
-            self._anchor = (
-                Anchor([each.copy() for each in counts], sampled, self._sampled_part) if anchors else None
-            )
+            counts, looseness, weight = self._run_period(plan, budget, start, own, observed[1:], completed)
         self._unobserved = self._complete_replicated(start, own)
         self._started = _sampled(start.shared)
         self._has_passed |= budget.done >= len(self._block.values) > 0
@@ -432,18 +438,21 @@ class PoissonReplica:
         self._kernel.expose_slices(observed if self._private and self._block.mask else None)
 
     def _run_period(
-        self, plan: Plan, budget: Budget, start: Start, own: Array
+        self,
+        plan: Plan,
+        budget: Budget,
+        start: Start,
+        own: Array,
+        observed: list[Array],
+        completed: Callable[[list[Array]], list[Array]],
     ) -> tuple[list[Array], float, float]:
         """Returns the block's counts for each shared mode at any scale, the part of the way to them that the
         replica went before it was pulled back, and the part of the way that the center is to go.
         """
         method, kernel = self._settings.method, self._kernel
-        observed = self._observed(start, start.own, [self._block.slice_mode, *self._shared_modes])
-        completed = functools.partial(self._completed, start, own, observed=observed)
         if not self._total:
             return completed([np.zeros_like(rows) for rows in start.shared]), 0.0, 1.0
         self._load_slices(start, own, INNER)
-        self._expose_private(observed[0])
         first, memory = start.shared, MEMORY / plan.step / plan.caution
 
         def run() -> None:
@@ -473,7 +482,7 @@ class PoissonReplica:
         else:
             kernel.start(first, start.scales)
         if self._block.mask:
-            kernel.expose_period(observed[1:])
+            kernel.expose_period(observed)
         # The spring holds an entry of the mean size with the plan's pull, and a noisier, smaller one harder.
         pull = plan.pull if method == "elastic" else 0.0
         mean_entry = self._total / self._unit / (self._shared_rows * self._settings.rank)
