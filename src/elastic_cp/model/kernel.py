@@ -302,7 +302,7 @@ class Kernel:
         mask, own = self._mask, self._slice_mode
         assert mask
         lengths = np.diff(self._starts) if own in mask.modes else np.zeros(0)
-        rows = np.repeat(lengths.astype(np.float32)[:, None], self._rank, axis=1)
+        rows = np.broadcast_to(lengths.astype(np.float32)[:, None], (len(lengths), self._rank))
         return observed_shares(mask, [*shared[:own], rows, *shared[own:]], modes or range(len(shared) + 1))
 
     def _follow_mask(self) -> None:

@@ -42,7 +42,7 @@ INNER = Inner(30, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
 REPLICATED_INNER = Inner(1, floor=1e-3)
 """Solved to its own block's optimum, a row that blocks share would stall the fit."""
-FAINT_STEPS = 3
+FAINT_STEPS, FAINT_SLICES = 3, 1 << 14
 MEMORY = 0.25
 """The time constant of a replica's running average, in passes, at a step of 1."""
 PRECISE = 0.3
@@ -372,24 +372,26 @@ class PoissonReplica:
         shares = [(margins[mode][:, None] / total).astype(np.float32) for mode in self._shared_modes]
         return self._groups.raised_exactly(self._by_newton(rows, shares, 0)[1], sizes)
 
-    def _refitted_exactly(self, start: Start, rows: Array, steps: int) -> tuple[Array, Array]:
+    def _refitted_exactly(self, start: Start, rows: Array, steps: int, first: int = 0) -> tuple[Array, Array]:
         rows, ridge = rows / np.float64(self._unit), self._own_ridge * self._unit
-        return self._by_newton(rows, start.shared, steps, ridge)
+        return self._by_newton(rows, start.shared, steps, ridge, first)
 
     def _by_newton(
-        self, rows: Array, shared: list[Array], steps: int, ridge: float = 0.0
+        self, rows: Array, shared: list[Array], steps: int, ridge: float = 0.0, first: int = 0
     ) -> tuple[Array, Array]:
+        run = run_of_slices(self._block, first, first + len(rows))
         if not self._block.mask:
-            return faint.refitted(self._block, self._unit, rows, shared, steps, ridge)
-        leading = run_of_slices(self._block, 0, len(rows))
+            return faint.refitted(run, self._unit, rows, shared, steps, ridge)
         for step in [1] * steps + [0]:
-            whole = filled(leading, rows, shared, self._unit)
+            whole = filled(run, rows, shared, self._unit)
             rows, losses = faint.refitted(whole, self._unit, rows, shared, step, ridge)
         return rows, losses
 
     def _solve_faint(self, start: Start, own: Array) -> None:
         if self._private and self._is_faint:
-            own[:] = self._refitted_exactly(start, own, FAINT_STEPS)[0] * np.float64(self._unit)
+            for first in range(0, len(own), FAINT_SLICES):
+                rows, _ = self._refitted_exactly(start, own[first : first + FAINT_SLICES], FAINT_STEPS, first)
+                own[first : first + FAINT_SLICES] = rows * np.float64(self._unit)
 
     def _chunk(self, batch: int) -> int:
         """Nonzeros between looks at `stopped`. The end of a mini-batch costs about a nonzero a row."""
