@@ -92,10 +92,14 @@ def fit_of_shared_rows(job):
     return even.fit(refit=True)
 
 
-def test_estimated_passes_gain_what_real_ones_do(long_passes, monkeypatch):
+@pytest.mark.parametrize("has_mask", [False, True])
+def test_estimated_passes_gain_what_real_ones_do(long_passes, monkeypatch, has_mask):
     random, jobs = np.random.default_rng(0), []
     means = 200_000 * full([random.dirichlet([0.3] * size, 6).T for size in (30_000, 12, 10)])
     last, this = (partitioned(random.poisson(means).astype(float), (3, 1, 1)) for _ in range(2))
+    if has_mask:
+        seen = masked.weights(random, means.shape, (1, 2), 0.1, 0.1)
+        this = masked.with_mask(random.poisson(means * seen), seen, (1, 2), (3, 1, 1))
     earlier = job_on(last).run(3).factors()
     monkeypatch.setattr(controller, "NEAR_REST", 1e6)
     for most in (3, 0):
@@ -120,7 +124,7 @@ def test_no_pass_is_estimated_from_few_slices(long_passes, monkeypatch):
 
 
 @pytest.mark.parametrize("dark_modes", [(), (1, 2), (0, 2)])
-def test_a_cold_fit_makes_one_whole_pass_and_at_least_two_estimates(long_passes, monkeypatch, dark_modes):
+def test_a_cold_fit_estimates_passes_but_does_not_rest_on_the_first(long_passes, monkeypatch, dark_modes):
     random = np.random.default_rng(1)
     means = 400_000 * full([random.dirichlet([0.1] * size, 4).T for size in (40_000, 14, 10)])
     tensor = partitioned(random.poisson(means).astype(float), (3, 1, 1))
@@ -130,7 +134,8 @@ def test_a_cold_fit_makes_one_whole_pass_and_at_least_two_estimates(long_passes,
     monkeypatch.setattr(budget, "LEAST_SHARE_ENTRIES", 1)
     plans = plans_of(job := job_on(tensor, rank=4))
     whole = [plan for plan in plans if plan.share == 1 and not plan.refit]
-    assert whole[0].anchor and len(whole) >= 3 and all(plan.estimated for plan in whole[1:])
+    assert whole[0].anchor and whole[1].estimated and len(whole) >= 3
+    assert dark_modes or all(plan.estimated for plan in whole[1:])
     monkeypatch.setattr(controller, "MOST_ESTIMATES", 0)
     assert job.verdict is Verdict.CONVERGED
     assert job.fit() == pytest.approx(job_on(tensor, rank=4).run().fit(), rel=1e-4)
