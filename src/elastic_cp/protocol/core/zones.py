@@ -38,7 +38,8 @@ def name_order(name: str) -> str:
 class Topology:
     """The machines that can be used, among which copies are to be spread."""
 
-    def __init__(self, usable: Collection[Member]) -> None:
+    def __init__(self, usable: Collection[Member], *, by_names: bool = True) -> None:
+        self._by_names = by_names
         names = sorted({member.machine for member in usable}, key=name_order)
         self._places = {name: place for place, name in enumerate(names)}
         self._is_one_host = len({member.host for member in usable}) == 1
@@ -55,7 +56,7 @@ class Topology:
         if not counted or (only_zone(counted) and not self.only_zone):
             return False
         places = [self._places[holder.machine] for holder in counted]
-        return 2 * (max(places) - min(places) + 1) > len(self._places)
+        return not self._by_names or 2 * (max(places) - min(places) + 1) > len(self._places)
 
 
 def cluster_notes(known: Collection[Member], usable: Collection[Member]) -> list[str]:

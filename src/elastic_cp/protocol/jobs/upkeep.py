@@ -88,8 +88,6 @@ class Upkeep:
         """Ended jobs with files of which no live node has a copy."""
         self._lost_in = -1
         """The generation of the membership that began with the latest loss of a node."""
-        self._has_second_loss = False
-        """Machines keep vanishing, so there is no time to see whether the last one returns."""
         self._audit = 0
         self._stock: Counter[str] = Counter()
         """By job, the sum of the nodes' answers at that audit."""
@@ -99,16 +97,19 @@ class Upkeep:
     async def repair(self) -> None:
         """Replaces every job's lost copies, when nodes come or go, when the job ends, and now and then."""
         members, scope, leaving = self._members, Scope(), self._members.roster.leaving
+        generation = members.generation
 
         def is_urgent() -> bool:
-            return members.roster.leaving != leaving or self._has_second_loss
+            return members.roster.leaving != leaving or (
+                members.generation != generation and self._is_in_a_hurry()
+            )
 
         try:
             while True:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(REPAIR_AFTER_S):
                         await members.changed.until(is_urgent)
-                leaving, self._has_second_loss = members.roster.leaving, False
+                leaving, generation = members.roster.leaving, members.generation
                 await self._duties.turn("looking at the drains", self._drains.look())
                 if (audit := int(members.clock / AUDIT_EVERY_S)) != self._audit:
                     await self._duties.turn("the audit", self._take_stock(audit))
@@ -151,7 +152,13 @@ class Upkeep:
         """The most pressing first. A dataset may be the only copy of its rows."""
         jobs = [each for each in self._catalog.records.values() if not each.deleted]
         running, ended = [each for each in jobs if not each.ended], [each for each in jobs if each.ended]
-        return [*running, *self._catalog.datasets.values(), *ended]
+        datasets = self._catalog.datasets.values()
+        return [*datasets, *running, *ended] if self._is_in_a_hurry() else [*running, *datasets, *ended]
+
+    def _is_in_a_hurry(self) -> bool:
+        """Machines keep vanishing, so each one's copies must be replaced before the next goes."""
+        nodes, are_expected = self._members.nodes, self._root.vanishings.are_expected()
+        return are_expected and len({nodes[node].member.machine for node in self._members.absent()}) > 1
 
     def copies(self, record: DatasetRecord) -> Copies:
         """As they were last counted, unless the version or the nodes have changed since."""
@@ -179,7 +186,6 @@ class Upkeep:
     def note_loss(self) -> None:
         """Called before the membership changes."""
         self._lost_in = self._members.generation + 1
-        self._has_second_loss |= self._root.vanishings.are_expected()
 
     def may_lack_copies(self) -> bool:
         """Whether the last count of some job found too few, or was made before a node was lost."""
@@ -348,10 +354,16 @@ class Upkeep:
             self.being_copied.add(record.id)
         quick: Caller = inventory.InTurn(down) if isinstance(record, DatasetRecord) else down
         stages, homes = [(quick, wanting)], {}
-        if wanting and isinstance(record, DatasetRecord):
+        if wanting and self._is_in_a_hurry():
+            has_tried = True  # Their spreading is left to the next turn.
+            urgent, topology = inventory.too_few(wanting, found, usable), Topology(usable, by_names=False)
+            homes = {name: inventory.scattered(name, usable) for name in urgent}
+            # A copy cannot be called back, and would hold up the last copies that the next loss leaves.
+            stages = [(inventory.InTurn(down, at_once=1), urgent)]
+        elif wanting and isinstance(record, DatasetRecord):
             urgent, homes = inventory.too_few(wanting, found, usable), await homes_by_file(record, known)
             close = {name: file for name, file in wanting.items() if name not in urgent}
-            stages = [(quick, urgent), (inventory.InTurn(down, self.rest_after), close)]
+            stages = [(quick, urgent), (inventory.InTurn(down, self.rest_after, at_once=1), close)]
         for caller, own in stages:
             for part in inventory.in_parts(own):
                 has_tried |= await inventory.replace_copies(

@@ -8,11 +8,13 @@ import asyncio
 import dataclasses
 import functools
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import Caller, ask
@@ -29,6 +31,7 @@ MOST_TARGETS = 64
 """That one repair tries for a file."""
 FILES_AT_A_TIME = 2000
 ASKED_AT_ONCE = 6
+SCATTER_WIDTH = 16
 
 
 @dataclasses.dataclass(frozen=True)
@@ -119,10 +122,14 @@ class Inventory:
 class InTurn:
     """A Caller with few calls under way to each node. A node goes on with any copy that it was asked for."""
 
-    def __init__(self, caller: Caller, rest_after: Callable[[float], Awaitable[None]] | None = None) -> None:
-        """With `rest_after`, which is given each call's seconds, there is only one."""
+    def __init__(
+        self,
+        caller: Caller,
+        rest_after: Callable[[float], Awaitable[None]] | None = None,
+        at_once: int = ASKED_AT_ONCE,
+    ) -> None:
+        """`rest_after` is given each call's seconds."""
         self._caller, self._rest_after = caller, rest_after
-        at_once = 1 if rest_after else ASKED_AT_ONCE
         self._turns: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(at_once))
 
     async def call(self, address: str, request: Request[T]) -> T:
@@ -302,10 +309,18 @@ def wanting(
 
 
 def too_few(files: Mapping[str, T], inventory: Inventory, usable: Sequence[Member]) -> dict[str, T]:
-    """Those that lack a copy, and not merely a distance between theirs."""
+    """Those that lack a copy, and not merely a distance between theirs. The fewest come first."""
     copies, counted = placement.copy_count(usable), set(usable)
     machines = functools.cache(lambda *holders: len({each.machine for each in counted.intersection(holders)}))
-    return {name: file for name, file in files.items() if machines(*inventory.of(name)) < copies}
+    counts = {name: count for name in files if (count := machines(*inventory.of(name))) < copies}
+    return {name: files[name] for name in sorted(counts, key=counts.__getitem__)}
+
+
+def scattered(name: str, usable: Sequence[Member]) -> tuple[Member, ...]:
+    """Targets that differ by file, so that all links share a repair. They stay as others come and go."""
+    stride = math.ceil(len(usable) / SCATTER_WIDTH)
+    some = usable[xxh3_64_intdigest(name.encode()) % stride :: stride]
+    return tuple(sorted(some, key=lambda node: xxh3_64_intdigest(f"{name} {node.id}".encode())))
 
 
 def in_parts(files: Mapping[str, T]) -> Iterator[dict[str, T]]:
