@@ -1,11 +1,23 @@
-"""A job that has lost every copy of some labels makes them again, if its input is as it was."""
+"""A job makes lost labels again if its input is as it was, and a lost version if its workers are ahead."""
 
 import pytest
 
 from elastic_cp.protocol.load import labeller
+from elastic_cp.protocol.train import lost_versions, restoring, resuming
 from elastic_cp.tensor.dictionary import Dictionary
-from tests.simulation import users
-from tests.simulation.scenarios import finished, holders, play, request, scenario, stalled
+from tests.simulation import test_datasets, users
+from tests.simulation.checkers import Violation
+from tests.simulation.scenarios import (
+    finished,
+    followers,
+    holders,
+    lose_every_holder_of_a_shard,
+    play,
+    request,
+    scenario,
+    stalled,
+    written,
+)
 from tests.simulation.world import World
 
 
@@ -61,3 +73,49 @@ def test_what_another_input_gives_is_not_taken():
         await finished(world, job)
 
     play(story, World(0, 6))
+
+
+async def lose_a_version(world):
+    job, absent = await lose_every_holder_of_a_shard(world)
+    lost, began = world.records[job].latest, world.now
+    record = (await world.when(written(lambda record: record.version > lost.version))).detail
+    assert world.now - began > lost_versions.HOLDERS_AWAITED_S - 1 and record.latest.step > lost.step
+    await finished(world, job)
+    await users.export(world, job)
+    for place in absent:
+        place.start()
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_fit_that_has_lost_its_version_stalls_and_then_goes_on_from_its_workers(seed):
+    play(lose_a_version, World(seed, 6))
+
+
+def test_a_fit_that_goes_on_from_nothing_in_place_of_its_lost_version(plant):
+    @plant(resuming, "newest")
+    async def forgetful(_, view, layout, *rest):
+        return resuming.from_the_ledger(view.writer.record, layout)
+
+    @plant(restoring, "serve")
+    async def trusting(serve, *arguments):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(restoring, "lost_version", lambda _: None)
+            return await serve(*arguments)
+
+    with pytest.raises(Violation, match="does not start from the search"):
+        play(lose_a_version, World(0, 6))
+
+
+def test_a_fit_of_a_dataset_makes_its_labels_again_from_the_tiles():
+    async def story(world, taps):
+        job = await taps.fit()
+        await world.when(request("RunTrial"))
+        name = world.records[job].layout.dictionaries.name(0)
+        for place in holders(world, name):
+            del place.platter.files[name]
+        followers(world)[0].kill()
+        followers(world)[0].start()
+        record = await finished(world, job)
+        assert "made the lost labels again from the input" in [event.text for event in record.events]
+
+    test_datasets.play(story)

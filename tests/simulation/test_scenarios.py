@@ -243,7 +243,7 @@ async def test_losing_every_holder_of_a_shard_stalls_and_never_falls_back(world)
     await world.when(written(lambda record: record.version == 2))
     await asyncio.sleep(0.2)
     name = world.records[job].latest.shards.name(0)
-    for place in holders(world, name):
+    for place in world.places:  # The workers hold its rows too.
         restart(place, {other: file for other, file in place.platter.files.items() if other != name})
     await stalled(world, job, "version 2 of shard 0")
     with pytest.raises(exporting.ExportStalled):

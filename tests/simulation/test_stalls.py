@@ -6,6 +6,7 @@ import pytest
 
 from elastic_cp.client.api.job import look_at, status_of
 from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.train import lost_versions
 from tests.simulation import users
 from tests.simulation.scenarios import (
     finished,
@@ -55,6 +56,9 @@ async def test_a_node_that_reaches_the_leader_and_no_holder_is_set_aside(world):
 @scenario(machines=6)
 async def test_a_job_that_waits_for_a_holder_writes_nothing_and_resumes_at_once(world):
     job, absent = await lose_every_holder_of_a_shard(world)
+    for place in set(world.places).difference(absent):  # The workers hold its rows too.
+        place.node._roles[job].session.kept.clear()
+    await asyncio.sleep(lost_versions.HOLDERS_AWAITED_S + 1)
     assert await is_quiet(world, job)
     absent[0].start()
     await resumed(world, job, within_s=3)

@@ -34,6 +34,7 @@ from elastic_cp.protocol.listing.lister import Lister
 from elastic_cp.protocol.listing.manifests import CheckClaims
 from elastic_cp.protocol.load import messages as load
 from elastic_cp.protocol.load import notes
+from elastic_cp.protocol.load.borrowing import borrow
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.keeping import Keeping
 from elastic_cp.protocol.load.labeller import Labeller
@@ -107,6 +108,8 @@ class Roles:
             load.SurveyPiece: shuffler.survey_piece,
             load.Deliver: lambda request: shuffler_for(request).deliver(request),
             load.GetVocabularies: shuffler.get_vocabularies,
+            load.LendFile: lambda request: reader.lend(request.source, drafts.notes),
+            load.BorrowFile: functools.partial(borrow, session, drafts),
             load.GetSuperseded: of_keys.get_superseded,
             load.ReadStamps: lambda request: notes.read_stamps(reader, request.paths),
             load.FindRewritten: lambda _: notes.find_rewritten(reader, drafts.notes, drafts.of_keys.notes),

@@ -15,6 +15,7 @@ from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.view import Hindrance, JobWriter, Stall, View
+from elastic_cp.protocol.train.lost_versions import AwaitingHolders
 
 LOOK_EVERY_S = 5.0
 FIRST_RETRY_S = 5.0
@@ -59,6 +60,8 @@ class Stalls:
         causes: list[Awaitable[None]] = [members.changed.until(lambda: members.generation != view.generation)]
         if view.opened:  # Otherwise there were too few nodes, and no file would help.
             causes.append(_until_a_copy_appears(view))
+        if isinstance(stall, AwaitingHolders):
+            causes.append(asyncio.sleep(stall.left_s))
         if not isinstance(stall, Hindrance):
             self._reached = None
         else:

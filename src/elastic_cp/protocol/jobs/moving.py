@@ -11,6 +11,7 @@ from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import UNSAVED
 from elastic_cp.protocol.dealing.deal import can_deal
 from elastic_cp.protocol.epochs.view import View, some
+from elastic_cp.protocol.load.borrowing import can_lend
 from elastic_cp.protocol.load.copies import reading_s
 from elastic_cp.protocol.nodes.speeds import PLAINLY_SLOW, described
 
@@ -36,7 +37,10 @@ def why_move(view: View, slow_for_s: float) -> str | None:
         ends_sooner = view.writer.phase == "save" and members.slow[machine] > PLAINLY_SLOW
         return None if ends_sooner else described(machine, members.slow[machine])
     is_stored = is_past_input(record)
-    if not is_stored and read > 1 - NEARLY_READ and _have_input(view, slow):
+    lends = all(
+        can_lend(each, slow) for each in view.cluster.allocation.sources(view.epoch.job) if each.machines
+    )
+    if not (is_stored or lends) and read > 1 - NEARLY_READ and _have_input(view, slow):
         return None  # It would have to read its input again.
     lost_s = slow_for_s * (1 - members.slow[machine] * _burden(view, slow))
     cost_s = _reading_s(view) * (FETCHING_SHARE if is_stored else read)

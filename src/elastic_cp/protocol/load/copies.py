@@ -192,8 +192,10 @@ def stored_on(view: View) -> dict[int, list[Member]]:
 async def _store(view: View, blocks: Iterable[int], saving: Saving | None = None) -> None:
     """Those of the blocks that have no copy. Each is entered in the ledger without waiting for the rest."""
     layout, stored = _layout(view), stored_on(view)
-    if layout.grid.in_hash_order:  # A dataset's tiles are their copies.
-        return
+    if layout.grid.in_hash_order and (
+        not view.writer.losses() or layout.grid.blocks >= 2 * len(view.workers)
+    ):
+        return  # A dataset's tiles are their copies. But a node's whole share takes long to open again.
     new_path = packing.folder_path(view.epoch, packing.LAST_STEP, "blocks")
     folder = layout.blocks or Folder(
         new_path, (UNSAVED,) * layout.grid.blocks * room.files_a_block(view, layout)

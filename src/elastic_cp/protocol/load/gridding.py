@@ -7,7 +7,6 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Member
@@ -22,6 +21,7 @@ from elastic_cp.protocol.load import room, shuffling
 from elastic_cp.protocol.load.fixed_modes import fixed_modes, grid_beside
 from elastic_cp.protocol.load.newcomers import KEPT_GRID_SHARE
 from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor import needs
 from elastic_cp.tensor.grid import Grid, choose_grid, threads_for
 from elastic_cp.tensor.input.unknown.matching import masked_modes
@@ -72,21 +72,28 @@ def resume(view: View, inputs: Inputs) -> Grid | None:
 def finer(view: View, inputs: Inputs, grid: Grid) -> Grid | None:
     """With several blocks a node, a lost node's can be built again on as many. They are joined to train."""
     count = _fine_count(view, inputs, grid)
-    if not count or _is_fine(view, inputs, grid) or not shuffling.expects_failures(view):
+    is_due = view.writer.losses() if grid.in_hash_order else shuffling.expects_failures(view)
+    if not (count and is_due) or _is_fine(view, inputs, grid):
         return None
-    return Grid(
-        tuple(count if mode == grid.slice_mode else 1 for mode in range(len(grid.counts))), grid.slice_mode
+    return replace(
+        grid, counts=tuple(count if at == grid.slice_mode else 1 for at in range(len(grid.counts)))
     )
 
 
-def place_finer(view: View, inputs: Inputs, grid: Grid, found: Survey) -> Grid:
-    """In the place of a grid that is placed, if there is cause and room for one."""
-    rows, before = shuffling.rows_of(inputs), view.blocks
-    if fine := finer(view, inputs, grid):
+def place_finer(view: View, inputs: Inputs, grid: Grid, found: Survey | None) -> Grid:
+    """In the place of a grid that is placed, if there is cause and room for one. Ranges have no survey."""
+    rows, before, settings = shuffling.rows_of(inputs), view.blocks, view.spec.settings
+    if not (fine := finer(view, inputs, grid)):
+        return grid
+    if found:
         extent = needs.average_extent(found, estimate_sizes(found, rows), rows, fine, inputs.schema.key)
-        view.blocks = placement.place_blocks(fine.blocks, view.workers, {}, {})
-        if _fits_twice(view, needs.block_memory(extent, fine, view.spec.settings)):
-            return fine
+        memory, holders = needs.block_memory(extent, fine, settings), {}
+    else:
+        memory = needs.least_memory(rows, fine, settings)
+        holders = ranges.holders(view, tile_files(inputs.sources), fine.blocks)
+    view.blocks = placement.place_blocks(fine.blocks, view.workers, {}, holders)
+    if _fits_twice(view, memory):
+        return fine
     view.blocks = before
     return grid
 
@@ -95,10 +102,9 @@ def _fine_count(view: View, inputs: Inputs, grid: Grid) -> int:
     """0 unless the job's blocks could be joined again."""
     spec, workers = view.spec, len(view.workers)
     count = min(FINE_BLOCKS_A_NODE * workers, shuffling.rows_of(inputs) // FINE_BLOCK_ROWS, MOST_FINE_BLOCKS)
-    is_plain = not (spec.grid or grid.bounds or grid.in_hash_order) and grid.threads == 1
-    is_exact = loss_named(spec.settings.loss).closed_form or spec.settings.only_given
+    is_plain = not (spec.grid or grid.bounds or spec.change) and grid.threads == 1
     has_private_slices = grid.counts[grid.slice_mode] == grid.blocks
-    return count if is_plain and is_exact and has_private_slices and count >= 2 * workers else 0
+    return count if is_plain and has_private_slices and count >= 2 * workers else 0
 
 
 def _is_fine(view: View, inputs: Inputs, grid: Grid) -> bool:

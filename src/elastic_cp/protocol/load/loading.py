@@ -120,13 +120,9 @@ async def load(view: View, inputs: Inputs) -> None:
 
 
 async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[int]) -> None:
-    """Reads the whole input again for blocks of which no copy is left."""
+    """For blocks of which no copy is left."""
+    await fill_again(view, inputs, layout.grid, blocks)
     inputs = _as_loaded(view, inputs)
-    if layout.grid.in_hash_order:
-        await opening.open_blocks(view, inputs, layout.grid, blocks)
-    else:
-        await check_readers(view, inputs.sources)
-        await shuffling.shuffle(view, inputs, layout.grid, blocks)
     tensor = Loaded(
         inputs.schema, layout.problem, layout.sharding, layout.dictionaries, layout.layer_sizes, layout.days
     )
@@ -144,6 +140,14 @@ async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[i
     await view.each(placed, request)
 
 
+async def fill_again(view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int]) -> None:
+    if grid.in_hash_order:
+        await opening.open_blocks(view, _as_loaded(view, inputs), grid, blocks)
+    else:
+        await check_readers(view, inputs.sources)
+        await shuffling.shuffle(view, _as_loaded(view, inputs), grid, blocks)
+
+
 def _as_loaded(view: View, inputs: Inputs) -> Inputs:
     return replace(inputs, schema=replace(inputs.schema, keeps_zeros=view.spec.settings.only_given))
 
@@ -156,6 +160,7 @@ async def _fill_blocks(view: View, inputs: Inputs) -> Grid:
         ranges = gridding.resume(view, inputs) or gridding.place_ranges(
             view, inputs.schema, long_mode, files, rows
         )
+        ranges = gridding.place_finer(view, inputs, ranges, None)
         gridding.check_least_room(view, inputs, ranges)
         await opening.open_blocks(view, inputs, ranges, range(ranges.blocks))
         return ranges

@@ -11,8 +11,8 @@ from elastic_cp.protocol.nodes.heartbeats import TICK_S
 
 KEPT_GRID_SHARE = 0.75
 """A load goes on with its grid unless that has less than this share of the blocks it could have now."""
-BUILDING_SHARE = 0.6
-"""What sorting and building take, over what the shuffle does."""
+LATER_SHARE = 1.6
+"""What sorting, building and the search take, over what the shuffle does. They need a block on every node."""
 EPOCH_S = 0.5
 """What a new epoch costs, with the bundles that were under way."""
 LONGEST_GATHERING_S = 1.0
@@ -40,7 +40,7 @@ async def leave_for_newcomers(view: View, share_done: Callable[[], float]) -> Ne
 def _gain(old_share: float, done: float) -> float:
     """Over the shuffle's time on the old nodes, which are `old_share` of all."""
     if old_share < KEPT_GRID_SHARE:
-        return (1 + BUILDING_SHARE) * (1 - old_share) - done
+        return (1 + LATER_SHARE) * (1 - old_share) - done
     return (1 - done) * (1 - old_share)
 
 

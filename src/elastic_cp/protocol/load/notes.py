@@ -30,10 +30,14 @@ class Notes:
     def __init__(self) -> None:
         self.stamps: dict[str, Stamp | None] = {}
         """From before the node began to read each file."""
+        self.borrowed: dict[str, Stamp | None] = {}
+        """By the name of a copy, the stamp of the file itself. Its lender looks for changes."""
         self.digests: dict[str, list[tuple[Read, list[int]]]] = defaultdict(list)
         """Each reading of a piece, with a digest for each batch that it got to."""
 
     def stamped(self, source: Source) -> Source:
+        if source.name in self.borrowed:
+            self.stamps[source.name] = self.borrowed[source.name]
         if not (source.upload or objects.is_url(source.name) or source.name in self.stamps):
             self.stamps.setdefault(source.name, stamps.stamp(source.name))
         return source
@@ -49,7 +53,7 @@ class Notes:
         """A new size or time is no concern here: it is noticed in every piece that is read after it."""
         for path, before in list(self.stamps.items()):
             on_step(path)
-            if (after := stamps.stamp(path)) == before:
+            if path in self.borrowed or (after := stamps.stamp(path)) == before:
                 continue
             if (
                 self._rows_differ(path, on_step)

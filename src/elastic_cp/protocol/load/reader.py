@@ -22,7 +22,8 @@ from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.listing import messages as m
 from elastic_cp.protocol.listing.manifests import CheckClaims
 from elastic_cp.protocol.listing.reads import WatchedReads, fault_text
-from elastic_cp.protocol.load.messages import HashFiles, ReadOrder
+from elastic_cp.protocol.load.messages import HashFiles, Lent, ReadOrder
+from elastic_cp.protocol.load.notes import Notes
 from elastic_cp.protocol.load.repeats import SampleRows
 from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.protocol.storage.store import Store
@@ -78,11 +79,8 @@ class Reader(WatchedReads):
     async def hash_files(self, request: HashFiles) -> list[str]:
         def digest_of(source: Source, on_step: OnStep) -> str:
             digest = xxhash.xxh3_128()
-            on_step(source.name)
-            with self._opened(source) as file, files.unchanged(file), open_stored(file.path) as stream:
-                while block := stream.read(BLOCK_BYTES):
-                    digest.update(block)
-                    on_step(source.name)
+            for block in self._stored_bytes(source, on_step):
+                digest.update(block)
             return digest.hexdigest()
 
         self.refuse_if_hung(request.sources)
@@ -91,6 +89,14 @@ class Reader(WatchedReads):
         return await self.watched(
             "the input", lambda on_step: [digest_of(own, on_step) for own in request.sources]
         )
+
+    async def lend(self, source: Source, notes: Notes) -> Lent:
+        def content(on_step: OnStep) -> Lent:
+            data = packing.as_array(b"".join(self._stored_bytes(notes.stamped(source), on_step)))
+            return Lent(data, packing.checksum(data), notes.stamps[source.name])
+
+        self.refuse_if_hung([source])
+        return await self.watched(source.name, content)
 
     async def check_claims(self, request: CheckClaims) -> None:
         def check(on_step: OnStep) -> None:
@@ -160,6 +166,13 @@ class Reader(WatchedReads):
         """All of a run of small files, or None if each must be read by `batches`. Blocks on the disk."""
         own = self._joined(run)
         return reading.read_joined(own, schema, options, loss_named(loss).first_bad) if own else None
+
+    def _stored_bytes(self, source: Source, on_step: OnStep) -> Iterator[bytes]:
+        on_step(source.name)
+        with self._opened(source) as file, files.unchanged(file), open_stored(file.path) as stream:
+            while block := stream.read(BLOCK_BYTES):
+                yield block
+                on_step(source.name)
 
     def _joined(self, run: Sequence[Source]) -> list[InputFile]:
         """A run's files on this machine. None of them if they should be opened one by one."""

@@ -14,6 +14,7 @@ from elastic_cp.protocol.core.tasks import both, every, first
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load.borrowing import Borrowing
 from elastic_cp.protocol.load.late_pieces import UnderWay
 from elastic_cp.protocol.load.newcomers import leave_for_newcomers
 from elastic_cp.protocol.load.resending import Resending
@@ -166,9 +167,13 @@ async def _complete(
         keeps_chunks=keeps,
     )
     resending = Resending(
-        view, await view.each(have_chunks(view), lambda _: prepare), work, of_keys=form.is_of_keys
+        view,
+        await view.each(view.members if view.cluster.members.slow else have_chunks(view), lambda _: prepare),
+        work,
+        of_keys=form.is_of_keys,
     )
-    queues_of = _queues(view, pieces, work := resending.unread)
+    borrowing = Borrowing(view, is_allowed=not prepare.compares)
+    queues_of = _queues(view, pieces, work := resending.unread, borrowing)
     view.go_on("loading")
 
     sizes = [source.file.rows / source.file.pieces for source, _ in pieces]
@@ -193,7 +198,7 @@ async def _complete(
         async with room[node.host]:
             for queue in queues_of[node]:
                 while queue:
-                    request = next_request(queue)
+                    request = await borrowing.at_hand(next_request(queue))
                     await resending.after(order.number for order in request.orders if order.start)
                     with under_way.reading(node, request):
                         rows = await view.call(node, request)
@@ -206,10 +211,11 @@ async def _complete(
     )
     sending = first(every([resending.run(), *feeding]), under_way.leave_the_late(), leaving)
     await both(view.each(view.members, lambda _: prepare), sending)
+    await borrowing.end()
 
 
 def _queues(
-    view: View, pieces: Sequence[tuple[Source, int]], work: Sequence[Owed]
+    view: View, pieces: Sequence[tuple[Source, int]], work: Sequence[Owed], borrowing: Borrowing
 ) -> Mapping[Member, list[deque[Owed]]]:
     """One queue for each set of readers. A node first takes from those that not all nodes share."""
     queues: dict[Sequence[Member] | None, deque[Owed]] = defaultdict(deque)
@@ -217,7 +223,7 @@ def _queues(
     for each in sorted(work, key=lambda each: (-len(each.blocks), hash(each.blocks))):
         source = pieces[each.piece][0]
         if source.name not in queue_by_path:
-            able = readers(view, source)
+            able = borrowing.readers(source, readers(view, source))
             if lagging := view.blind.lagging:
                 able = [node for node in able if node.machine not in lagging] or able
             queue_by_path[source.name] = queues[None if able is view.workers else tuple(able)]

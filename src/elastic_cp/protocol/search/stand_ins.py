@@ -18,7 +18,7 @@ LEAST_ENTRIES = 12_000_000
 def to_do_without(view: View, searchers: Iterable[Member], rank: int, found: Found) -> tuple[int, ...]:
     """Empty if the samples stay as they are, as they must once trials have been compared on them."""
     layout, away = view.writer.record.layout, _away(view)
-    if found.standings.generations or all(rank in view.opened[node].trials for node in searchers):
+    if found.standings.generations or any(rank in view.opened[node].trials for node in searchers):
         return ()
     if not (layout and layout.alike and layout.problem.has_private_slices):
         return ()

@@ -14,9 +14,9 @@ from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, by_node
 from elastic_cp.protocol.listing.readers import check_readers, note_blind, readers
-from elastic_cp.protocol.load import copies, shuffling
+from elastic_cp.protocol.load import copies, loading
 from elastic_cp.protocol.load import messages as m
-from elastic_cp.protocol.train.restoring import lost_labels
+from elastic_cp.protocol.train.restoring import lost_labels, lost_version
 from elastic_cp.protocol.windows.versions import job_inputs
 
 
@@ -47,11 +47,12 @@ async def make_lost_labels(view: View, layout: Layout) -> None:
 
 async def _from_input(view: View, layout: Layout, inputs: Inputs) -> Folder:
     await check_readers(view, inputs.sources)
-    for source in inputs.sources:
+    for source in () if layout.grid.in_hash_order else inputs.sources:
         readers(view, source)
     await copies.place_blocks(view, layout)
-    await view.each(view.members, lambda _: m.FetchBlocks(view.epoch, {}))  # Memory may not hold them twice.
-    await shuffling.shuffle(view, inputs, layout.grid, range(layout.grid.blocks))
+    if not lost_version(view):  # Memory may not hold the blocks twice, but their workers' rows go with them.
+        await view.each(view.members, lambda _: m.FetchBlocks(view.epoch, {}))
+    await loading.fill_again(view, inputs, layout.grid, range(layout.grid.blocks))
     epoch, sharding, blocks, shards = view.epoch, layout.sharding, by_node(view.blocks), by_node(view.owners)
     path = packing.folder_path(epoch, packing.LAST_STEP, "dictionaries")
 

@@ -1,25 +1,30 @@
 """Begins an epoch: every block on a node, and every shard as of the latest saved version or a newer step."""
 
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import JobRecord, Layout
+from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.dealing.deal import Deal, private_shard, saver
 from elastic_cp.protocol.epochs.view import Stall, View, by_node, some
 from elastic_cp.protocol.search import searching
+from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import ranks
-from elastic_cp.protocol.train.resuming import KeptRange, Start
+from elastic_cp.protocol.train.lost_versions import await_holders
+from elastic_cp.protocol.train.resuming import KeptRange, Start, can_go_on_from
 from elastic_cp.protocol.train.routes import Routes
 
 
 def require_files(view: View, layout: Layout) -> None:
     """Stalls the job unless live nodes have all that the center is restored from, or can make it."""
     record = view.writer.record
-    if (loss := lost_labels(view, layout)) and not _can_relabel(record, layout):
+    if (loss := lost_labels(view, layout)) and ranks.are_fitted(record):
         raise Stall(loss)
-    if record.latest:
-        _require(view, record.latest.shards, f"version {record.latest.version} of shard")
-    elif record.warm_start:
+    if loss := lost_version(view):
+        kept = (each for opened in view.opened.values() for each in opened.positions.values())
+        if ranks.are_fitted(record) or not any(can_go_on_from(each, view) for each in kept):
+            raise Stall(loss)
+        await_holders(view, loss)
+    elif record.warm_start and not record.latest:
         _require(view, record.warm_start.rows, "the warm start's part")
 
 
@@ -27,12 +32,24 @@ def lost_labels(view: View, layout: Layout) -> str | None:
     return _loss(view, layout.dictionaries, "the labels of shard")
 
 
-def _can_relabel(record: JobRecord, layout: Layout) -> bool:
-    return layout.dataset is None and not ranks.are_fitted(record)
+def lost_version(view: View) -> str | None:
+    latest = view.writer.record.latest
+    return _loss(view, latest.shards, f"version {latest.version} of shard") if latest else None
+
+
+def _saved_rows(view: View, shard: int) -> Located | None:
+    """Private rows that are in neither a version nor a worker's memory are refitted."""
+    latest = view.writer.record.latest
+    return (
+        view.inventory.locate(latest.shards, shard)
+        if latest and view.inventory.of(latest.shards.name(shard))
+        else None
+    )
 
 
 async def serve(view: View, layout: Layout, start: Start, deal: Deal | None = None) -> Start:
-    latest = view.writer.record.latest
+    if (loss := lost_version(view)) and not start.sources:
+        raise Stall(loss)
     first_rows = searching.starting_rows(view) if start.is_fresh else None
     warm_rows = view.inventory.locate(first_rows, 0) if first_rows else None
     shards, relays = by_node(view.owners), Routes(view).of_shard
@@ -44,7 +61,7 @@ async def serve(view: View, layout: Layout, start: Start, deal: Deal | None = No
         orders = {
             shard: m.ShardOrder(
                 view.inventory.locate(layout.dictionaries, shard),
-                view.inventory.locate(latest.shards, shard) if latest else None,
+                _saved_rows(view, shard),
                 relays[shard],
                 tuple(start.snapshot.sequences[block] for block in layout.sharding.blocks_of(shard)),
                 (kept.node.address, kept.block) if (kept := start.sources.get(shard)) else None,
@@ -71,13 +88,13 @@ async def serve(view: View, layout: Layout, start: Start, deal: Deal | None = No
 
 
 def _dealt_orders(view: View, deal: Deal, start: Start) -> dict[Member, m.DealtOrder]:
-    latest, mode, locate = view.writer.record.latest, deal.stored.problem.slice_mode, view.inventory.locate
+    mode, locate = deal.stored.problem.slice_mode, view.inventory.locate
 
     def order(kept: KeptRange) -> m.ShardOrder:
         shard = private_shard(deal.stored, kept.range.block)
         return m.ShardOrder(
             locate(deal.stored.dictionaries, shard),
-            locate(latest.shards, shard) if latest else None,
+            _saved_rows(view, shard),
             kept_by=(kept.holder.node.address, kept.holder.block) if kept.holder else None,
             run=m.Run(mode, kept.start, kept.start + kept.range.size),
         )

@@ -79,7 +79,7 @@ async def newest(view: View, layout: Layout, deal: Deal | None = None) -> Start:
     ]
     by_step = defaultdict(list)
     for holder in holders:
-        if is_newer(holder.position, record):
+        if can_go_on_from(holder.position, view):
             by_step[holder.position.epoch, holder.position.step].append(holder)
     shared = [shard for shard in range(sharding.count) if not sharding.is_private(shard)]
     for (epoch, _), alike in sorted(by_step.items(), reverse=True):
@@ -146,6 +146,14 @@ def _unfitted(
             if holder is None or exact.get(holder.block) != holder:
                 found[block] += (m.Run(deal.stored.problem.slice_mode, stop - part.size, stop),)
     return dict(found)
+
+
+def can_go_on_from(position: AsOf, view: View) -> bool:
+    """The latest version's own step counts too, if a part of that version is lost."""
+    record = view.writer.record
+    if (latest := record.latest) and position.step == latest.step and position.epoch >= latest.epoch:
+        return is_newer(position, record) or bool(view.inventory.missing(latest.shards))
+    return is_newer(position, record)
 
 
 def is_newer(position: AsOf, record: JobRecord) -> bool:
