@@ -1,6 +1,6 @@
-"""Fifty analysts ask about the same raw taps on a local cluster, and the weekly fit runs beside them.
+"""Fifty analysts ask about the same raw taps on a local cluster.
 
-    python benchmarks/one_dataset.py FOLDER [--files] [--fail]
+    python benchmarks/one_dataset.py FOLDER [--files] [--weekly] [--fail]
 
 Each analyst asks, waits for the exported result, and thinks; the nth thinks n times as long as the first.
 The nth latest day or week is asked about 1/n as often as the latest. With `--files` each job is given just
@@ -36,7 +36,6 @@ WEEKS, FIRST_DAY = 4, date(2025, 3, 3)
 KINDS = {"day": (1, (4, 8), 70), "week": (7, (8, 16), 27), "month": (7 * WEEKS, (16,), 3)}
 """A question's days, its ranks, and its percentage of the traffic."""
 ANALYSTS_A_PROCESS = 7
-PEAK_AFTER_S = 10.0
 GRACE_S = 15.0
 
 
@@ -80,6 +79,7 @@ def ask(
         if time.time() < deadline:
             raise
     giving_up.cancel()
+    giving_up.join()
     if time.time() >= deadline:
         return Answer(question, began, time.time() - began, job.id, False)
     job.export(out := args.folder / f"result-{job.id}")
@@ -128,17 +128,20 @@ def measure(args: argparse.Namespace, cluster: elastic_cp.Cluster, pool: Process
     list(pool.map(time.sleep, [0.5] * processes))
     alone(Question("day", 4, 27))  # The nodes' first job pays for imports.
     backs = itertools.count(21)  # No window is asked about twice, so none is open already.
-    small = {rank: [alone(Question("day", rank, next(backs))) for _ in range(3)] for rank in KINDS["day"][1]}
-    alone(WEEKLY)  # Beside the analysts it may find its window open, so it must when alone.
-    weekly_alone, began = alone(WEEKLY), time.time() + 1
+    small = {rank: [alone(Question("day", rank, next(backs))) for _ in range(2)] for rank in KINDS["day"][1]}
+    # Beside the analysts it may find its window open, so it must when alone.
+    weekly = [alone(WEEKLY) for _ in range(2 * args.weekly)][1:]
+    began = time.time() + 1
     busy = [
         pool.submit(analysts, args, range(first + 1, args.analysts + 1, processes), began)
         for first in range(processes)
     ]
-    time.sleep(1 + PEAK_AFTER_S)
+    time.sleep(1 + args.seconds / 3)
     victim = fail(cluster) if args.fail else None
     try:
-        weekly = ask(args, cluster, WEEKLY, "timer", began + args.seconds + GRACE_S)
+        for _ in range(2 * args.weekly):
+            weekly.append(alone(WEEKLY))
+            time.sleep(args.seconds / 8)
         answers = [answer for each in busy for answer in each.result()]
     finally:
         if victim:
@@ -153,13 +156,13 @@ def measure(args: argparse.Namespace, cluster: elastic_cp.Cluster, pool: Process
         "small, alone": small[days[-1].question.rank][1],
         "small, the median": days[len(days) // 2],
         "small, the slowest": days[-1],
-        "weekly, alone": weekly_alone,
-        "weekly, beside them": weekly,
+        **dict(zip(("weekly, alone", "weekly, beside them", "weekly, again"), weekly, strict=False)),
     }.items():
         print(f"{name}: {phases(answer)}{'' if answer.has_ended else '; given up'}")
     percentiles = np.percentile(list(map(slowdown, days)), (50, 90, 99)).round(2)
     print(f"{len(days)} small jobs against alone (median, slowest 10%, slowest 1%): {percentiles}")
-    print(f"the weekly fit against alone: {weekly.seconds / weekly_alone.seconds:.2f}")
+    for each in weekly[1:]:
+        print(f"the weekly fit against alone: {each.seconds / weekly[0].seconds:.2f}")
     for kind in KINDS:
         own = [each for each in answers if each.question.kind == kind]
         longest, left = (
@@ -174,7 +177,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=lambda text: Path(text).resolve(), help="it keeps the taps")
     parser.add_argument("--files", action="store_true")
-    parser.add_argument("--fail", action="store_true", help="a node falls silent as the weekly fit comes")
+    parser.add_argument("--fail", action="store_true", help="a node falls silent after a third of the time")
+    parser.add_argument("--weekly", action="store_true", help="fit all weeks with priority, twice")
     parser.add_argument("--riders", type=int, default=4_000_000)
     parser.add_argument("--stations", type=int, default=1_000)
     parser.add_argument("--analysts", type=int, default=50)

@@ -86,14 +86,16 @@ JOBS = {
     [
         {"day": 1, "other day": 1},
         {"day": 2 / 3, "other day": 2 / 3, "week": 1 / 3},
-        {"weekly": 0.95, "week": 0.05},
-        {"day": 0.24, "weekly": 0.76, "week": 0.05},
+        {"weekly": 4 / 5, "week": 1 / 5},
+        {"weekly": 4 / 5, "day": 2 / 15, "week": 1 / 15},
     ],
 )
 def test_the_first_job_computes_at_once_and_in_the_long_run_starves_no_other(shares):
     precedence, jobs = Precedence(), [JOBS[name] for name in shares]
-    turns = [[job.name for job in precedence.first(jobs, tick / 100)] for tick in range(100_000)]
-    assert all(jobs[0].name in turn and "week" not in turn for turn in turns[:350])
+    ticks = (tick / 100 for tick in range(100_000))
+    turns = [[job.name for job in precedence.first(jobs, now, now % 1)] for now in ticks]
+    assert sum(jobs[0].name in turn and "week" not in turn for turn in turns[:1000]) >= 950
+    del turns[:50_000]
     had = Counter(name for turn in turns for name in turn)
     assert {name: had[name] / len(turns) for name in shares} == pytest.approx(shares, abs=0.02)
 
@@ -101,7 +103,7 @@ def test_the_first_job_computes_at_once_and_in_the_long_run_starves_no_other(sha
 def test_a_large_job_stands_still_for_a_small_one_unless_that_does_not_compute(monkeypatch):
     threads, timelines, done = ThreadPools(), Timelines(time.time), []
     monkeypatch.setattr(giving_way, "IDLE_SHARE", 0.0)
-    monkeypatch.setattr(Precedence, "first", lambda _, jobs, now: [min(jobs, key=lambda job: job.rows)])
+    monkeypatch.setattr(Precedence, "first", lambda _, jobs, *times: [min(jobs, key=lambda job: job.rows)])
     native = SimpleNamespace(visit=lambda: done.append("large") or 0)
 
     async def compute(job, rows, work):

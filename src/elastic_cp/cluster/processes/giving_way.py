@@ -10,12 +10,12 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 
-from elastic_cp.cluster.processes.precedence import Job, Precedence
+from elastic_cp.cluster.processes.precedence import Job, Precedence, has_priority
 
-LINGER_S = 0.01
-"""A job still has work for so long after a piece of it, since the next comes by way of the event loop."""
+LINGER_S = {False: 0.03, True: 1.0}
+"""By priority, how long a job still has work after a piece of it. Calls that others begin delay its next."""
 LOOK_EVERY_S = 0.01
-IDLE_FOR_S, IDLE_SHARE = 0.2, 0.1
+IDLE_FOR_S, IDLE_SHARE = 1.0, 0.1
 """If the process computes no more, those that go first wait for something else, such as a disk."""
 
 
@@ -23,7 +23,7 @@ class GivingWay:
     def __init__(self) -> None:
         self._lock, self._precedence = threading.Lock(), Precedence()
         self._calls = Counter[Job]()
-        self._ended_at: dict[Job, float] = {}
+        self._lingers_until: dict[Job, float] = {}
         self._free_until = 0.0
 
     @contextlib.contextmanager
@@ -35,15 +35,15 @@ class GivingWay:
         finally:
             with self._lock:
                 self._calls -= Counter([job])
-                self._ended_at[job] = time.monotonic()
+                self._lingers_until[job] = time.monotonic() + LINGER_S[has_priority(job)]
 
-    def goes_first(self, job: Job) -> bool | None:
-        """None while no job goes before another."""
+    def goes_first(self, job: Job, *, as_a_rule: bool = False) -> bool | None:
+        """None while no job goes before another. `as_a_rule` leaves out the moments that the others get."""
         with self._lock:
             now = time.monotonic()
-            self._ended_at = {each: at for each, at in self._ended_at.items() if now - at < LINGER_S}
-            jobs = list({job, *self._calls, *self._ended_at})
-            first = self._precedence.first(jobs, now)
+            self._lingers_until = {each: end for each, end in self._lingers_until.items() if now < end}
+            jobs = list({job, *self._calls, *self._lingers_until})
+            first = self._precedence.first(jobs, now, 0.0 if as_a_rule else time.time() % 1)
         return None if len(first) == len(jobs) else job in first
 
     def wait(self, job: Job) -> None:

@@ -1,18 +1,17 @@
 """Which of a node's jobs compute while the others stand still. See journal/fair-shares.md.
 
-Jobs with priority go before the rest, and far smaller jobs before larger ones, even before those with
-priority. Every node judges by the same sizes, so a job has all its nodes at the same moments. Each of these
-rights is to a share of the time, so no stream of jobs starves another.
+Jobs with priority go before the rest, and far smaller jobs before larger ones. Those that are passed get the
+end of each second, and more of it the longer that goes on, so no stream of jobs starves another.
+A job waits for its slowest node. So all judge by the same sizes, and take the same moments by their clocks.
 """
 
 from collections.abc import Sequence
 from typing import Protocol, TypeVar
 
 from elastic_cp.protocol.core.ports import Party
-from elastic_cp.protocol.epochs.fairness import FAR_SMALLER, is_smaller
+from elastic_cp.protocol.epochs.fairness import is_smaller
 
-RESUME_S = 0.1
-"""A right that is used up is not used again for less than this."""
+LEAST_SHARE = 0.03
 
 
 class Job(Protocol):
@@ -23,40 +22,34 @@ class Job(Protocol):
 JobT = TypeVar("JobT", bound=Job)
 
 
-class _Right:
-    """To pass others for a share of the time, and for so long at a stretch."""
+def has_priority(job: Job) -> bool:
+    return bool(job.party and job.party.priority)
 
-    def __init__(self, share: float, stretch_s: float) -> None:
-        self._share = share
-        self._left_s = self._most_s = stretch_s * (1 - share)
-        self._at, self._is_used, self._is_used_up = 0.0, False, False
 
-    def use(self, is_wanted: bool, now: float) -> bool:
-        self._left_s += (now - self._at) * (self._share - self._is_used)
-        self._left_s = min(max(self._left_s, -RESUME_S), self._most_s)
-        self._is_used_up = self._left_s <= RESUME_S * self._is_used_up
-        self._at, self._is_used = now, is_wanted and not self._is_used_up
-        return self._is_used
+class _Passing:
+    def __init__(self, most_share: float, half_life_s: float) -> None:
+        self._most_share, self._half_life_s = most_share, half_life_s
+        self._at, self._is_on = 0.0, False
+        self._lately = 0.0
+        """The part of the recent time in which some passed others."""
+
+    def choose(self, passing: list[JobT], jobs: Sequence[JobT], now: float, moment: float) -> list[JobT]:
+        passed = [job for job in jobs if job not in passing]
+        kept = 0.5 ** ((now - self._at) / self._half_life_s)
+        self._lately = kept * self._lately + (1 - kept) * self._is_on
+        self._at, self._is_on = now, bool(passing and passed)
+        share = max(LEAST_SHARE, self._most_share * (2 * self._lately - 1))
+        return passed if self._is_on and moment >= 1 - share else passing or passed
 
 
 class Precedence:
     def __init__(self) -> None:
-        self._of_priority, self._before_priority = _Right(19 / 20, 4.0), _Right(1 / 5, 5.0)
-        self._of_smaller = _Right(2 / 3, 10.0)
+        self._by_priority, self._by_size = _Passing(1 / 5, 60.0), _Passing(1 / 3, 10.0)
 
-    def first(self, jobs: Sequence[JobT], now: float) -> list[JobT]:
-        """Of the jobs that have work."""
-        urgent = [job for job in jobs if job.party and job.party.priority]
-        usual = [job for job in jobs if job not in urgent]
-        brief = [
-            job for job in usual if all(is_smaller(job.rows, own.rows, FAR_SMALLER**2) for own in urgent)
-        ]
-        is_passed = self._before_priority.use(bool(urgent and brief), now)
-        passes = self._of_priority.use(bool(urgent and usual), now)
-        if urgent and usual and not passes:
-            return usual
-        chosen = brief if is_passed else urgent or usual
-        least = min((job.rows for job in chosen), default=0)
-        smallest = [job for job in chosen if not is_smaller(least, job.rows)]
-        larger = [job for job in chosen if job not in smallest]
-        return smallest if self._of_smaller.use(bool(larger), now) or not larger else larger
+    def first(self, jobs: Sequence[JobT], now: float, moment: float) -> list[JobT]:
+        """Of the jobs that have work. `moment` is within the wall clock's second."""
+        jobs = self._by_priority.choose(list(filter(has_priority, jobs)), jobs, now, moment)
+        least = min((job.rows for job in jobs), default=0)
+        return self._by_size.choose(
+            [job for job in jobs if not is_smaller(least, job.rows)], jobs, now, moment
+        )

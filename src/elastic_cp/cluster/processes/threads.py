@@ -13,6 +13,7 @@ from typing import TypeVar
 from elastic_cp import libraries
 from elastic_cp.cluster.processes.core_shares import CoreShares
 from elastic_cp.cluster.processes.giving_way import GivingWay
+from elastic_cp.cluster.processes.precedence import has_priority
 from elastic_cp.cluster.processes.speedometer import Speedometer
 from elastic_cp.protocol.core import timeline
 from elastic_cp.protocol.core.ports import Party
@@ -22,7 +23,7 @@ T = TypeVar("T")
 COMPUTE_NICENESS = 10
 NICENESS_IF_OWED = {True: 7, None: COMPUTE_NICENESS, False: 19}
 """14 to 1 on Linux. With more, a thread that holds the interpreter's lock could hold up the event loop."""
-NICENESS_IF_FIRST = {True: 3, False: 19}
+URGENT_NICENESS = 3
 """Against native calls that are under way, and the host's other nodes."""
 
 
@@ -60,8 +61,8 @@ class ThreadPools:
             work = partial(self._booked, party, work)
         if job and job.party:
             work = partial(self._in_its_turn, job, work)
-            if (goes_first := self._giving_way.goes_first(job)) is not None:
-                niceness = NICENESS_IF_FIRST[goes_first]
+            if (goes_first := self._giving_way.goes_first(job, as_a_rule=True)) is not None:
+                niceness = URGENT_NICENESS if has_priority(job) else NICENESS_IF_OWED[goes_first]
         return await asyncio.get_running_loop().run_in_executor(pools[niceness], self._measured, work)
 
     def _measured(self, work: Callable[[], T]) -> T:
@@ -90,7 +91,7 @@ def _by_niceness(threads: int, name: str) -> dict[int, ThreadPoolExecutor]:
     """A thread without privileges cannot take back a priority that it has given up."""
     return {
         niceness: ThreadPoolExecutor(threads, name, initializer=_lower_priority, initargs=(niceness,))
-        for niceness in {*NICENESS_IF_OWED.values(), *NICENESS_IF_FIRST.values()}
+        for niceness in (*NICENESS_IF_OWED.values(), URGENT_NICENESS)
     }
 
 

@@ -29,6 +29,8 @@ SMALLEST_TEAM = ENOUGH[1] // ENOUGH[0]
 ROWS_PER_SMALLEST_BLOCK = 5_000
 ROWS_A_NODE = 2_000_000
 """With fewer, a node's passes over its block take less time than its exchanges."""
+STORED_ROWS_A_ROW = 4
+"""A dataset's rows are neither decoded nor sent, so a fit takes about as long for this many."""
 HEADROOM = 2
 """A large job leaves this many times the nodes that small ones lately kept busy, and at most half of all."""
 MOST_SMALL_JOBS_A_NODE = PLACES_A_NODE // 2
@@ -131,6 +133,10 @@ class Claim:
         if self.record.layout:
             return self.record.layout.problem.totals.nnz + self.record.layout.repeats
         return sum(source.file.rows for source in self.sources) if self.sources else math.inf
+
+    @property
+    def nodes_by_rows(self) -> float:
+        return self.rows / ROWS_A_NODE / (STORED_ROWS_A_ROW if self.record.pin else 1)
 
 
 class Allocation:
@@ -425,7 +431,7 @@ def _ranked(
 
 
 def _is_large(claim: Claim, most: int) -> bool:
-    return not claim.only_removes and claim.rows / ROWS_A_NODE > max(SMALLEST_TEAM, most / 2)
+    return not claim.only_removes and claim.nodes_by_rows > max(SMALLEST_TEAM, most / 2)
 
 
 def _wanted(claim: Claim, most: int, room: int | None) -> int:
@@ -445,7 +451,7 @@ def _kept_busy(claim: Claim, most: int, room: int) -> int:
     """By its rows, or by searches that are to end in their fewest generations."""
     costs = (min(max(rank / USUAL_RANK, LEAST_COST), 1) for rank in claim.record.ranks)
     searchers = sum(math.ceil(ENOUGH[1] / ENOUGH[0] / cost) for cost in costs)
-    by_rows = math.ceil(claim.rows / ROWS_A_NODE)
+    by_rows = math.ceil(claim.nodes_by_rows)
     busy = min(by_rows, room) if _is_large(claim, most) else max(by_rows, min(searchers, room))
     return min(block_count(claim.record, most, int(claim.rows)), max(SMALLEST_TEAM, busy))
 
