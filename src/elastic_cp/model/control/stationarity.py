@@ -21,8 +21,6 @@ from elastic_cp.model.solvers.steps import samples_zeros
 HORIZON = 200
 OVERALL_GAIN = 0.01
 """Of the gain over the null model. A fit is at rest if `HORIZON` passes at its present pace gain no more."""
-OVERALL_FALL = 0.7
-"""The most power of the time by which the whole loss's pace is taken to fall. 1 left audits no margin."""
 LEAST_DRAWN_GAIN = 0.01
 """Of the deviance, where a log link draws its zeros. No sample tells a hundredth of that from no gain."""
 GROUP_GAIN = 0.12
@@ -68,7 +66,6 @@ class Stationarity:
         self._first_loss = self._least_loss = np.inf
         self._count = 0
         self._least_explained = LEAST_DRAWN_GAIN * (loss_of(problem).log_link and samples_zeros(problem))
-        self._is_em = loss_of(problem).by_counts
         self._least_window = 1 if loss_of(problem).closed_form else LEAST_NOISY_WINDOW
         self._has_small_groups = (
             loss_of(problem).by_counts and problem.shape[problem.slice_mode] < MANY_SLICES
@@ -170,24 +167,11 @@ class Stationarity:
         own_slope, _ = _slopes(travelled[steps > 0], losses[steps > 0, None])
         steepest = max(abs(loss_slope[0]) + 2 * doubt[0], abs(own_slope[0]))
         explained = max(self.explained, self._least_explained * self._deviance)
-        overall = float(self._lasting_overall(first, steepest) * steepest / explained / OVERALL_GAIN)
+        overall = float(HORIZON * steepest / explained / OVERALL_GAIN)
         groups = groups.reshape(len(groups), -1)
         least = self._least_explained * self._deviance / groups.shape[1] + 1e-300
         pace = float(np.max(_slopes(travelled, groups)[0] / np.maximum(np.abs(groups[0]), least)))
         return max(overall, pace * self._lasting(pace) / GROUP_GAIN)
-
-    def _lasting_overall(self, first: int, pace: float) -> float:
-        """As `_lasting`, for the whole loss, if its pace has surely fallen since the window before."""
-        count = len(self.rounds) - first
-        if self._is_em or count <= SHORT_FIT or first < count:
-            return HORIZON
-        before, latest = (
-            np.array([(each.travelled, each.loss) for each in self.rounds[start : start + count]])
-            for start in (first - count, first)
-        )
-        slope, doubt = _slopes(before[:, 0], before[:, 1:])
-        then, now = before[:, 0].mean(), latest[:, 0].mean()
-        return _worth(then, float(-slope[0] - 2 * doubt[0]), now, pace, OVERALL_FALL)
 
     def _lasting(self, pace: float) -> float:
         """How many passes at this pace the horizon is worth, for the fastest group.
@@ -207,11 +191,11 @@ class Stationarity:
         return _worth(*earlier[-1], now, pace) if earlier else HORIZON
 
 
-def _worth(then: float, pace_then: float, now: float, pace: float, most_power: float = 1.0) -> float:
+def _worth(then: float, pace_then: float, now: float, pace: float) -> float:
     """Of the horizon, in passes at this pace, if that goes on falling as it has since `then`."""
     if not (0 < pace < pace_then and 0 < then < now):
         return HORIZON
-    power = min(np.log(pace_then / pace) / np.log(now / then), most_power)
+    power = min(np.log(pace_then / pace) / np.log(now / then), 1)
     return float(np.sum((1 + np.arange(HORIZON) / now) ** -power))
 
 
