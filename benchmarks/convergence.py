@@ -12,6 +12,7 @@ import json
 import os
 import statistics
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -29,12 +30,14 @@ from elastic_cp.synthetic.standin import PATTERNS, StandIn
 SEED = 711
 """Of the tensors. Nothing was tuned on it, and nothing should be."""
 RIDERS, STATIONS, ROWS = 40_000, 1200, 3_000_000
+LARGE = 500_000, 12_000
 CORES = len(os.sched_getaffinity(0))
 HARD = {"kind": "neighbourhoods"}
 GENERATED = {
     "stand-in": {},
     "stand-in-next": {"week": 1},
     "hard": HARD,
+    "large": HARD,
     "hard-next": HARD | {"week": 1},
     **{change: HARD | {"week": 1, "changes": [change]} for change in CHANGES},
 }
@@ -43,26 +46,29 @@ CONTENDERS = {
     "pull 0": {"pull": 0.0},
     "average": {"method": "average"},
     "sync": {"method": "sync"},
+    "allreduce": {"method": "sync", "batch": 256, "time_limit": 20},
     "tied": {"method": "tied", "time_limit": 10},
 }
 EQUAL = Rig(16, same_start=True)
 STRAGGLERS = Rig(20, slowdown=2, slow_tenth=20, same_start=True)
+TEN, THIN = Rig(10, counted=True, same_start=True), (100, 40)
 CONDITIONS = {
-    "equal, stand-in": (EQUAL, "stand-in", {}),
-    "equal, hard": (EQUAL, "hard", {}),
-    "stragglers": (STRAGGLERS, "hard", {}),
+    "equal": (TEN, "large", {}),
+    "straggler": (replace(TEN, slow_tenth=20), "large", {}),
     "skew": (
-        Rig(128, slowdown=16, same_start=True),
+        Rig(128, counted=True, slowdown=16, same_start=True),
         "stand-in",
         {"grid": [8, 16, 1, 1], "partition": "ranges"},
     ),
-    "links": (Rig(16, mbit_s=100, same_start=True), "hard", {}),  # Last, since it leaves the host's network.
+    "links": (replace(TEN, mbit_s=100), "large", {}),
+    "sites": (replace(TEN, sites=THIN), "large", {}),
+    "sites and slow": (replace(TEN, sites=THIN, slow_tenth=20), "large", {}),
 }
 
 
 class Bench:
-    def __init__(self, folder: Path, seeds: int, only: str) -> None:
-        self.folder, self.seeds, self._only = folder, range(100, 100 + seeds), only
+    def __init__(self, folder: Path, seeds: range, only: str) -> None:
+        self.folder, self.seeds, self._only = folder, seeds, only
 
     def wants(self, row: str) -> bool:
         return any(text in row for text in self._only.split("|"))
@@ -72,7 +78,7 @@ class Bench:
         if path.exists():
             return path
         if name in GENERATED:
-            generate(path, RIDERS, STATIONS, seed=SEED, **GENERATED[name])
+            generate(path, *LARGE if name == "large" else (RIDERS, STATIONS), seed=SEED, **GENERATED[name])
         else:
             path.mkdir()
             tensors.write_tensor(tensors.IN_MEMORY[name](ROWS, SEED), path)
@@ -86,7 +92,9 @@ class Bench:
 
     def fit(self, running: Running, row: str, tensor: str, seed: int, **options) -> dict:
         self.out(row, seed).parent.mkdir(exist_ok=True)
-        run = running.fit(self.tensor(tensor), self.out(row, seed), seed=seed, **options)
+        run = running.fit(
+            options.pop("dataset", None) or self.tensor(tensor), self.out(row, seed), seed=seed, **options
+        )
         return {"row": row, "tensor": tensor, "seed": seed, **run}
 
     def audited(self, runs: list[dict]) -> list[dict]:
@@ -202,9 +210,11 @@ def methods(bench: Bench) -> None:
         rows = {f"{condition}, {name}": each | options for name, each in CONTENDERS.items()}
         if rows := {row: each for row, each in rows.items() if bench.wants(row)}:
             with rig.running(bench.folder) as running:
+                if dataset := None if options else running.cluster.dataset(tensor):
+                    dataset.add(bench.tensor(tensor))
                 bench.report(
                     [
-                        bench.fit(running, row, tensor, seed, **each)
+                        bench.fit(running, row, tensor, seed, dataset=dataset, **each)
                         for seed in bench.seeds
                         for row, each in rows.items()
                     ]
@@ -245,12 +255,13 @@ def main() -> None:
     parser.add_argument("data", type=Path)
     parser.add_argument("cases", nargs="+", choices=CASES)
     parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--first-seed", type=int, default=100)
     parser.add_argument("--only", default="", help="the rows whose names have this text, or one of A|B")
     args = parser.parse_args()
     args.data.mkdir(parents=True, exist_ok=True)
     for name, case in CASES.items():
         if name in args.cases:
-            case(Bench(args.data.absolute(), args.seeds, args.only))
+            case(Bench(args.data.absolute(), range(args.first_seed, args.first_seed + args.seeds), args.only))
 
 
 if __name__ == "__main__":

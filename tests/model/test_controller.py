@@ -134,8 +134,8 @@ def test_hubers_loss_may_only_double_while_its_steps_follow_another(explained, s
     assert (controller.step(reports, 4.0).verdict is Verdict.DIVERGED) == diverged
 
 
-def test_averaging_starts_at_a_precise_step_unless_its_period_is_given():
-    assert controller_for(method="average").plan.step == 1 / 16
+def test_averaging_starts_at_a_short_step_unless_its_period_is_given():
+    assert controller_for(method="average").plan.step == 1 / 4
     assert controller_for(method="average", period=2).plan.step == 1
 
 

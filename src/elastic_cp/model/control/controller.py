@@ -67,8 +67,8 @@ GENERAL_PULL = 0.5
 TIED_RATE = 0.9
 """Zhang, Choromanska and LeCun's pull ("Deep learning with elastic averaging SGD", 2015) is this over the
 number of workers."""
-AVERAGE_STEP = 1 / 16
-"""The largest at which a pass of `average` is precise. Coming down to it takes a third more exchanges."""
+AVERAGE_STEP = 1 / 4
+"""The first of `average`, which is precise two plateaus later. Both 1 and 1/16 took more exchanges."""
 CLOSEST = 1 / 40
 """Fewer slices than `MANY_SLICES` are fitted more closely in proportion, down to this part of the tolerance.
 Rows that lag hold the momentum back, so the pace seems lower than it is."""
