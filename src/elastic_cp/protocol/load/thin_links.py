@@ -1,6 +1,7 @@
 """Whether the blocks' copies would fill the link between two zones, and for how long."""
 
 from elastic_cp.protocol.core.peers import TryPath, ask
+from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import every, now
 from elastic_cp.protocol.epochs.view import View
 
@@ -13,11 +14,11 @@ THIN_BYTES_PER_S = 15e6
 LONGEST_WAIT_S = 600.0
 
 
-async def copying_s(view: View, nonzeros: int) -> float:
+async def copying_s(view: View, layout: Layout) -> float:
     """Zero unless a link is thin. A fit that puts them off so long loses at most half as much to them."""
-    size, me = COPIED_BYTES * nonzeros, view.cluster.host.me
+    size, me = COPIED_BYTES * layout.problem.totals.nnz, view.cluster.host.me
     beyond = {node.zone: node.address for node in view.workers if node.zone != me.zone}
-    if size < LEAST_COPIED_BYTES or not beyond:
+    if size < LEAST_COPIED_BYTES or not beyond or layout.grid.in_hash_order:  # Tiles need no copies.
         return 0.0
     byte_s = max(await every(_byte_s(view, address) for address in beyond.values()))
     return min(size * byte_s, LONGEST_WAIT_S)
