@@ -11,7 +11,7 @@ import pytest
 from elastic_cp import libraries
 from elastic_cp.cluster.processes import giving_way
 from elastic_cp.cluster.processes.core_shares import CoreShares
-from elastic_cp.cluster.processes.precedence import Precedence
+from elastic_cp.cluster.processes.precedence import LEAST_SHARE, Precedence
 from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.protocol.core.ports import Party
 from elastic_cp.protocol.core.timeline import Timelines, note_size
@@ -87,7 +87,7 @@ JOBS = {
         {"day": 1, "other day": 1},
         {"day": 2 / 3, "other day": 2 / 3, "week": 1 / 3},
         {"weekly": 4 / 5, "week": 1 / 5},
-        {"weekly": 4 / 5, "day": 2 / 15, "week": 1 / 15},
+        {"weekly": 4 / 5, "day": 1 / 5 - LEAST_SHARE, "week": LEAST_SHARE},
     ],
 )
 def test_the_first_job_computes_at_once_and_in_the_long_run_starves_no_other(shares):
