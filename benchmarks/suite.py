@@ -69,6 +69,14 @@ def riders(rng, count, sizes, rank, mean, spread=0.1, mixing=0.02, heavy=0.0) ->
     return taps(rng, expected, columns(rng, sizes, rank, spread))
 
 
+def visits(rng, loss, count) -> Drawn:
+    """Sparse, with more patterns than any fit has components."""
+    drawn = riders(rng, count, (48, 24), 80, 60, mixing=0.03)
+    if loss_named(loss).binary:
+        drawn.values[:] = 1
+    return drawn
+
+
 def districts(rng, rank, run) -> Drawn:
     """Each pattern has its own run of labels in every mode, so that ranges make unlike and empty blocks."""
     shared = [np.eye(rank).repeat(size, axis=0) * rng.gamma(0.3, 1, (rank * size, rank)) for size in (6, 4)]
@@ -178,6 +186,10 @@ for _loss in LOSSES.split():
     CASES[_loss] = Case(_draw, 3, (4, 1, 1), settings={"loss": _loss})
     CASES[f"{_loss}, rank 1"] = Case(_draw, 1, (4, 1, 1), settings={"loss": _loss})
     CASES[f"{_loss}, 2x2 ranges"] = Case(_draw, 3, (2, 2, 1), True, {"loss": _loss})
+    if not loss_named(_loss).positive:
+        CASES[f"visits, {_loss}"] = Case(partial(visits, loss=_loss, count=300), 6, (2, 1, 1), settings={"loss": _loss})
+        _rank, _draw = 64 if loss_named(_loss).signed else 32, partial(visits, loss=_loss, count=2500)
+        CASES[f"visits, high rank, {_loss}"] = Case(_draw, _rank, (4, 1, 1), settings={"loss": _loss}, most_exchanges=1000)
 
 
 def judged(name: str, seed: int) -> dict:
