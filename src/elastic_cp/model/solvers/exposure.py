@@ -11,6 +11,7 @@ from elastic_cp.model.solvers.cells import MOST_RANK, Cells
 
 LEAST_SHARE = np.float32(1e-4)
 """A share is 1 less a float32 sum, which resolves little less."""
+MOST_COPIED_ROWS = 1 << 16
 LEAST_PACE = 0.75
 """Of a row's level in a step of EM. Several modes move at once, so with more they could overshoot."""
 
@@ -20,8 +21,27 @@ def observed_shares(mask: Mask, factors: Sequence[Array], modes: Sequence[int]) 
 
     A mode that is not masked gets one row for all. Only the masked modes' factors are read, at any scale.
     """
-    columns = [factors[mode] / (column_sums(factors[mode]) + 1e-37).astype(np.float32) for mode in mask.modes]
-    return shares_of_columns(mask, columns, modes)
+    listed, rows = _of_listed_rows(mask)
+    columns = [
+        factors[mode][rows.get(mode, slice(None))] / (column_sums(factors[mode]) + 1e-37).astype(np.float32)
+        for mode in mask.modes
+    ]
+    found = shares_of_columns(listed, columns, modes)
+    for place, mode in enumerate(modes):
+        if mode in rows:
+            whole = np.ones((mask.sizes[mask.modes.index(mode)], columns[0].shape[1]), np.float32)
+            whole[rows[mode]], found[place] = found[place], whole
+    return found
+
+
+def _of_listed_rows(mask: Mask) -> tuple[Mask, dict[int, Array]]:
+    """Without the rows of a long mode that have no cell, so that its factor is never copied whole."""
+    rows = {}
+    for place, (mode, size) in enumerate(zip(mask.modes, mask.sizes, strict=True)):
+        if size > max(len(mask.cells), MOST_COPIED_ROWS):
+            rows[mode] = np.union1d(mask.cells[:, place], [0])
+            mask = mask.taken(mode, rows[mode])
+    return mask, rows
 
 
 def shares_of_columns(mask: Mask, columns: Sequence[Array], modes: Sequence[int]) -> list[Array]:
@@ -60,8 +80,9 @@ def lost_mass(mask: Mask, factors: Sequence[Array]) -> float:
     """The model's sum over what was not observed, in float64."""
     sums = [rows.sum(axis=0, dtype=np.float64) for mode, rows in enumerate(factors) if mode not in mask.modes]
     rest = np.prod([np.ones(factors[0].shape[1]), *sums], axis=0)
+    mask, rows = _of_listed_rows(mask)
     (starts, indices, lost), scale = mask.by_first_mode, rest.max() or 1.0
     # The modes that are not masked count as one more, of one row.
     cells = Cells(starts, np.column_stack([indices, np.zeros(len(indices), np.uint32)]))
-    first, *others = (factors[mode] for mode in mask.modes)
+    first, *others = (factors[mode][rows.get(mode, slice(None))] for mode in mask.modes)
     return float(cells.predict(first, [*others, rest[None] / scale], exactly=True) @ lost * scale)
