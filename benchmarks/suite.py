@@ -69,9 +69,9 @@ def riders(rng, count, sizes, rank, mean, spread=0.1, mixing=0.02, heavy=0.0) ->
     return taps(rng, expected, columns(rng, sizes, rank, spread))
 
 
-def visits(rng, loss, count) -> Drawn:
-    """Sparse, with more patterns than any fit has components."""
-    drawn = riders(rng, count, (48, 24), 80, 60, mixing=0.03)
+def visits(rng, loss, count, patterns) -> Drawn:
+    """Sparse, with more patterns than the fit has components."""
+    drawn = riders(rng, count, (48, 24), patterns, 60, mixing=0.03)
     if loss_named(loss).binary:
         drawn.values[:] = 1
     return drawn
@@ -183,13 +183,24 @@ for _loss in ("poisson", *LOSSES.split()):
     CASES[f"eight, {_loss}"] = Case(_draw, 8, (4, 1, 1), settings={"loss": _loss}, distinct=True)
 for _loss in LOSSES.split():
     _draw = partial(of_loss, loss=_loss, shape=(200, 20, 12), rank=3)
-    CASES[_loss] = Case(_draw, 3, (4, 1, 1), settings={"loss": _loss})
+    CASES[_loss] = Case(_draw, 3, (4, 1, 1), settings={"loss": _loss}, fast=loss_named(_loss).positive)
     CASES[f"{_loss}, rank 1"] = Case(_draw, 1, (4, 1, 1), settings={"loss": _loss})
     CASES[f"{_loss}, 2x2 ranges"] = Case(_draw, 3, (2, 2, 1), True, {"loss": _loss})
     if not loss_named(_loss).positive:
-        CASES[f"visits, {_loss}"] = Case(partial(visits, loss=_loss, count=300), 6, (2, 1, 1), settings={"loss": _loss})
-        _rank, _draw = 64 if loss_named(_loss).signed else 32, partial(visits, loss=_loss, count=2500)
-        CASES[f"visits, high rank, {_loss}"] = Case(_draw, _rank, (4, 1, 1), settings={"loss": _loss}, most_exchanges=1000)
+        CASES[f"visits, {_loss}"] = Case(
+            partial(visits, loss=_loss, count=300, patterns=8),
+            6,
+            (2, 1, 1),
+            settings={"loss": _loss},
+            fast=True,
+        )
+        _rank, _draw = (
+            64 if loss_named(_loss).signed else 32,
+            partial(visits, loss=_loss, count=2500, patterns=80),
+        )
+        CASES[f"visits, high rank, {_loss}"] = Case(
+            _draw, _rank, (4, 1, 1), settings={"loss": _loss}, most_exchanges=1000
+        )
 
 
 def judged(name: str, seed: int) -> dict:

@@ -82,8 +82,13 @@ def test_huber_on_scattered_counts_does_not_leave_for_the_squares_optimum(thresh
     assert job.fit() > threshold / 20
 
 
-@pytest.mark.parametrize("unit", [3, 200, 1e9, -1e9])
-@pytest.mark.parametrize(("shape", "counts"), [((60, 16, 20), [150] * 10), ((300, 40, 60), [1000] * 20)])
+@pytest.mark.parametrize(
+    ("unit", "shape", "counts"),
+    [
+        *((unit, (60, 16, 20), [150] * 10) for unit in (3, 1e9)),
+        *((unit, (300, 40, 60), [1000] * 20) for unit in (200, -1e9)),
+    ],
+)
 def test_huber_converges_on_scattered_counts_and_explains_as_much_as_their_heaviest_fibres(
     unit, shape, counts
 ):

@@ -11,8 +11,8 @@ from elastic_cp.model.solvers.absent import EveryCell, Sampler
 from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.linear import conjugate_gradients
 from elastic_cp.model.solvers.pool import Pool, other_gradients
-from tests.model.inprocess import Job
-from tests.model.planted import fitted, full, partitioned, planted
+from tests.model.inprocess import Job, Partitioned
+from tests.model.planted import events, fitted, full, partitioned, planted
 
 LOG_LINKS = ["poisson-log", "bernoulli-logit"]
 
@@ -128,3 +128,12 @@ def test_blocks_that_share_sparse_slices_stay_at_the_optimum_of_one_block(name, 
     earlier = [rows / np.linalg.norm(rows, axis=0) for rows in whole.factors()]
     split = Job(partitioned(data, grid), whole.settings, earlier, searchers=0).run(40)
     assert split.setbacks == 0 and split.fit() > 0.98 * whole.fit()
+
+
+def test_exact_steps_of_unlike_blocks_do_not_swing():
+    """Each block has patterns of its own, so its Hessian is unlike the other's."""
+    cells, values = events((200, 30, 40), [1500] * 12, spread=0.1)
+    tensor = Partitioned(cells, values, (200, 30, 40), (2, 1, 1))
+    job = Job(tensor, Settings(rank=6, loss="poisson-log"), entry_s=1e-5, searchers=1).run(80)
+    losses = [each.loss for each in job.controller._gauges.rounds]
+    assert np.diff(losses).max() < 1e-3 * job.controller._gauges.explained

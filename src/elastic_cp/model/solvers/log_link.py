@@ -132,6 +132,11 @@ class LogLinkSteps(NewtonSteps):
         self._gained = self._counted = 0.0
         self._were_new = False
 
+    def curvatures(self, rows: Array, others: Sequence[Array]) -> list[Array]:
+        """Tilts grow by these, and swing if that is more than the steps are held by."""
+        own, *shared = super().curvatures(rows, others)
+        return [own, *(self._shared_prior * each for each in shared)]
+
     def prior_costs(self, rows: Array) -> Array:
         return self._prior.costs(rows)
 

@@ -18,8 +18,9 @@ from elastic_cp.model.solvers.steps import NO_VALUE
 from elastic_cp.model.solvers.thresholds import Thresholds
 
 LENGTHS = np.array([1, 4, 16, 64], np.float32)
-EXACT = (0.9, 1.0, 1e-4, math.inf)
-"""The momentum, fine step, damping and largest growth of exact steps."""
+EXACT = (0.9, 0.0, 1e-3, math.inf)
+"""The momentum, fine step, damping and largest growth of exact steps. With more momentum, or any in the
+slices, components that cancel grow until the fit swings."""
 
 
 class _Smoothed(NewtonSteps):
@@ -75,8 +76,7 @@ class ListedHuberSteps(_Smoothed):
 class SparseHuberSteps(_Smoothed, GaussianSteps):
     """An absent cell costs its square, unless the model is beyond the threshold there.
 
-    Such cells are listed if they are few, and the steps are then exact. Otherwise a cell costs a part of its
-    square, and a sampled remainder. The part is the one that leaves least to the sample.
+    Such cells are listed if they are few, and the steps are then exact. Otherwise they are sampled.
 
     A slice whose threshold is raised smooths its nonzeros alone. To it an absent cell costs the model's
     magnitude, which has a kink at zero. The components' magnitudes bound that, and their sum has a closed
@@ -91,8 +91,6 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
     damping = 1e-2
     noisy = True
     curvatures = NewtonSteps.curvatures
-    _slopes = _squares_seen = 0.0
-    """Sums over the absent cells since the mini-batch began: of the slope times `m`, and the square's."""
     may_list = False
     """Only for private slices, in whole passes and with no mask."""
     _is_listing = _is_added = False
@@ -129,11 +127,6 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
 
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)
-        if self._squares_seen > 0:
-            self._squared = self._slopes / self._squares_seen
-        if self._is_listing:
-            self._squared = 1.0
-        self._slopes = self._squares_seen = 0.0
         self._other_kinks = [np.zeros_like(other) for other in others]
         self._kinkless: list[tuple[Cells, Array]] = []
         """Of the latest terms' raised slices: the cells to take out of the closed form, and how often."""
@@ -148,9 +141,7 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
         terms, hessian = self._terms(chunk, rows), self._slice_hessian
         curvature, is_near = self._slice_curvatures(chunk, terms), self._thresholds.weights(chunk) == 1
         gradient = self._slice_gradient(terms, rows)
-        gradient += (is_near * curvature)[:, None] * (
-            rows @ (self._squared * hessian.moments).astype(np.float32)
-        )
+        gradient += (is_near * curvature)[:, None] * (rows @ hessian.moments.astype(np.float32))
         if not self._kinkless:
             return np.asarray(rows - step * hessian.solve(gradient, curvature))
         sizes = list(map(np.abs, self.others))
@@ -181,7 +172,7 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
         for mode, other in enumerate(self.others):
             kinks = 2 * self._own * (sums[mode] - sum(parts[mode] for parts in smooth))
             self._other_kinks[mode] += kinks
-            self._gradients[mode] += kinks * np.sign(other) - other @ (2 * self._squared * grams[mode])
+            self._gradients[mode] += kinks * np.sign(other) - other @ (2 * grams[mode])
 
     def _solve(self, systems: Sequence[System], fraction: float) -> list[Array]:
         if not any(kinks.any() for kinks in self._other_kinks):
@@ -208,7 +199,7 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
         weights = self._weights(chunk, chunk.nonzeros)
         x, observed = self._loss.exposed(chunk.x, chunk.observed)
         is_near = weights == 1
-        present = self._curvature(observed * weights, m - x) * (m - x) - 2 * self._squared * m * is_near
+        present = self._curvature(observed * weights, m - x) * (m - x) - 2 * m * is_near
         self._kinkless = [] if is_near.all() else [(chunk.nonzeros, ~is_near)]
         absent = self.absent_cells(chunk, rows, self.draws_per_entry)
         assert absent
@@ -225,8 +216,5 @@ class SparseHuberSteps(_Smoothed, GaussianSteps):
         if self._kinkless:
             self._kinkless.append((cells, past_kink))
         stands_for *= np.repeat(correction, np.diff(cells.starts)) * is_near
-        weighed = (stands_for * m).astype(np.float64)
-        self._slopes += float(weighed @ slopes)
-        self._squares_seen += 2 * float(weighed @ m)
-        beyond = stands_for * (slopes - 2 * self._squared * m) + past_kink * slopes
+        beyond = stands_for * (slopes - 2 * m) + past_kink * slopes
         return [Term(chunk.nonzeros, present, NO_VALUE), Term(cells, beyond, NO_VALUE)]

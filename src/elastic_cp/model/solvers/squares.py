@@ -26,8 +26,6 @@ class GaussianSteps(NewtonSteps):
     momentum = 0.8
     fine_step = 0.0
     damping = 1e-5
-    _squared = 1.0
-    """The part of every cell's square that the gradient takes from the closed form."""
 
     def make_exact(self, moving_modes: int) -> None:
         """For whole passes, which the owners merge into exactly the step of the whole tensor.
@@ -50,9 +48,7 @@ class GaussianSteps(NewtonSteps):
         self._pulls = gradient = self._slice_gradient(terms, rows)
         if self._ridge:
             self._pulls = gradient - self._slice_hessian.penalty * rows
-        gradient = gradient + curvature[:, None] * (
-            rows @ (self._squared * self._slice_hessian.moments).astype(np.float32)
-        )
+        gradient = gradient + curvature[:, None] * (rows @ self._slice_hessian.moments.astype(np.float32))
         return np.asarray(rows - self._slice_move(chunk, rows, gradient, curvature))
 
     def refitted_losses(self, chunk: Chunk, rows: Array) -> Array | None:
@@ -102,7 +98,7 @@ class GaussianSteps(NewtonSteps):
 
     def _gradient(self, mode: int, rest_moments: Array) -> Array:
         other = self.others[mode]
-        squares = other @ (self._squared * self._slice_moment * rest_moments / len(other)).astype(np.float32)
+        squares = other @ (self._slice_moment * rest_moments / len(other)).astype(np.float32)
         return np.asarray(self._gradients[mode] + squares)
 
     def _row_curvatures(self, mode: int, fraction: float, rate: float) -> Array:

@@ -159,7 +159,6 @@ class GeneralReplica:
             passes=budget.passes or plan.passes,
             stride=min(budget.passes, 1) * plan.caution,
             precise=precise,
-            softened=softened,
             finite=finite,
             gauge=gauge,
         )
