@@ -26,6 +26,7 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.dealing.deal import Deal, is_scored_whole
+from elastic_cp.protocol.epochs import thin_links
 from elastic_cp.protocol.epochs.messages import Confirm
 from elastic_cp.protocol.epochs.view import REPEATED_ANSWER_S, View, some
 from elastic_cp.protocol.load import room
@@ -128,6 +129,16 @@ class Versions:
 
     async def run(self) -> None:
         """Returns when the final version is committed."""
+        await first(self._keep_saving(), self._heed_thin_links())
+
+    async def _heed_thin_links(self) -> None:
+        problem = self._layout.problem
+        save_s = await thin_links.crossing_s(self._view, 4 * problem.settings.rank * sum(problem.shape))
+        if self._gap_s:
+            self._gap_s = _gap_s(save_s, self._gap_s)
+        await asyncio.Future()
+
+    async def _keep_saving(self) -> None:
         while True:
             await self._pinned.until(lambda: self._pin)
             pin = self._pin
