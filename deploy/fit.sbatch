@@ -12,6 +12,9 @@ set -euo pipefail
 shared=$(realpath -e "${1:?name the folder that holds the input and the result}")
 shift
 mapfile -t machines < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
+if ((${#machines[@]} == 1)); then
+    TMPDIR=${ELASTIC_CP_SCRATCH:-${TMPDIR:-/tmp}} exec elastic-cp fit "$@"
+fi
 ledger=$(printf '%s:'"${ELASTIC_CP_LEDGER_PORT:-7380}"',' "${machines[@]:0:${#machines[@]} < 3 ? 1 : 3}")
 
 # The keys must reach every machine, and stay out of the folder that jobs may read.
@@ -31,7 +34,7 @@ elastic-cp cluster init "$cluster" --ledger "${ledger%,}" --data-folder "$shared
 serve() {
     local data node
     data=$(mktemp -d "${ELASTIC_CP_SCRATCH:-${TMPDIR:-/tmp}}/elastic-cp-$SLURM_JOB_ID.XXXXXX") || exit
-    elastic-cp node --cluster "$1" --data-dir "$data" --machine "$SLURMD_NODENAME" &
+    elastic-cp node --cluster "$1" --data-dir "$data" --machine "$SLURMD_NODENAME" --grace 0 &
     node=$!
     trap '{ kill -KILL $node; wait $node; } 2>/dev/null' TERM
     wait $node
@@ -40,12 +43,13 @@ serve() {
     rm -rf "$data"
 }
 export -f serve
+nodes_log=slurm-$SLURM_JOB_ID-nodes.out
 srun --whole --ntasks-per-node=1 --ntasks="${#machines[@]}" --export=ALL --no-kill \
-    bash -c 'serve "$1"' serve "$cluster" &
+    --output="$nodes_log" bash -c 'serve "$1"' serve "$cluster" &
 
 # A fit would begin on the first two machines. It does without those that take over two minutes.
 while ((SECONDS < 120)); do
-    kill -0 $! 2>/dev/null || { echo "no machine could start its nodes" >&2; exit 1; }
+    kill -0 $! 2>/dev/null || { echo "no machine could start its nodes; see $nodes_log" >&2; exit 1; }
     up=$(elastic-cp status --cluster "$cluster" --json 2>/dev/null | grep -o '"machine": *"[^"]*"' | sort -u | wc -l) || true
     ((up < ${#machines[@]})) || break
     sleep 1
