@@ -77,7 +77,18 @@ def test_what_is_down_has_a_banner_and_nodes_are_in_the_order_of_their_numbers(c
     monkeypatch.setattr(cluster, "nodes", lambda: nodes)
     text = text_of(cluster)
     assert "2 machines are down: m9, m10." in text and "1 node is down: m2-1." in text
-    assert re.findall(r"(m\d+)-0", text.split("Roles")[1]) == ["m9", "m10", "m1", "m2", "m100"]
+    assert re.findall(r"(m\d+)-0", text.partition("Roles")[2]) == ["m9", "m10", "m1", "m2", "m100"]
+
+
+def test_a_fit_has_as_long_left_as_the_last_like_it_took(cluster, tmp_path, monkeypatch):
+    ended = cluster.submit(write(tmp_path / "a.csv", week()), 1).wait()
+    assert 0 < ended.fit_seconds < ended.ended_at - ended.submitted_at
+    running = replace(ended, state="running", ended=False, phase="train", fit_seconds=20.0)
+    queued = replace(running, state="queued", reason="waiting for memory")
+    jobs = [replace(ended, fit_seconds=50.0), replace(ended, fit_seconds=99.0, ranks=(2,)), running, queued]
+    monkeypatch.setattr(cluster, "jobs", lambda: jobs)
+    assert take_snapshot(cluster).fits_left == {running.job: 30.0}
+    assert re.search(r"(?s)waiting for memory.*about 30\S* s left, going by", text_of(cluster))
 
 
 def test_the_policy_admits_the_script_that_renews_the_page_and_no_other(cluster):

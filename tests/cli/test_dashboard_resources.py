@@ -18,7 +18,7 @@ from tests.cli.running import taps
 def shown(cluster, paces=None):
     now = dashboard.take_snapshot(cluster, paces)
     page = re.sub("<.*?>", "", render("dashboard.html", now=now, refresh_s=1))
-    return page, of_resources(now.machines, now.datasets, now.seconds_left)
+    return page, of_resources(now.machines, now.datasets, now.seconds_left, now.fits_left)
 
 
 def test_a_machines_figures_are_the_systems(cluster):

@@ -55,6 +55,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     nnz: int | None = None
     repeats: int | None = None
     dropped_rows: int | None = None
+    fit_seconds: float | None = None
+    """Since it was loaded."""
     copies_on_one_host: bool = False
     killed_for_memory: tuple[str, ...] = ()
     """Nodes that the system has lately killed under this job, for lack of memory."""

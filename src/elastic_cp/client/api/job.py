@@ -258,6 +258,11 @@ async def look_at_unended(control: Control) -> tuple[list[Status], list[str]]:
     return await every(looks), notes
 
 
+def _fit_seconds(record: JobRecord, now_s: float) -> float:
+    is_under_way = record.phases and not record.ended
+    return record.fit_seconds + (max(0.0, now_s - record.phases[-1].end) if is_under_way else 0.0)
+
+
 async def status_of(
     control: Control,
     record: JobRecord,
@@ -323,6 +328,7 @@ async def status_of(
             nnz=layout.problem.totals.nnz,
             repeats=layout.repeats,
             dropped_rows=layout.dropped,
+            fit_seconds=_fit_seconds(record, control.wall_clock()),
         )
     if record.ended:
         return status

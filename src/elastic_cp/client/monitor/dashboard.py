@@ -6,11 +6,13 @@ import contextlib
 import hashlib
 import hmac
 import ipaddress
+import math
 import socket
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from operator import attrgetter
 from pathlib import Path
 
 from aiohttp import web
@@ -72,6 +74,21 @@ class Snapshot:
     """By job, of the step under way."""
 
     @property
+    def fits_left(self) -> dict[str, float]:
+        """By job, the seconds until it has been fitted for as long as the latest like it."""
+        earlier, left = [job for job in reversed(self.jobs) if job.state == "converged"], {}
+        for job in (job for job in self.jobs if job.state == "running"):
+            took_s = next((each.fit_seconds for each in earlier if _are_alike(job, each)), None)
+            if took_s and job.fit_seconds is not None and took_s > job.fit_seconds:
+                left[job.job] = took_s - job.fit_seconds
+        return left
+
+    @property
+    def fullest(self) -> Machine | None:
+        known = (each for each in self.machines if each.disk_bytes)
+        return min(known, key=lambda each: (each.disk_free_bytes or 0) / (each.disk_bytes or 1), default=None)
+
+    @property
     def is_down(self) -> bool:
         return self.trouble is None and not any(node.alive for node in self.nodes)
 
@@ -128,6 +145,11 @@ def _seconds_left(jobs: Sequence[Status], paces: dict[str, TimeLeft]) -> dict[st
     }
 
 
+def _are_alike(one: Status, other: Status) -> bool:
+    kind = attrgetter("name", "submitter", "modes", "ranks", "loss_name", "method")
+    return kind(one) == kind(other) and math.isclose(one.nnz or 0, other.nnz or 0, rel_tol=0.25)
+
+
 def _detail(cluster: Cluster, status: Status) -> Detail:
     job = cluster.job(status.job)
     curve = fit_curve([(saved.version, saved.seconds, saved.fit) for saved in job.versions()])
@@ -179,7 +201,7 @@ def application(cluster: Cluster) -> web.Application:
     async def metrics(_: web.Request) -> web.Response:
         now = await snapshot()
         text = exposition(now.jobs, now.nodes, reachable=now.trouble is None)
-        text += of_resources(now.machines, now.datasets, now.seconds_left)
+        text += of_resources(now.machines, now.datasets, now.seconds_left, now.fits_left)
         return web.Response(body=text.encode(), headers={"Content-Type": "text/plain; version=0.0.4"})
 
     app = web.Application(middlewares=[guard])

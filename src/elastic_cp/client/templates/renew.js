@@ -5,6 +5,9 @@ async function renew() {
   try {
     const answer = await fetch(location.href, { signal: AbortSignal.timeout(15000) });
     const page = new DOMParser().parseFromString(await answer.text(), "text/html");
+    for (const { id } of document.querySelectorAll("details[open]")) {
+      page.getElementById(id)?.setAttribute("open", "");
+    }
     const fresh = [...page.querySelector("main").children];
     if (getSelection().isCollapsed) {
       document.querySelector("main").replaceChildren(...fresh);
