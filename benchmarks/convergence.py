@@ -52,9 +52,11 @@ CONTENDERS = {
 EQUAL = Rig(16, same_start=True)
 STRAGGLERS = Rig(20, slowdown=2, slow_tenth=20, same_start=True)
 TEN, THIN = Rig(10, counted=True, same_start=True), (100, 40)
+FIXED = {"grid": [10, 1, 1, 1]}
+"""A given grid keeps the work from moving to faster nodes."""
 CONDITIONS = {
     "equal": (TEN, "large", {}),
-    "straggler": (replace(TEN, slow_tenth=20), "large", {}),
+    "straggler": (replace(TEN, slow_tenth=20), "large", FIXED),
     "skew": (
         Rig(128, counted=True, slowdown=16, same_start=True),
         "stand-in",
@@ -62,7 +64,8 @@ CONDITIONS = {
     ),
     "links": (replace(TEN, mbit_s=100), "large", {}),
     "sites": (replace(TEN, sites=THIN), "large", {}),
-    "sites and slow": (replace(TEN, sites=THIN, slow_tenth=20), "large", {}),
+    "sites and slow": (replace(TEN, sites=THIN, slow_tenth=20), "large", FIXED),
+    "sites and moving": (replace(TEN, sites=THIN, slow_tenth=20), "large", {}),
 }
 
 
@@ -210,7 +213,7 @@ def methods(bench: Bench) -> None:
         rows = {f"{condition}, {name}": each | options for name, each in CONTENDERS.items()}
         if rows := {row: each for row, each in rows.items() if bench.wants(row)}:
             with rig.running(bench.folder) as running:
-                if dataset := None if options else running.cluster.dataset(tensor):
+                if dataset := running.cluster.dataset(tensor) if tensor == "large" else None:
                     dataset.add(bench.tensor(tensor))
                 bench.report(
                     [

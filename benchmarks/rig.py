@@ -6,6 +6,7 @@ ordinary node. `links.py` says what slow links, and counting bytes, need.
 
 import contextlib
 import dataclasses
+import functools
 import hashlib
 import json
 import os
@@ -48,7 +49,7 @@ class Rig:
     slowdown: float = 1
     """Every worker's training and scoring take at least this many times their CPU time."""
     slow_tenth: float = 1
-    """A further factor for every tenth worker, or else for the last."""
+    """A further factor for every tenth node's."""
     cores: tuple[float, ...] = ()
     """The part of a core that each node's whole process may use."""
     same_start: bool = False
@@ -104,7 +105,7 @@ class Running:
             "load_s": summary.seconds["load"],
             "search_s": phases.get("search", 0.0),
             "train_s": phases["train"],
-            "after_search_s": phases["train"] + phases.get("save", 0.0),
+            "after_search_s": sum(phases.get(phase, 0.0) for phase in ("train", "recover", "save")),
             "tail": (ended - near_at) / (ended - began),
             "idle_tail": (gauges[-1, 0] - near_at) / (ended - began),
             "versions": [version.fit for version in summary.history],
@@ -221,9 +222,9 @@ def _noting_gauges(path: Path) -> type[Controller]:
 
 
 def _serve(rig: Rig, notes: Path, far_pid: int) -> None:
-    def make_replica(problem, index, block, margins):
+    def make_replica(number, problem, index, block, margins):
         replica = GENERALIZED_CP.make_replica(problem, index, block, margins)
-        slowdown = rig.slowdown * (rig.slow_tenth if index % 10 == min(9, problem.blocks - 1) else 1)
+        slowdown = rig.slowdown * (rig.slow_tenth if number % 10 == 9 else 1)
         return replica if slowdown == 1 else SlowReplica(replica, slowdown)
 
     def start_of(problem) -> Path:
@@ -243,7 +244,6 @@ def _serve(rig: Rig, notes: Path, far_pid: int) -> None:
     searching.is_due = lambda view, layout: is_due(view, layout) and not start_of(layout.problem).exists()
     numerics = dataclasses.replace(
         GENERALIZED_CP,
-        make_replica=make_replica,
         initial_rows=initial_rows,
         make_controller=_noting_gauges(notes / "gauges"),
     )
@@ -265,7 +265,8 @@ def _serve(rig: Rig, notes: Path, far_pid: int) -> None:
         # As on real machines: more owners and searchers, and blocks are copied in the background.
         if rig.has_network or rig.cores:
             host = dataclasses.replace(host, me=msgspec.structs.replace(host.me, host=host.me.machine))
-        return Node(host, numerics)
+        own = functools.partial(make_replica, int(host.me.id.removeprefix("node-")))
+        return Node(host, dataclasses.replace(numerics, make_replica=own))
 
     parent.main(make_node)
 
