@@ -14,12 +14,16 @@ Extrapolation = Callable[[Array, Array, float], Array]
 
 
 class Momentum:
-    def __init__(self) -> None:
-        self.stride = 1.0
+    def __init__(
+        self, stride: float = 1.0, before: Sequence[Array] = (), started: Sequence[Array] = ()
+    ) -> None:
+        self.stride = stride
         """How many plain steps the latest one is worth, along a direction in which the fit creeps."""
-        self._before: Sequence[Array] = ()
-        self._started: Sequence[Array] = ()
+        self._before, self._started = before, started
         self._may_repeat = False
+
+    def state(self) -> tuple[float, list[Array], list[Array]]:
+        return self.stride, list(self._before), list(self._started)
 
     def take_over(self, earlier: "Momentum") -> None:
         """From the block's last replica, whose epoch may have ended in the very period that comes next."""
