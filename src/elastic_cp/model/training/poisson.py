@@ -183,7 +183,7 @@ class PoissonReplica:
         self._anchor = anchor
 
         def completed(seen: list[Array]) -> list[Array]:
-            if anchors:
+            if anchors and not stopped():
                 self._anchor = Anchor([each.copy() for each in seen], sampled, self._sampled_part)
             return self._completed(start, own, seen, observed)
 
