@@ -87,6 +87,11 @@ class Weekly:
         spans = by_name([event for event in events if event["ph"] == "X" and event["pid"] > 1])
         shown = (own for own in spans if own.seconds > 0.1 and own.nodes > 1)
         show("spans", {own.name: f"{own.seconds:.2f}/{own.cpu_s:.2f}" for own in shown})
+        periods = sorted(
+            (e["pid"], e["ts"], e["dur"]) for e in events if e["name"] == "train" and e["pid"] > 1
+        )
+        if periods:
+            show("periods", [round(spent / 1e6, 2) for node, _, spent in periods if node == periods[0][0]])
 
     def _first_day(self) -> date:
         return date.fromisoformat(self.show()["dates"][1]) - timedelta(7 * self._args.weeks - 1)
