@@ -1,5 +1,6 @@
 """One epoch of a job that changes a dataset: from its claim to the commit of the next version."""
 
+import asyncio
 import itertools
 import secrets
 from collections.abc import Sequence
@@ -15,7 +16,7 @@ from elastic_cp.protocol.changes.spellings import refuse_new_spellings
 from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.records import Inputs, JobRecord
-from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
 from elastic_cp.protocol.epochs.view import Recover, View
 from elastic_cp.protocol.listing.readers import check_readers
 from elastic_cp.protocol.load import gridding, judging, shuffling
@@ -30,8 +31,8 @@ from elastic_cp.tensor.stored import erasures, schemas
 from elastic_cp.tensor.stored.columns import stored_form
 from elastic_cp.tensor.stored.rewriting import Counts, Plan, week_of
 
-SPARE_COPIES_S = 10.0
-"""How long a commit waits for third copies. Those that are not made by then are left to the repair."""
+SPARE_COPIES_S, LAGGING_COPIES_S = 10.0, 1.0
+"""How long a commit waits for third copies: in all, and at least for those that lag behind the others."""
 
 
 class Changing:
@@ -173,8 +174,7 @@ class Changing:
             rows=new.rows,
         )
         await refuse_new_spellings(view, dataset, new)
-        waiting = AwaitCopies((dataset.claim_folder,))
-        await every(ask(view.down, node.address, waiting, SPARE_COPIES_S) for node in view.workers)
+        await _await_third_copies(view, dataset.claim_folder)
         await claims.commit(view, dataset, new, changed)
         return changed
 
@@ -198,6 +198,22 @@ class Changing:
             else None
         )
         return grid, [Added(source.file, digests[source.file.path], after) for source in sources]
+
+
+async def _await_third_copies(view: View, folder: str) -> None:
+    """Once half of the nodes have theirs, the rest get as long again. The repair makes any that lack then."""
+    began, answered, changed = now(), [], Signal()
+
+    async def wait_for(address: str) -> None:
+        answered.append(await ask(view.down, address, AwaitCopies((folder,)), SPARE_COPIES_S))
+        changed.notify()
+
+    async def lose_patience() -> list[None]:
+        await changed.until(lambda: 2 * len(answered) >= len(view.workers))
+        await asyncio.sleep(max(LAGGING_COPIES_S, now() - began))
+        return []
+
+    await first(every(wait_for(node.address) for node in view.workers), lose_patience())
 
 
 def _with_erasures(notes: Notes, dataset: DatasetRecord, columns: Schema, change: Change) -> Notes:
