@@ -60,8 +60,8 @@ def closures(seen: Array, expected: Array, days: Array, lump: float) -> tuple[Ar
     nights = _groups(days[np.isin(days + 1, days)])
     of_nights = _closures_of(_shifted(seen, -1), _shifted(expected, -1), nights, lump, parts=2)
     for own, loss in ((of_choices, its_loss), [_shifted(each, 1) for each in of_nights]):
-        is_added = (own >= LEAST_SCORE) & ~found.any(axis=(1, 2), keepdims=True)
-        found, lost = found + own * is_added, lost + loss * is_added
+        added = np.nonzero((own >= LEAST_SCORE) & ~found.any(axis=(1, 2), keepdims=True))
+        found[added], lost[added] = own[added], loss[added]
     return found, lost
 
 
