@@ -94,9 +94,9 @@ Two machines of four nodes were filled by `6a687fa`, and started again with memo
 
 ## What is left
 
-- [One giant card's rows](bugs/a-giant-slice-exceeds-the-memory.md) are sorted in memory.
+- [One giant card's rows](bugs/a-giant-slice-exceeds-the-memory.md) are held whole in a dataset.
 - The long mode's labels and margins stay in memory, so very many cards are still refused. The peak is where a block's labels are joined.
-- A sampled score's guides hold five copies of the private rows. Faint tables, a mask on the long mode, and the other losses' momentum after a failure hold some too, which the estimate does not know.
+- A sampled score's guides hold five copies of the private rows. The other losses' momentum after a failure holds some too, which the estimate does not know.
 - Every node searches, with 250 MB, or 850 under least squares. Fewer searchers would let more nodes train.
 - With 48 MB of lanes, a tile's dictionary is 8 of its 13 bytes a row. Packed ids would nearly halve the spill.
 - A node whose disk takes no spills stalls the job, although other machines could take its block.

@@ -1,19 +1,36 @@
-# One giant card takes a fit over `--memory`
+# One giant card took a fit over `--memory`
 
-Status: open. The result is right, but where a cgroup enforces the size, the node would be killed.
+Status: fixed for files. Open for a dataset, and where one cell has millions of rows.
 
-Found by independent testing (model-run). Two fifths of the cards of 100 million taps were renamed `CASH`. With `--memory 2GB` the four nodes' peak was 2,695 MB, against 3,439 with ample memory.
-With 13 million taps, one node and 470 MB, it was 550. Each ran once, and all verified. Without that card, by `--where card!=CASH`, the large fit took 1,322 MB.
+Found by independent testing (model-run). Two fifths of the cards of 100 million taps were renamed `CASH`. With `--memory 2GB` the four nodes' peak was 2,695 MB, against 1,322 without that card. The result was right.
 
-**Cause.** Tiles are spilled, but `BlockOpener.open` takes a bucket whole, and a slice lies in one bucket. Its tiles, two sorting buffers, the marks and the entries are then in memory together.
-The estimate knows only a block's rows, and not its longest slice's, so the job is not refused either.
+**Cause.** Tiles were spilled, but a bucket was opened whole, and a slice lies in one bucket. Its tiles, two sorting buffers, the marks and the entries were then in memory together.
 
-**Options,** of which none is built.
-
-| Option | Price |
+| Option | Outcome |
 |---|---|
-| Open a long slice in ranges of the next mode | Its tiles are read once a range. Rows of one key may differ in that mode, so keys need a pass of their own first. |
-| Sort it in spilled runs, and merge them | A second path through settling, counting equal rows and writing cells |
-| Refuse by the longest slice | It stops jobs that finish today wherever the size is not enforced. |
+| Refuse by the longest slice | It stops jobs that can finish. |
+| Sort it in spilled runs, and merge them | A second path through settling, counting equal rows and writing cells. Not built. |
+| Read its tiles once for each range of the next mode | Quadratic, and one busy station defeats it. Not built. |
+| Deal its rows into spilled parts, which are ranges of the cells, and open each as a bucket | Chosen. A sample chooses the ranges, over all modes. The native code is unchanged, and the block is the same to the bit. |
 
-**Test.** `tests/tensor/test_giant_slices.py` has the expected failure, beside the same rows on many cards, which pass.
+Rows of one key may be of different cells. So with a key the rows are first dealt by its hash, which lists the superseded ones.
+
+48 million taps with seven tenths of the cards renamed, on two nodes and two busy cores, one run each, for all processes together:
+
+| | Peak, MB | Seconds | Fit |
+|---|---|---|---|
+| Ample memory | 2,259 | 26 | 0.38518231046 |
+| `--memory 1100MB` | 1,021 | 33 | The same |
+
+**Also mended.** Where `--unknown` named 2,000 of 1.4 million cards, the observed shares were computed with five dense copies of the cards' factor. Only the listed rows are now read, and the estimate knows of the two copies that remain.
+A node's peak in training fell from 720 to 488 MB, and the whole fit takes 946 of its 1,100. A faint table's rows were solved all at once in float64, and are now solved 16,384 at a time.
+That gain is not measured: a faint table of 600,000 rows at rank 32 was still in its first refit after five minutes, whatever `--time-limit` said.
+
+**What is left.**
+
+- A stored tile has all of a card's rows for one week, and an add and an opening hold it whole.
+- The rows of one cell are not split.
+- The kernel sees one slice's nonzeros whole, at about 7 bytes each. The other modes' sizes bound their number.
+- A list with more cells than the long mode has labels still takes the five copies.
+
+**Tests.** `tests/tensor/test_giant_slices.py` and `tests/model/test_paged_special_cases.py`.
