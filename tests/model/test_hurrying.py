@@ -10,8 +10,13 @@ from elastic_cp.protocol.core.tasks import Signal
 from elastic_cp.protocol.train import worker
 
 
-@pytest.mark.parametrize(("hurried", "proposed"), [(1, [None, None, "rows"]), (0, ["rows", None, "rows"])])
-def test_only_the_hurried_period_and_one_without_passes_propose_nothing(hurried, proposed, monkeypatch):
+@pytest.mark.parametrize(
+    ("hurried", "brief", "proposed"),
+    [(1, False, [None, None, "rows"]), (0, False, ["rows", None, "rows"]), (1, True, ["rows", None, "rows"])],
+)
+def test_only_the_hurried_period_and_one_without_passes_propose_nothing(
+    hurried, brief, proposed, monkeypatch
+):
     plans, exchanged = iter([Plan(passes=0), Plan(refit=True), None]), []
 
     class Link:
@@ -43,7 +48,9 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(hurried,
     monkeypatch.setattr(working, "_replica", replica)
     asyncio.run(
         working.work(
-            SimpleNamespace(block=0, problem=SimpleNamespace(slice_mode=0), refit=False, plan=Plan())
+            SimpleNamespace(
+                block=0, problem=SimpleNamespace(slice_mode=0), refit=False, plan=Plan(brief=brief)
+            )
         )
     )
     assert exchanged == proposed

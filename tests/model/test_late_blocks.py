@@ -10,6 +10,7 @@ from elastic_cp.model.control.controller import barriers_in
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.baseline import baseline
+from elastic_cp.model.training import poisson
 from tests.model.inprocess import Job, Partitioned
 
 SLOW, SLOWDOWN = 3, 10
@@ -42,3 +43,26 @@ def test_a_center_that_it_holds_in_place_is_not_taken_to_rest():
         suite.OVERLAP(np.random.default_rng(2), count=300), Settings(rank=8, seed=2)
     )
     assert late.fit() > 0.997 * even.fit()
+
+
+class Hurried:
+    """The slow block's replica, which is told at once to end a brief period."""
+
+    def __init__(self, replica):
+        self._replica, self.score, self.passes = replica, replica.score, []
+
+    def train(self, plan, factors, _):
+        proposals, report = self._replica.train(plan, factors, lambda: plan.brief)
+        self.passes.append(report.passes)
+        return proposals, report
+
+
+def test_after_a_first_pass_that_is_cut_short_it_makes_a_whole_one(monkeypatch):
+    monkeypatch.setattr(poisson, "POLL_FLOATS", 4096)
+    drawn = suite.COMMUTERS(np.random.default_rng(0), count=6000)
+    tensor = Partitioned(drawn.coords, drawn.values, drawn.shape, (8, 1, 1))
+    late, even = (Job(tensor, Settings(rank=8), entry_s=1e-3, slowdowns=each) for each in ({SLOW: 100}, {}))
+    slow = late.replicas[SLOW] = Hurried(late.replicas[SLOW])
+    assert late.run().verdict is even.run().verdict is Verdict.CONVERGED
+    assert slow.passes[0] < 0.2 and slow.passes[1:3] == [1, 1]
+    assert gain_of_slow_block(late) > 0.999 * gain_of_slow_block(even)

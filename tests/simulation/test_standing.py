@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.protocol.train.terms import Terms
-from tests.simulation import users
+from tests.simulation import counting, users
 from tests.simulation.__main__ import run_seed
 from tests.simulation.checkers import Violation
 from tests.simulation.checkers.zones import declare
-from tests.simulation.scenarios import finished, play
+from tests.simulation.scenarios import finished, followers, play, request
 from tests.simulation.world import World
 
 
@@ -77,3 +77,20 @@ def test_random_faults_break_no_promise(monkeypatch):
     submit = users.submit
     monkeypatch.setattr(users, "submit", lambda world, **rest: submit(world, **rest | {"method": "average"}))
     assert {seed: failure for seed, _, _, failure in map(run_seed, range(12)) if failure} == {}
+
+
+def test_only_a_late_block_is_hurried_out_of_a_brief_period(plant):
+    @plant(counting.Controller, "__init__")
+    def briefly(init, controller, *arguments):
+        init(controller, *arguments)
+        controller.plan = replace(controller.plan, barrier=True, brief=True)
+
+    async def story(world):
+        await users.until(world, lambda: world.leader)
+        slow = followers(world)[-1]
+        slow.slowness, hurried = 5, []
+        world.watchers.append(lambda seen: request("Hurry")(seen) and hurried.append(seen.place))
+        await finished(world, await users.submit(world, exchanges=3, grid=(4, 1, 1)))
+        assert hurried == [slow]
+
+    play(story, World(0))

@@ -47,6 +47,8 @@ REPLICATED_STARTING_STEPS = 8
 """Where blocks share the slice mode's rows, an exchange gives those just one step."""
 GRACE = 1.5
 """A late block costs a step or two, so only one that is much slower is worth leaving out."""
+BRIEF_SLICES_PER_ROW = 32
+"""With fewer, a late block's own slices sway the shared rows, and would miss a pass."""
 NEAR_REST = 5.0
 """The next step may bring a residual below this to rest."""
 PLATEAU = 1e-3
@@ -179,7 +181,10 @@ class Controller:
         if done.final and not done.look and self.stage is Stage.FINISH:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
             return Decision(rule=rule, plan=done, verdict=verdict, doubt=self._doubt)
-        work = {block: whole if done.look else entries for block, (entries, whole) in tally.work.items()}
+        work = {
+            block: whole if done.look or done.brief else entries
+            for block, (entries, whole) in tally.work.items()
+        }
         self._periods.record(done, tally, now, in_time=self._quorum.absent.isdisjoint(work))
         self._quorum.close(work, now)
         if self.stage is Stage.START:
@@ -258,7 +263,7 @@ class Controller:
         self._ungauged += passes
         memory.accelerated += 1
         memory.whole = memory.whole + 1 if done.share == 1 else 0
-        if done.share < 1:
+        if done.share < 1 or (done.brief and any(seen < whole for seen, whole in tally.work.values())):
             self._refined_in = self._lateness.steps
         self._measure_pull(tally)
         self._status["period_passes"] = passes
@@ -387,6 +392,7 @@ class Controller:
         return replace(
             self._common_plan(),
             barrier=waits,
+            brief=self._may_be_brief(),
             prompt=not self._quorum.behind,
             anew=waits,
             passes=self._passes(),
@@ -402,9 +408,18 @@ class Controller:
 
     def _may_estimate(self) -> bool:
         """The first whole pass takes in what is new, and the next few are mostly there to show rest."""
-        problem, settings = self._problem, self._settings
-        is_plain = self._is_em and problem.has_private_slices and not (settings.period or settings.batch)
-        return is_plain and can_estimate(problem)
+        return self._is_plain() and can_estimate(self._problem)
+
+    def _may_be_brief(self) -> bool:
+        """A fit's first step needs a word from every block, but not a whole pass."""
+        is_first = self._settings.method == "elastic" and not self._memory.passes
+        slices, rows = self._problem.shape[self._problem.slice_mode], sorted(self._problem.shape)[-2]
+        return is_first and self._is_plain() and slices >= BRIEF_SLICES_PER_ROW * rows
+
+    def _is_plain(self) -> bool:
+        """Whether a period is a pass of EM, for which some of the block's slices can stand."""
+        settings = self._settings
+        return self._is_em and self._problem.has_private_slices and not (settings.period or settings.batch)
 
     def _is_gauge_due(self) -> bool:
         return self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1

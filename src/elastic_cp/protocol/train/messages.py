@@ -146,7 +146,7 @@ class Work(Request[None], frozen=True):
 
 
 class Hurry(Request[None], frozen=True):
-    """No training follows, so the period before this exchange may end at once, and propose nothing."""
+    """The period before this exchange is to end at once. Unless its plan is brief, it proposes nothing."""
 
     epoch: Epoch
     block: int

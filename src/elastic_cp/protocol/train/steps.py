@@ -12,13 +12,14 @@ import asyncio
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from elastic_cp.model.control.controller import Controller
+from elastic_cp.model.control.controller import GRACE, Controller
+from elastic_cp.model.control.quorum import Quorum
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Decision, Verdict
 from elastic_cp.protocol.core.ports import Member, Refused
@@ -134,6 +135,7 @@ class Steps:
         return self._answers[block].for_blocks(request.exchanges)
 
     async def _keep_sealing(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
+        cut_short = await self._hurry_the_late() if self._controller.plan.brief else set()
         while True:
             wait_s = self._controller.seal_at(self._arrivals, now()) - now() if self._arrivals else math.inf
             if wait_s > 0:
@@ -146,7 +148,7 @@ class Steps:
             if decision.verdict is Verdict.DIVERGED:
                 raise Diverged
             final = decision.verdict is not Verdict.CONTINUE
-            self._unfitted -= tally.work.keys()
+            self._unfitted, cut_short = (self._unfitted - tally.work.keys()) | cut_short, set()
             # A save just before the last step would only hold that up, and then be replaced.
             is_worth_saving = decision.may_save and is_whole and not (self._unfitted or decision.plan.final)
             can_pause = decision.may_save and self._resumable and len(tally.work) == len(self.sequences)
@@ -170,6 +172,19 @@ class Steps:
             if final:
                 return
 
+    async def _hurry_the_late(self) -> set[int]:
+        """Of the epoch's first step. Returns those blocks."""
+        quorum = Quorum(len(self.sequences), GRACE)
+        quorum.begin(now())
+        while (wait_s := quorum.close_at(self._arrivals, now()) - now()) > 0:
+            await self._arrived.wait(None if wait_s == math.inf else wait_s)
+        self._outbox.put_nowait(self._hurries(self._arrivals))
+        return set(range(len(self.sequences))).difference(self._arrivals)
+
+    def _hurries(self, ready: Iterable[int]) -> _Calls:
+        view, late = self._view, sorted(set(range(len(self.sequences))).difference(ready))
+        return [(view.blocks[block], m.Hurry(view.epoch, block, self.sequences[block] + 1)) for block in late]
+
     def _seal(self, blocks: Sequence[int], decision: Decision, *, pin: bool, final: bool) -> None:
         self.step += 1
         self.saving |= pin
@@ -190,10 +205,7 @@ class Steps:
             else:
                 calls.append((self._nodes[node], replace(common, after=after, exchanges=named)))
         if not decision.plan.passes:
-            late = sorted(set(range(len(self.sequences))) - set(blocks))
-            calls += [
-                (self._view.blocks[b], m.Hurry(self._view.epoch, b, self.sequences[b] + 1)) for b in late
-            ]
+            calls += self._hurries(blocks)
         self._outbox.put_nowait(calls)
         # Workers are woken after the outbox, since they have to wait for the owners anyway.
         snapshot = self._snapshot() if decision.may_save and self._resumable else None

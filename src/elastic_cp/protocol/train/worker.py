@@ -53,7 +53,7 @@ class Working:
             if plan.passes:
                 with span("train", block=block):
                     period = await session.threads.compute(run)
-                if not stopped():
+                if not stopped() or (plan.brief and not session.scope.closed):
                     if (report := period[1]).entries and report.seconds and not plan.refit:
                         session.paces = [*session.paces[-2:], report.entries / report.seconds]
                     return period
