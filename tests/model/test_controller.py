@@ -123,17 +123,6 @@ def test_divergence_is_caught_and_never_saved(bad):
     assert decision.verdict is Verdict.DIVERGED and not decision.may_save
 
 
-@pytest.mark.parametrize(
-    ("explained", "softened", "diverged"), [(-0.5, True, False), (-0.5, False, True), (-3, True, True)]
-)
-def test_hubers_loss_may_only_double_while_its_steps_follow_another(explained, softened, diverged):
-    controller = controller_for(shape=(1000, 1000), loss="huber")
-    run(controller, lambda step: report(1 + 0.1 * step, precise=False) if step else Report(), steps=3)
-    reports = dict.fromkeys(range(BLOCKS), report(explained, precise=False))
-    reports[0] = report(explained, precise=False, softened=softened)
-    assert (controller.step(reports, 4.0).verdict is Verdict.DIVERGED) == diverged
-
-
 def test_averaging_starts_at_a_short_step_unless_its_period_is_given():
     assert controller_for(method="average").plan.step == 1 / 4
     assert controller_for(method="average", period=2).plan.step == 1

@@ -20,7 +20,6 @@ def test_the_sums_follow_every_blocks_latest_gauge(seed):
                 entries=int(draw.integers(100)),
                 precise=draw.random() < 0.95,
                 drowned=draw.random() < 0.05,
-                softened=draw.random() < 0.05,
                 gauge=Gauge(*draw.normal(size=2), draw.normal(size=(2, 3))) if draw.random() < 0.7 else None,
                 mass=draw.random(4),
             )
@@ -34,7 +33,6 @@ def test_the_sums_follow_every_blocks_latest_gauge(seed):
         assert tally.work == {block: (r.entries, r.entries) for block, r in reports.items()}
         assert tally.longest_s == max(report.seconds for report in reports.values())
         assert tally.drowned == any(report.drowned for report in reports.values())
-        assert tally.softened == any(report.softened for report in reports.values())
         assert tally.precise == all(report.precise for report in reports.values())
         assert tally.mass == pytest.approx(sum(report.mass for report in reports.values()))
         for field in ("loss", "null", "groups"):
@@ -44,3 +42,10 @@ def test_the_sums_follow_every_blocks_latest_gauge(seed):
 def test_one_odd_block_does_not_move_what_is_typical():
     rows = [Tallier()({b: Report(spread=1e9 if b == 0 else 1.0) for b in range(at, at + 5)}) for at in (0, 5)]
     assert Tally.add(rows).typical.spread == 1.0
+
+
+@pytest.mark.parametrize("turns", [(5, 5, 5, 5), (5, 3, 5, 1), (1, 3, 5, 5), (3, 3, 1, 4)])
+def test_late_gauges_are_told_apart_in_sums_of_sums(turns):
+    one = [Tallier()({b: Report(turn=turn, gauge=Gauge(2.0**b, 0))}) for b, turn in enumerate(turns)]
+    past = Tally.add([Tally.add(one[:2]), Tally.add(one[2:])]).before(5)
+    assert (past.loss if past else 0) == sum(2**block for block, turn in enumerate(turns) if turn < 5)

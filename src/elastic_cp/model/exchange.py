@@ -85,8 +85,6 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """How many synchronous passes would move the center as far as this period does."""
     precise: bool = True
     """Whether such periods come to rest where synchronous passes do, so that a smaller step gains nothing."""
-    softened: bool = False
-    """Whether the steps follow another loss than the user's."""
     drowned: bool = False
     """Whether giant slices keep the steps from fitting the others, so that a rest is no convergence."""
     finite: bool = True

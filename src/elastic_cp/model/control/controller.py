@@ -117,8 +117,7 @@ class Controller:
     def __init__(self, problem: Problem, memory: bytes | None, setbacks: int) -> None:
         self._problem, self._settings = problem, problem.settings
         self._memory, self._loss = _recall(memory), loss_of(problem)
-        self._is_exact = not samples_zeros(problem)
-        self._rise = RISE[self._is_exact]
+        self._rise = RISE[not samples_zeros(problem)]
         if self._settings.method == "average" and self._loss.by_counts and not self._settings.period:
             self._memory.step = min(self._memory.step, AVERAGE_STEP)
         self._quorum = Quorum(problem.blocks, GRACE)
@@ -193,7 +192,7 @@ class Controller:
                 self._memory.stage = Stage.TRAIN
         elif self.stage is Stage.TRAIN and not done.refit:
             self._gauges.record(tally, done.gauge)
-            if done.gauge and self._gauges.diverged(tally.softened and not self._is_exact):
+            if done.gauge and self._gauges.diverged():
                 return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
             self._adapt(tally, done)
         if self.stage is Stage.TRAIN and (self._stopping or self._memory.passes >= MOST_PASSES):

@@ -33,8 +33,8 @@ LONGEST_WINDOW = 100
 LEAST_NOISY_WINDOW = 3
 """Where steps sample their zeros, one round may be flat by chance, and cannot show its own error."""
 DIVERGENCE = 0.5
-WORSE_THAN_NULL = {False: 0.01, True: 1.0}
-"""Of the deviance. A fit that is so much worse may have diverged: by whether its loss is softened."""
+WORSE_THAN_NULL = 0.01
+"""Of the deviance. A fit that is so much worse may have diverged."""
 REMEMBERED_PACES = 8
 
 
@@ -140,11 +140,10 @@ class Stationarity:
         rounds = [(each - flat[-1]).astype(np.float32).tobytes() for each in flat[:-1]]
         return Trend(self._lateness.travelled, self._group_paces[-REMEMBERED_PACES:], rounds)
 
-    def diverged(self, softened: bool) -> bool:
-        """Steps on a `softened` loss may well raise the user's. Shorter ones would only come back later."""
+    def diverged(self) -> bool:
         loss = self.rounds[-1].loss
         lost = loss - self._least_loss > DIVERGENCE * self.explained
-        return lost and loss > max(self._first_loss, self.null) + WORSE_THAN_NULL[softened] * self._deviance
+        return lost and loss > max(self._first_loss, self.null) + WORSE_THAN_NULL * self._deviance
 
     def _leading_to(self, first: Round) -> list[Round]:
         """The last epoch's rounds, as if its latest were this one's first."""

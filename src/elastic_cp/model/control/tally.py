@@ -29,7 +29,6 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     strides: float
     """Each weighed by the entries of its block's pass."""
     precise: bool
-    softened: bool
     drowned: bool
     finite: bool
     mass: np.ndarray | None
@@ -58,7 +57,6 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
             max(term.longest_s for term in terms),
             sum(term.strides for term in terms),
             all(term.precise for term in terms),
-            any(term.softened for term in terms),
             any(term.drowned for term in terms),
             all(term.finite for term in terms),
             np.sum(masses, axis=0) if masses else None,
@@ -87,7 +85,6 @@ class Tallier:
             report.seconds,
             report.entries / passes * report.stride,
             report.precise,
-            report.softened,
             report.drowned,
             report.finite and (gauge is None or bool(np.isfinite(gauge.loss))),
             report.mass,
