@@ -6,8 +6,8 @@ from typing import Literal
 import msgspec
 
 Method = Literal["elastic", "tied", "average", "sync"]
-"""The last three are baselines, and off since they wait for slow blocks or take more exchanges. `sync` gains
-on slow links and skewed grids, so choose it there. See journal/comparing-the-methods.md."""
+"""The last three are baselines, and off since they wait for slow blocks or take more exchanges. On equal
+machines `sync` is as quick. See journal/comparing-the-methods.md."""
 EPSILON = 1e-10
 """Added to the model under a logarithm, for counts and binary data, unless the tensor needs a smaller one."""
 Sampling = Literal["margins", "model"]
