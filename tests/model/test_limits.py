@@ -51,10 +51,9 @@ def sparse_job(rank):
 
 
 def test_a_refit_makes_the_rounds_that_its_time_allows(clock, monkeypatch):
-    def timed(pool, rows, *which, evaluate=Pool.evaluate):
-        costs, slopes = evaluate(pool, rows, *which)
-        clock.now += slopes.size
-        return costs, slopes
+    def timed(pool, own, other, *rest, gradient=Pool._gradient):
+        clock.now += 1e-9 * len(own) * len(other)
+        return gradient(pool, own, other, *rest)
 
     def refit(seconds):
         proposals, report = replica.train(
@@ -62,9 +61,10 @@ def test_a_refit_makes_the_rounds_that_its_time_allows(clock, monkeypatch):
         )
         return report.seconds, replica.score([proposals[0].rows, *start[1:]]).loss
 
+    monkeypatch.setattr("elastic_cp.model.solvers.steps.POOLED_PER_LISTED", 0)
     job = sparse_job(8)
     replica, start = job.replicas[0], job.read(0)
-    monkeypatch.setattr(Pool, "evaluate", timed)
+    monkeypatch.setattr(Pool, "_gradient", timed)
     whole_s, best = refit(None)
     (half_s, fair), (least_s, rough) = refit(whole_s / 2), refit(0)
     assert 0 < least_s < whole_s / 5 and 0.3 * whole_s < half_s < 0.7 * whole_s

@@ -130,10 +130,9 @@ def test_blocks_that_share_sparse_slices_stay_at_the_optimum_of_one_block(name, 
     assert split.setbacks == 0 and split.fit() > 0.98 * whole.fit()
 
 
-def test_exact_steps_of_unlike_blocks_do_not_swing():
-    """Each block has patterns of its own, so its Hessian is unlike the other's."""
-    cells, values = events((200, 30, 40), [1500] * 12, spread=0.1)
-    tensor = Partitioned(cells, values, (200, 30, 40), (2, 1, 1))
+def test_exact_steps_of_two_blocks_do_not_swing():
+    cells, values = events((100, 30, 60), [4000] * 2, spread=0.3)
+    tensor = Partitioned(cells, values, (100, 30, 60), (2, 1, 1))
     job = Job(tensor, Settings(rank=6, loss="poisson-log"), entry_s=1e-5, searchers=1).run(80)
     losses = [each.loss for each in job.controller._gauges.rounds]
     assert np.diff(losses).max() < 1e-3 * job.controller._gauges.explained

@@ -19,7 +19,7 @@ from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.prediction import general, poisson, splitting
 from elastic_cp.model.prediction.afresh import fit_of, fitted
 from elastic_cp.model.prediction.estimate import Estimate, mean_of
-from elastic_cp.model.prediction.figure import MOST_ERROR, HeldOut
+from elastic_cp.model.prediction.figure import MOST_ERROR, OTHER_OPTIMUM, HeldOut
 from elastic_cp.model.prediction.smoothing import is_sparse
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.slice_rows import selected
@@ -93,7 +93,8 @@ def gain_afresh(
     def needs_more() -> bool:
         """Only where more can make the difference between a figure and none, or a close one."""
         so_far, at_best = (mean_of(found, count).error for count in (len(found) * len(nodes), most))
-        return so_far > AIMED_ERROR and at_best < MOST_ERROR
+        optimism = min(max(fits[0] - mean_of(found).gain, 0.0), 1.0)
+        return so_far > AIMED_ERROR and at_best + OTHER_OPTIMUM * optimism < MOST_ERROR
 
     for number in range(nodes.index(index), most, len(nodes)):
         if found and (stopped() or (number >= _folds(problem) and not needs_more())):
