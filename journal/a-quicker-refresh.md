@@ -1,0 +1,75 @@
+# A quicker refresh, and one whole pass for a cold fit
+
+**The problem.** On 32 vCPUs the weekly refresh took 26 s, where the aim is a seventh of `6a687fa`'s cold fit, about 17. Of that, the add's write took 2.8, opening 5.8 and training 8.3.
+The tidy tensor trained for as long as under `6a687fa`, in 10 exchanges for 8.
+
+Unless a section says otherwise, figures are single runs on two nodes of a shared Xeon, each with one node's part of the full size: 93 million rows of 1.2 million cards.
+That machine's speed varied by a third, so only neighbouring figures compare. Limits are computed.
+
+## Each change's own gain
+
+| Change | Before, s | After | Limit |
+|---|---|---|---|
+| Opening events as keys | 5.3 | 2.85 | About 1: three look-ups, three tallies and a sort for each row, and 650 MB of fresh pages |
+| The add's write: rows are placed while still packed, a sort of hashes rules out equal rows, and days are tallied natively | 1.85 | 1.37 | About 0.6, half of it the saving |
+| The kernel's addresses and maxima, with AVX2: a first pass, in ns a nonzero | 42 | 37 | About 25 at 3.8 inner steps |
+| The same on the tidy tensor; its last refit | 34; 19 | 29; 15 | |
+| A cold fit estimates its later passes: tidy, with 750 stations | 6.32 | 5.28 | One fresh pass and the refit: 2.9 |
+| And goes from a quarter of the cards straight to all | 5.28 | 4.98 | |
+| Estimates on a sixteenth where that has enough cards, not an eighth | 4.98 | 4.67 | |
+| Gauges on at most 2^26 nonzeros, scaled here to 2^22 | 4.67 | 4.11, of which about 0.2 is the machine | |
+| Counting a block's values natively, for the saturated loss | 0.18 | 0.05 | |
+| `dataset add --drop-before` | 0.9 for the drop's command, nearly all imports | None | |
+
+## Events as keys
+
+The general opening unpacked a tile into records, unpacked those into rows of 64 bits, and sorted positions. But a row that counts 1 is only its cell, and a cell usually has under 32 bits.
+So each file gets a table from its codes to their bits of a key, in which a row that is left out is all ones. Keys go from the packed columns to their card, and through the sorting network with nothing to carry.
+Hours and fares are tallied in one joint table, and the weeks' cards are merged by their hashes, in which order they lie. The block is the same to the byte, which a test demands.
+
+Half of what is left is outside that loop: unpacking and hashing the cards of eight files, reading, and checksums. Datasets with a column of values, binary losses and cards of over 65,536 rows go the general way.
+Files do too, since they must count equal rows. That would need a second sort, and we estimated the gain at 2% of a cold fit.
+
+## Why ten exchanges
+
+Two of them are looks, which only gauge. The passes were the same as before: five on shares, two whole ones and the refit. The second whole pass is there to show rest, as a warm fit's is, so it can be [estimated](the-weekly-phases.md#estimated-passes) too.
+
+| Tidy, 2.5 million cards at 750 stations | Fit |
+|---|---|
+| Two whole passes | 0.414365 |
+| One, and an estimate | 0.414360 |
+| As kept, with three estimates | 0.414341 |
+| From an eighth straight to all, which was not kept | 0.414255 |
+
+On raw taps, which were not tuned on, training went from 6.6 s to 5.2, and the fit from 0.403743 to 0.403755.
+
+A cold fit moves twenty times as far in its first whole pass as a warm one, so the first estimate has more noise: it gained 81 millionths where a real pass gained 126. That could pass for rest, so a cold fit never rests on its first estimate.
+
+Under a mask it is the observed counts that are estimated, and they are completed afterwards. Before, a mask ruled estimates out.
+
+`benchmarks/audit.py` made 200 more passes from cold fits of 460,000 cards at 160 stations. At that size the first kind is too far from rest to be given estimates, so the guard was loosened twentyfold for all, which makes the test harder.
+
+| Kind | Overall, % (limit 1) | Worst 512th (25) | Quietest tenth (25) |
+|---|---|---|---|
+| `neighbourhoods` | 0.004 | 0.06 | 0.005 |
+| `lines` | 0.002 | 0.06 | 0.001 |
+
+## What did not pay, or was not built
+
+| | Why |
+|---|---|
+| Blaming the kernel on the cache | With 512 stations in place of 12,000, a pass took as long on the Xeon. The listing showed the cause: with AVX2, two or three instructions for each vector's address. |
+| Overshooting from a row's first inner step | 3% of a warm fit's kernel, but it changes every search. Dropped. |
+| Narrowing a card's row to its four largest components, which hold 99.6% | Not built. Picking them out costs about one dense step, and only 1.8 would follow it. |
+| One table for the products of hours and fares | Not built. With its counts it takes 386 kB, and two threads of a Zen 3 share 512. |
+| A warm fit without a whole pass | Not built. It would save about a tenth of training, and the margins would no longer be the data's. |
+| The search | A trial takes 0.2 to 0.45 s, mostly in the kernel, and there are three in a row. Left as it is. |
+| The commands' imports | 0.7 s, spread over Typer, NumPy, Arrow and our own modules, with no part over 0.12 |
+
+## A slow keeper
+
+On 16 machines, one slow machine's third copies held an add for the full 10 s that a commit allowed. Now, once half of the nodes have their copies, the rest get as long again, and at least a second. The repair makes what lacks.
+That was tested only in the simulator.
+
+Two of the 16 also took a third more copies than the mean, and two a third less. In the group of four, one of the four triples has gaps with a common factor, and [is avoided](zones.md). Evening the load would let every fifth machine take a file, so it stays.
+A slow machine's own range still holds up an add: it wrote for 56 s, where most took under 27.
