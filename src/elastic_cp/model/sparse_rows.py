@@ -1,6 +1,6 @@
 """A factor's rows without their zeros. A rider has about five of 32 components."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -20,6 +20,11 @@ class SparseRows(msgspec.Struct, frozen=True, eq=False):
 
     def __len__(self) -> int:
         return len(self.patterns)
+
+    @classmethod
+    def joined(cls, parts: Sequence["SparseRows"]) -> "SparseRows":
+        patterns, values = [each.patterns for each in parts], [each.values for each in parts]
+        return cls(parts[0].rank, np.concatenate(patterns), np.concatenate(values))
 
     def dense(self) -> Array:
         return self._into(np.zeros((len(self), self.rank), np.float32), "sparse_unpack")

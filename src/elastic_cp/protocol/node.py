@@ -23,7 +23,7 @@ from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import both, every, now
 from elastic_cp.protocol.core.timeline import GetTimeline, NodeTimeline, Timelines, span
 from elastic_cp.protocol.core.watched_disk import WatchedDisk
-from elastic_cp.protocol.dealing import joining
+from elastic_cp.protocol.dealing import joining, momentum
 from elastic_cp.protocol.dealing import messages as dealing
 from elastic_cp.protocol.epochs.messages import Confirm, GetRoom, Open, Opened
 from elastic_cp.protocol.epochs.session import HeldBlock, KeptRows, Session
@@ -59,7 +59,7 @@ from elastic_cp.protocol.train.announcing import Announcing
 from elastic_cp.protocol.train.owner import Rows
 from elastic_cp.protocol.train.predicting import gather_and_fit
 from elastic_cp.protocol.train.rank_scores import ScoreFolds, score_folds
-from elastic_cp.protocol.train.serving import Serving
+from elastic_cp.protocol.train.serving import ReadToSave, Serving
 from elastic_cp.protocol.train.whole_scores import ScoreWhole, score_whole
 from elastic_cp.protocol.train.worker import Working
 from elastic_cp.protocol.windows.parts import GetParts, Parts
@@ -116,6 +116,7 @@ class Roles:
             load.Offers: labeller.take_offers,
             load.GetDictionaries: labeller.get_dictionaries,
             GetShareDone: functools.partial(share_done, session),
+            dealing.PutOffCopies: functools.partial(joining.put_off_copies, session),
             dealing.GetPace: functools.partial(joining.tell_pace, session),
             changes.GetCancelled: rewriting.get_cancelled,
         }
@@ -124,6 +125,7 @@ class Roles:
             train.Stage: serving.stage,
             train.Read: serving.read,
             train.ReadPinned: serving.read_pinned,
+            ReadToSave: serving.read_to_save,
             train.Apply: serving.apply,
             train.Hurry: working.hurry,
             train.Recall: working.recall,
@@ -148,6 +150,8 @@ class Roles:
             load.FetchBlocks: (keeping.fetch_blocks, ()),
             load.SaveBlock: (keeping.save_block, ("block", "attempt")),
             dealing.JoinRanges: (functools.partial(joining.join_ranges, session), ()),
+            momentum.GetMomentum: (functools.partial(momentum.get_momentum, session), ("block",)),
+            momentum.TakeMomentum: (functools.partial(momentum.take_momentum, session), ()),
             dealing.DropRanges: (functools.partial(joining.drop_ranges, session), ()),
             dealing.SaveRanges: (functools.partial(joining.save_ranges, session), ("block", "attempt")),
             OpenWindow: (functools.partial(open_window, session, parts, drafts), ("block",)),

@@ -20,6 +20,7 @@ from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.load.keeping import StoredBlock, save_runs
 from elastic_cp.tensor.labels import offsets_of
 from elastic_cp.tensor.ranges import Range, place_in
+from elastic_cp.tensor.values import VALUE_TYPES, value_bytes
 
 ASKED_AT_ONCE = 2
 """Ranges, of one node."""
@@ -59,12 +60,22 @@ async def drop_ranges(session: Session, request: m.DropRanges) -> None:
         session.blocks = {index: held for index, held in session.blocks.items() if held.ranges}
 
 
+async def put_off_copies(session: Session, _: m.PutOffCopies) -> None:
+    session.copies_put_off.notify()
+
+
 async def tell_pace(session: Session, _: m.GetPace) -> float | None:
     return statistics.median(session.paces) * len(session.blocks) if session.paces else None
 
 
 async def save_ranges(session: Session, request: m.SaveRanges) -> dict[int, Stored]:
-    return await save_runs(session, await gathered(session, request.sources), request.save)
+    """With the bytes that the whole block would give, since an earlier epoch's copy may yet land on them."""
+    held = await gathered(session, request.sources)
+    values = held.block.values
+    narrow = await session.threads.compute(
+        lambda: values.astype(VALUE_TYPES[value_bytes([values])], copy=False)
+    )
+    return await save_runs(session, replace(held, block=replace(held.block, values=narrow)), request.save)
 
 
 async def gathered(session: Session, sources: m.Sources, *, keeps: bool = False) -> HeldBlock:

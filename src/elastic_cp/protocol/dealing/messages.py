@@ -60,6 +60,12 @@ class DropRanges(Request[None], frozen=True):
     """Otherwise the epoch works on whole blocks."""
 
 
+class PutOffCopies(Request[None], frozen=True):
+    """A deal is near, and would drop the blocks' copies that are under way. They are tried again later."""
+
+    epoch: Epoch
+
+
 class GetPace(Request[float | None], frozen=True):
     """The entries a second at which a node has lately trained."""
 

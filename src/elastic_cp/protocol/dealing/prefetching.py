@@ -7,7 +7,7 @@ from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.dealing import deal as dealing
 from elastic_cp.protocol.dealing import holdings
-from elastic_cp.protocol.dealing.messages import JoinRanges
+from elastic_cp.protocol.dealing.messages import JoinRanges, PutOffCopies
 from elastic_cp.protocol.epochs.view import View
 
 
@@ -34,4 +34,6 @@ async def prefetch(
 
     served = {*view.opened, *(node for node, _ in fetched)}
     able = (node for node in new if node in dealt and node.memory_bytes >= least_bytes)
+    await view.each(view.blocks, lambda _: PutOffCopies(view.epoch))
     await every(members.while_alive(node, fetch(node)) for node in able if node not in served)
+    await view.each(view.blocks, lambda _: PutOffCopies(view.epoch))

@@ -20,7 +20,7 @@ from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Epoch, Host, Threads
 from elastic_cp.protocol.core.stored import Stored
-from elastic_cp.protocol.core.tasks import Scope
+from elastic_cp.protocol.core.tasks import Scope, Signal
 from elastic_cp.protocol.core.timeline import note_size
 from elastic_cp.protocol.epochs import budgeting
 from elastic_cp.protocol.epochs.messages import AsOf, Open
@@ -87,6 +87,7 @@ class Session:
     spare: list[HeldBlock] = field(default_factory=list)
     """Ranges that the node holds only to hand them out, or to join them anew."""
     scope: Scope = field(default_factory=Scope)
+    copies_put_off: Signal = field(default_factory=Signal, init=False)
     giving: asyncio.Lock = field(default_factory=asyncio.Lock, init=False)
     """Held while a range is squeezed. With many threads at work, a slow node would miss its heartbeats."""
     share_done: float = field(default=0.0, init=False)

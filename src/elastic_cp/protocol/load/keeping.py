@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from functools import partial
+from typing import Never
 
 import msgspec
 import numpy as np
@@ -9,7 +10,9 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Block, run_of_slices
 from elastic_cp.model.paging.paged import Appender, rows_a_page
+from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.epochs.budgeting import room_for_fetching
 from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.load import messages as m
@@ -84,11 +87,18 @@ class Keeping:
 
 
 async def save_runs(session: Session, held: HeldBlock, request: m.SaveBlock) -> dict[int, Stored]:
-    saved = {}
-    for place, file in enumerate(request.files):
-        stored = await session.threads.compute(partial(_stored_run, held, place, len(request.files)))
-        saved[file] = await session.save(f"{request.folder}/{file}", stored)
-    return saved
+    async def save() -> dict[int, Stored]:
+        saved = {}
+        for place, file in enumerate(request.files):
+            stored = await session.threads.compute(partial(_stored_run, held, place, len(request.files)))
+            saved[file] = await session.save(f"{request.folder}/{file}", stored)
+        return saved
+
+    async def put_off() -> Never:
+        await session.copies_put_off.wait()
+        raise Refused("disk", "the copy has been put off")
+
+    return await first(save(), put_off())
 
 
 def _stored_run(held: HeldBlock, place: int, runs: int) -> StoredBlock:

@@ -1,9 +1,14 @@
 """Begins an epoch: every block on a node, and every shard as of the latest saved version or a newer step."""
 
+import itertools
+
+from elastic_cp.model.losses import loss_of
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.stored import Folder
+from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.dealing.deal import Deal, private_shard, saver
+from elastic_cp.protocol.dealing.momentum import TakeMomentum
 from elastic_cp.protocol.epochs.view import Stall, View, by_node, some
 from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.storage.messages import Located
@@ -83,8 +88,17 @@ async def serve(view: View, layout: Layout, start: Start, deal: Deal | None = No
             dealt.get(node),
         )
 
-    await view.each(shards, request)
+    if deal and start.sources and loss_of(layout.problem).by_counts:
+        await both(view.each(shards, request), _hand_momentum_out(view, start))
+    else:
+        await view.each(shards, request)
     return start
+
+
+async def _hand_momentum_out(view: View, start: Start) -> None:
+    holders = itertools.cycle(start.sources.values())
+    new = zip((node for node in view.blocks if not view.opened[node].positions), holders, strict=False)
+    await view.calls([(node, TakeMomentum(view.epoch, kept.node.address, kept.block)) for node, kept in new])
 
 
 def _dealt_orders(view: View, deal: Deal, start: Start) -> dict[Member, m.DealtOrder]:

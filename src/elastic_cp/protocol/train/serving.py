@@ -13,9 +13,10 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Rule
 from elastic_cp.model.paging.paged import is_paged, paged
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.sparse_rows import SparseRows
 from elastic_cp.model.training.fixing import held_rows
 from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.ports import Epoch, Refused, Request
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.budgeting import LEAST_ROOM
@@ -38,6 +39,13 @@ from elastic_cp.tensor.labels import Labels
 
 PAGED_SHARDS_AT_ONCE = 2
 """That are in memory while they are restored or saved."""
+
+
+class ReadToSave(Request[StoredShard], frozen=True):
+    """Part of a dealt block's pinned rows, for the node that saves their stored shard."""
+
+    epoch: Epoch
+    read: m.ReadPinned
 
 
 class _Restored(msgspec.Struct):
@@ -142,9 +150,8 @@ class Serving:
 
     async def save(self, request: m.SaveShards) -> m.SavedShards:
         async def save_one(index: int) -> m.SavedShards:
-            shard = await self._pinned(index, request.step)
             async with self._turn(index):
-                stored = await self._stored(shard)
+                stored = await self._pinned(index, request.step)
                 storing = self._session.scope.spawn(self._session.save(f"{request.folder}/{index}", stored))
                 norms = await self._session.threads.compute(stored.norms)
                 return m.SavedShards({index: await storing}, norms)
@@ -152,23 +159,37 @@ class Serving:
         return request.add(await every(map(save_one, self._stored_shards())))
 
     async def weigh(self, request: m.WeighShards) -> int:
-        shards = [await self._pinned(index, request.step) for index in self._stored_shards()]
         threads, total = self._session.threads, 0
-        for shard in shards:
-            total += len(await threads.compute(functools.partial(packing.pack, await self._stored(shard))))
+        for index in self._stored_shards():
+            stored = await self._pinned(index, request.step)
+            total += len(await threads.compute(functools.partial(packing.pack, stored)))
         return total
+
+    async def read_to_save(self, request: ReadToSave) -> StoredShard:
+        return await self._stored(Shard(await self.read_pinned(request.read), {}))
 
     def _stored_shards(self) -> list[int]:
         """Those that this node saves, as the layout in the ledger numbers them."""
         owners, dealt = self._state().owners, self._state().dealt
         return sorted({*owners} - {dealt.shard} | {*dealt.saves}) if dealt else list(owners)
 
-    async def _pinned(self, stored_shard: int, step: int) -> Shard:
+    async def _pinned(self, stored_shard: int, step: int) -> StoredShard:
         session, state = self._session, self._state()
         if not (state.dealt and (parts := state.dealt.saves.get(stored_shard))):
-            return await state.owners[stored_shard].pinned(step)
-        reads = ((address, m.ReadPinned(session.epoch, shard, step, run)) for address, shard, run in parts)
-        return Shard(await self._joined(await every(session.peers.insist(*read) for read in reads)), {})
+            return await self._stored(await state.owners[stored_shard].pinned(step))
+        pieces = await every(
+            session.peers.insist(
+                address, ReadToSave(session.epoch, m.ReadPinned(session.epoch, shard, step, run))
+            )
+            for address, shard, run in parts
+        )
+        if not any(each.rows for each in pieces):
+            mode = state.problem.slice_mode
+            return StoredShard({}, {}, {mode: SparseRows.joined([each.sparse[mode] for each in pieces])})
+        dense = await session.threads.quick(
+            lambda: [Shard(each.rows, {}, each.sparse).rows for each in pieces]
+        )
+        return await self._stored(Shard(await self._joined(dense), {}))
 
     async def _joined(self, parts: list[Rows]) -> Rows:
         if len(parts) == 1:
