@@ -70,8 +70,9 @@ class Replica:
             for mode, rows in enumerate(by_mode)
         ]
         self._spend(self._seconds)
+        entries = len(periods) * self._problem.totals.nnz // len(SLICES)
         slowness = self._spend.__self__._place.slowness
-        return proposals, Report(seconds=self._seconds * slowness, entries=len(periods))
+        return proposals, Report(seconds=self._seconds * slowness, entries=entries)
 
     def refit(self, factors):
         self._spend(self._seconds)

@@ -27,7 +27,7 @@ def play_dealing(story, seed=0, machines=5, **options):
 
     async def noting(view, dealt, hand_out=deal.hand_out):
         shares = zip(view.blocks, dealt.ranges, strict=True)
-        deals[view.epoch.number] = {world.place(node.id): size_of(own) for node, own in shares}
+        deals[view.epoch.job, view.epoch.number] = {world.place(node.id): size_of(own) for node, own in shares}
         await hand_out(view, dealt)
 
     world.limits.append((deal, "hand_out", noting))
@@ -145,12 +145,14 @@ def test_new_machines_take_ranges_with_their_rows():
     play_dealing(double, machines=4)
 
 
-def test_a_machine_at_half_the_speed_gets_half_the_work():
+def test_a_machine_at_half_the_speed_gets_half_the_work_of_a_long_job_and_all_of_a_short_one():
     async def story(world, deals):
         (slow := followers(world)[0]).slowness = 2.2
         await finished(world, await users.submit(world, exchanges=30, method="sync"))
         (dealt,) = deals.values()
         assert 0 < dealt[slow] <= 4
+        await finished(world, await users.submit(world, exchanges=3, method="sync"))
+        assert list(deals.values()) == [dealt]
 
     play_dealing(story, machines=4)
 

@@ -12,6 +12,8 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, run_of_slices
 from elastic_cp.model.mask import Mask
+from elastic_cp.model.paging.paged import Paged, Run
+from elastic_cp.model.paging.pool import Pool, Writer
 from elastic_cp.protocol.core.ports import Refused, Unreachable
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import every
@@ -109,7 +111,7 @@ def _joined(parts: Sequence[HeldBlock], shard: int) -> HeldBlock:
     """Every block has all the rows of the other modes, so their indices hold as they are."""
     blocks, margins, spans = [each.block for each in parts], list(parts[0].margins), list(parts[0].spans)
     mode, mask = blocks[0].slice_mode, blocks[0].mask
-    margins[mode] = _end_to_end([each.margins[mode] for each in parts])
+    margins[mode] = np.concatenate([each.margins[mode] for each in parts])
     sizes = tuple(map(len, margins))
     spans[mode] = [Span(shard, 0, sizes[mode])]
     if mask and mode in mask.modes:
@@ -123,12 +125,15 @@ def _joined(parts: Sequence[HeldBlock], shard: int) -> HeldBlock:
         blocks[0],
         sizes=sizes,
         starts=offsets_of(np.concatenate([np.diff(block.starts) for block in blocks])),
-        indices=_end_to_end([block.indices for block in blocks]),
-        values=_end_to_end([block.values for block in blocks]),
+        indices=_in_place([block.indices for block in blocks]) if blocks[1:] else blocks[0].indices,
+        values=_in_place([block.values for block in blocks]) if blocks[1:] else blocks[0].values,
         mask=mask,
     )
     return HeldBlock(block, margins, spans)
 
 
-def _end_to_end(arrays: list[Array]) -> Array:
-    return np.concatenate(arrays) if arrays[1:] else arrays[0]
+def _in_place(arrays: list[Array]) -> Array:
+    """End to end, as pages that are never spilled. Fresh memory for a copy can take longer than a pass."""
+    pool, kind = Pool(), np.result_type(*arrays)
+    runs = [Run(Writer(pool).page(each.astype(kind, copy=False)), kind, 0, len(each)) for each in arrays]
+    return Paged(pool, runs, arrays[0][:0].astype(kind)).array

@@ -22,8 +22,8 @@ UNEVEN_STEPS = 3
 """In a row, before the nodes are asked for their paces."""
 USUAL_PACES = (0.67, 1.5)
 """Of the median. Equal machines with busy neighbours differ by so much for some seconds."""
-COST_PERIODS, COST_S = 1.0, 0.2
-"""Of a deal."""
+COST_PASSES, COST_S = {False: 2.5, True: 1.0}, 0.2
+"""Of a deal, by whether the nodes have their ranges already."""
 FALL_A_PERIOD = 2.0
 """Of the residual, which is at most 1 at rest."""
 JOINING_S = 0.5
@@ -35,6 +35,8 @@ class Pacing:
         """`was_weighed`: whether this epoch began by weighing a deal."""
         self._view, self._layout, self._members = view, layout, view.cluster.members
         self._can_deal = deal.can_deal(view)
+        if self._can_deal and layout.epoch == view.epoch.number:
+            self._members.speeds.paces.clear()  # An earlier job's foretell too little.
         self._slices = Counter[Member]()
         for node, size in zip(view.blocks, layout.layer_sizes[layout.problem.slice_mode], strict=False):
             self._slices[node] += size
@@ -43,7 +45,7 @@ class Pacing:
         self._can_join = not was_weighed and len(self._slices) < len(view.blocks)
         self._known = {node for node in view.usable if not self._members.is_slow(node)} | {*view.workers}
         self._is_preparing = False
-        self._uneven_steps = 0
+        self._uneven_steps, self._lost_s = 0, 0.0
         self._stepped = Signal()
 
     async def before_training(self) -> None:
@@ -55,17 +57,28 @@ class Pacing:
         await self._end_epoch()
 
     def is_deal_due(self, controller: Controller, tally: Tally) -> bool:
-        """Whether the periods that are left after this step would gain more than a deal costs."""
-        is_uneven = USUAL_PACES[0] * tally.longest_s > tally.typical.passes * tally.typical.pass_seconds
-        is_uneven |= bool(controller.stragglers() or self._members.speeds.paces)
-        self._uneven_steps = self._uneven_steps + 1 if is_uneven else 0
+        """Whether the periods that are left after this step would gain more than a deal costs.
+
+        Paces come and go, so a deal for them alone waits until they have cost as much.
+        """
+        usual_s = tally.typical.passes * tally.typical.pass_seconds
+        is_uneven = USUAL_PACES[0] * tally.longest_s > usual_s or bool(controller.stragglers())
+        self._uneven_steps = self._uneven_steps + 1 if is_uneven or self._members.speeds.paces else 0
         self._stepped.notify()
-        if controller.plan.final or not controller.plan.passes:
+        if (gain := self._gain()) < deal.LEAST_GAIN:
             return False
-        if self._is_preparing or (gain := self._gain()) < deal.LEAST_GAIN:
+        saving_s, visited = (
+            (1 - 1 / gain) * tally.longest_s,
+            sum(entries for entries, _ in tally.work.values()),
+        )
+        self._lost_s += saving_s
+        if self._is_preparing or controller.plan.final or not controller.plan.passes:
             return False
+        pass_s = usual_s * self._layout.problem.totals.nnz / max(visited, 1)
         periods = 1 + math.log(max(controller.status().get("residual", math.inf), 1), FALL_A_PERIOD)
-        return (periods * (1 - 1 / gain) - COST_PERIODS) * tally.longest_s > COST_S
+        if self._newcomers() or self._can_join:
+            return periods * saving_s > COST_PASSES[True] * pass_s + COST_S
+        return min(periods * saving_s, self._lost_s) > COST_PASSES[False] * pass_s + COST_S
 
     def _gain(self) -> float:
         """How many times as fast the slowest node's periods would be in another epoch."""

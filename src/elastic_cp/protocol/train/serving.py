@@ -76,6 +76,11 @@ class Serving:
                 address, block = order.kept_by
                 recall = m.Recall(request.epoch, block, shard, order.run)
                 return await self._session.peers.insist(address, recall)
+            if order.run and not order.rows:
+                whole, run = await self._session.store.load(order.dictionary, Dictionary), order.run
+                labels = whole.labels[run.mode].take(np.arange(run.start, run.stop))
+                part = replace(whole, labels={run.mode: labels}, margins=run.of(whole.margins))
+                return await self._session.threads.compute(lambda: self._first_rows(request, part, {}))
             if order.run:
                 return order.run.of(await rows_of(shard, replace(order, run=None)))
             if order.rows:
