@@ -1,11 +1,13 @@
 """Ranges of the blocks move to where they end soonest, and every slice's exchanges still count once."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.dealing import deal
+from elastic_cp.protocol.epochs import stragglers
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.search import stand_ins
 from elastic_cp.protocol.train import messages as train
@@ -27,7 +29,9 @@ def play_dealing(story, seed=0, machines=5, **options):
 
     async def noting(view, dealt, hand_out=deal.hand_out):
         shares = zip(view.blocks, dealt.ranges, strict=True)
-        deals[view.epoch.job, view.epoch.number] = {world.place(node.id): size_of(own) for node, own in shares}
+        deals[view.epoch.job, view.epoch.number] = {
+            world.place(node.id): size_of(own) for node, own in shares
+        }
         await hand_out(view, dealt)
 
     world.limits.append((deal, "hand_out", noting))
@@ -89,6 +93,20 @@ def test_a_slow_machine_hands_its_block_out_unless_reading_it_again_is_quicker(k
         assert read_again.done() == (slowness == 20 and not role)
 
     play_dealing(story)
+
+
+def test_a_starved_machine_that_was_given_up_is_tried_before_it_works_again():
+    async def story(world, deals):
+        job, slow = await training(world, exchanges=80, method="sync"), followers(world)[0]
+        resume = slow.pause()
+        await users.until(world, lambda: deals)
+        slow.slowness = 20
+        resume()
+        await finished(world, job)
+        assert not any(slow in dealt for dealt in deals.values()) and slow.machine in world.roster.slow
+
+    with mock.patch.dict(stragglers.PLAINLY_LATE, {True: 100}):
+        play_dealing(story)
 
 
 def test_a_search_goes_on_without_the_samples_of_a_block_that_is_away(monkeypatch):

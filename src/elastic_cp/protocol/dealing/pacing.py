@@ -94,7 +94,7 @@ class Pacing:
         )
 
     def _newcomers(self) -> list[Member]:
-        new = set(self._members.usable()).difference(self._known)
+        new = set(self._members.usable()).difference(self._known, self._members.speeds.unheard)
         return sorted((n for n in new if n.works and not self._members.is_slow(n)), key=lambda n: n.id)
 
     async def _end_epoch(self) -> Never:

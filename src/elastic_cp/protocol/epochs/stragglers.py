@@ -74,6 +74,8 @@ async def _measure(view: View) -> None:
         doubted = {node.machine for node in members.usable() if lags(view, node)}
         if len(late) == 1:  # It may be too slow to answer in time. If several are, the cause is the load.
             doubted |= late
+            members.speeds.unheard.update(node for node in view.members if node.machine in late)
+        doubted |= {node.machine for node in members.speeds.unheard if members.is_usable(node)}
         due = [machine for machine in sorted(doubted) if _begin_trial(view, machine)]
         try:
             if due:
@@ -108,6 +110,7 @@ async def _judge(view: View, machines: list[str], patience: float) -> None:
 async def _name(view: View, shares: dict[str, float]) -> None:
     members, me = view.cluster.members, view.cluster.host.me
     was_slow = members.is_slow(me)
+    members.speeds.unheard = {node for node in members.speeds.unheard if node.machine not in shares}
     members.set_slow(speeds.judged(members.slow, shares))
     if not was_slow and me in view.cluster.allocation.passed_over(view.epoch.job):
         members.speeds.leader_slow_at, request = now(), EndWork(view.epoch.job, view.epoch.number + 1)

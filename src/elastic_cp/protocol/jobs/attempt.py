@@ -54,7 +54,7 @@ class Attempt:
         self.inputs: Inputs | None = None
         """Of a job that is yet to be loaded."""
         self._changing: Changing | None = None
-        self.is_searching = False
+        self._is_searching = False
         self.training: Training | None = None
 
     @property
@@ -63,6 +63,15 @@ class Attempt:
         return self._changing is not None and self._changing.stored_rows >= ROWS_A_NODE * len(
             self.view.usable
         )
+
+    @property
+    def is_searching(self) -> bool:
+        """And so free to take other nodes, unless one of them has returned and may be slow."""
+        members = self.view.cluster.members
+        doubted = (
+            node for node in members.usable() if node in members.speeds.unheard or members.is_slow(node)
+        )
+        return self._is_searching and set(self.view.usable).issuperset(doubted)
 
     def roles(self) -> dict[str, set[str]]:
         view, roles = self.view, defaultdict(set)
@@ -167,9 +176,9 @@ class Attempt:
             if is_due:
                 if deal:
                     await blocks_back.wait()
-                self.is_searching = True
+                self._is_searching = True
                 await searching.search(view, layout, blocks_back)
-                self.is_searching = False
+                self._is_searching = False
             await blocks_back.wait()
             if not (resumed or earned):
                 await pacing.before_training()

@@ -50,6 +50,8 @@ class Speeds:
         self._tried_at: dict[str, float] = {}
         self.latest: dict[str, float] = {}
         """By machine: its share of the usual speed at ordinary work."""
+        self.unheard: set[Member] = set()
+        """Late with an answer, and not tried since. One that is given up meanwhile may return as slow."""
         self.leader_slow_at = -math.inf
         self.paces: dict[Member, float] = {}
         """Of those that have lately trained at an unusual pace, over the usual one."""
