@@ -11,6 +11,7 @@ from elastic_cp.protocol.core import packing, records
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.epochs.allocation import Allocation
 from elastic_cp.protocol.jobs import coordinator, upkeep
+from elastic_cp.protocol.storage.inventory import Inventory
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.faults import Faults
@@ -248,10 +249,12 @@ def test_a_copy_that_rots_while_its_job_is_stalled_is_found(monkeypatch):
             place.platter.full = True
         await asyncio.sleep(10)
         name = world.records[job].layout.dictionaries.name(0)
-        files = holders(world, name)[0].platter.files
+        files = (holder := holders(world, name)[0]).platter.files
         files[name].damaged = True
         await asyncio.sleep(upkeep.SCRUB_EVERY_S)
-        assert world.records[job].state == "stalled" and name not in files
+        found = await Inventory.for_files(world.control.network, [holder.member], [name], 5)
+        assert world.records[job].state == "stalled"
+        assert (found.of(name), found.damaged(name)) == ([], [holder.member])
         for place in world.places:
             place.platter.full = False
 
