@@ -335,7 +335,7 @@ def test_a_leaked_task(plant):
     @plant(Shuffler, "prepare")
     async def leaky(prepare, loader, request):
         await asyncio.wait([asyncio.ensure_future(asyncio.sleep(1e6))], timeout=0)
-        await prepare(loader, request)
+        return await prepare(loader, request)
 
     assert_caught("leak")
 
