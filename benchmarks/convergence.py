@@ -46,17 +46,19 @@ CONTENDERS = {
     "pull 0": {"pull": 0.0},
     "average": {"method": "average"},
     "sync": {"method": "sync"},
-    "allreduce": {"method": "sync", "batch": 256, "time_limit": 20},
+    "allreduce": {"method": "sync", "batch": 256, "time_limit": 12},
     "tied": {"method": "tied", "time_limit": 10},
 }
 EQUAL = Rig(16, same_start=True)
 STRAGGLERS = Rig(20, slowdown=2, slow_tenth=20, same_start=True)
-TEN, THIN = Rig(10, counted=True, same_start=True), (100, 40)
+TEN = Rig(10, counted=True, slowdown=3, same_start=True)
+"""Slowed, so that three cores serve them all."""
+THIN = 100, 40
 FIXED = {"grid": [10, 1, 1, 1]}
 """A given grid keeps the work from moving to faster nodes."""
 CONDITIONS = {
     "equal": (TEN, "large", {}),
-    "straggler": (replace(TEN, slow_tenth=20), "large", FIXED),
+    "straggler": (replace(TEN, slow_tenth=10), "large", FIXED),
     "skew": (
         Rig(128, counted=True, slowdown=16, same_start=True),
         "stand-in",
@@ -64,8 +66,8 @@ CONDITIONS = {
     ),
     "links": (replace(TEN, mbit_s=100), "large", {}),
     "sites": (replace(TEN, sites=THIN), "large", {}),
-    "sites and slow": (replace(TEN, sites=THIN, slow_tenth=20), "large", FIXED),
-    "sites and moving": (replace(TEN, sites=THIN, slow_tenth=20), "large", {}),
+    "sites and slow": (replace(TEN, sites=THIN, slow_tenth=10), "large", FIXED),
+    "sites and moving": (replace(TEN, sites=THIN, slow_tenth=10), "large", {}),
 }
 
 

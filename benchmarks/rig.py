@@ -95,6 +95,7 @@ class Running:
         job.delete()
         phases = summary.phase_seconds
         gauges = np.array([line.split() for line in self._gauges.read_text().splitlines()], float)
+        gauges = gauges if len(gauges) else np.array([[ended, 0.0]])
         near_at = gauges[np.argmax(gauges[:, 1] >= (1 - NEAR_THE_END) * gauges[-1, 1]), 0]
         return megabytes | {
             "converged": summary.converged,

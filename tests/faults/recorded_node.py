@@ -6,7 +6,7 @@ its own, so that blocks are copied as on a real cluster. FAULTS_SCRUB_S replaces
 FAULTS_SLOW_EXPORT_S delays some exports, so that cleanup meets them. FAULTS_WIDEST gives a few nodes
 the relays and the tree of a large cluster, and FAULTS_NODES_A_SPARE its spare nodes. With FAULTS_SAMPLE the
 search sees only so many entries, so that it leaves training as much to do as on a large tensor.
-A warm fit has few steps, so FAULTS_WARM_PACE_S delays each by that much more.
+A warm fit has few steps, so FAULTS_WARM_PACE_S delays each by that much more. FAULTS_LATE_S delays block 0.
 """
 
 import asyncio
@@ -327,6 +327,8 @@ class RecordedNode(Node):
 
     async def _hold_back(self, request):
         await asyncio.sleep(self._pace_s * self._random.uniform(0.75, 1.25))
+        if 0 in request.exchanges and (late_s := os.environ.get("FAULTS_LATE_S")):
+            await asyncio.sleep(float(late_s))
         plan = self._plans[request.epoch.job]
         if request.epoch in self._saved_with_momentum:
             await self._wait_while("momentum")

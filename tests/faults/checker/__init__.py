@@ -1,7 +1,7 @@
 """Holds a record against the promises. It reads nothing but the record.
 
-The only product code that it runs is the arithmetic of one step, `merge`. Which parts go into which step of
-which shard, and every loss, it works out for itself.
+The only product code that it runs is the arithmetic of one step, `merge` and `combine`. Which parts go into
+which step of which shard, and every loss, it works out for itself.
 """
 
 from tests.faults.checker import (

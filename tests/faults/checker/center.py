@@ -14,7 +14,7 @@ import msgspec
 from elastic_cp.model.exchange import Proposal, Rule
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.training.center import merge
+from elastic_cp.model.training.center import combine, merge
 from tests.faults.record import has_sketch, sketch
 
 KINDS = ("serve", "work", "start", "sent", "staged", "step", "read", "collected", "refitted")
@@ -79,6 +79,7 @@ class Replay:
         """By step: the rows and the sequence numbers."""
         self._unfitted = set()
         self._parts, self._staged_at = {}, {}
+        self._standing = defaultdict(dict)
         self._reads = defaultdict(list)
         for event in events["read"]:
             self._reads[event["block"], event["sequence"]].append(event)
@@ -186,6 +187,10 @@ class Replay:
             for shard in self._shards_of[block]:
                 parts[shard].append((block, sequence, shard))
         for shard, names in parts.items():
+            latest = {name[0]: name for name in names}
+            self._standing[shard] = self._standing[shard] | latest if rule.standing else {}
+            names = list((self._standing[shard] or latest).values())
+            self._findings.seen["late proposals that stood"] += len(names) - len(latest)
             if shard in self._unfitted:
                 self._require(False, REFITTED, f"shard {shard}")
             if not self._parts.keys() >= set(names) or self.rows.get(shard) is None:
@@ -206,9 +211,11 @@ class Replay:
             if mode in self._parts[name]:
                 by_node[self._staged_at[name]].append(Proposal(**self._parts[name][mode]))
         own = by_node.pop(self._owners[shard], [])
-        if loss_of(self._problem).by_counts:  # Only counts are added up at a relay.
+        if loss_of(self._problem).by_counts:
             return own + [Proposal(sum(each.rows for each in relayed)) for relayed in by_node.values()]
-        return own + [each for relayed in by_node.values() for each in relayed]
+        return own + [
+            each for relayed in by_node.values() for each in combine(self._problem, Rule(), relayed)
+        ]
 
     def _check_reads(self, block, sequence):
         for event in self._reads.pop((block, sequence), ()):
