@@ -79,6 +79,8 @@ The later changes have not been timed at that size, and neither has the peak of 
 
 ## What is left
 
+[A later entry](one-record-a-row.md) goes on from here.
+
 | Stage | Now | Limit, estimated | What stands between |
 |---|---|---|---|
 | zstd | 40 | 40 | Cards are 20 bytes a row that hardly compress. With Snappy it is about 30. |

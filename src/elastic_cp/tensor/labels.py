@@ -208,9 +208,12 @@ class TextIndex:
 def coded_if_repeated(texts: pa.Array) -> pa.Array:
     """Strings without nulls as a dictionary, unless few of the first repeat, as among cards."""
     trial = Labels.from_arrow(texts[:TRIAL_LABELS])
-    if len(trial._number()[1]) >= 0.75 * len(trial):
+    codes, firsts = trial._number()
+    if len(firsts) >= 0.75 * len(trial):
         return texts
-    words, codes = Labels.from_arrow(texts).encode()
+    words, codes = (
+        (trial.take(firsts), codes) if len(trial) == len(texts) else Labels.from_arrow(texts).encode()
+    )
     return pa.DictionaryArray.from_arrays(as_arrow(codes.view(np.int32)), words.to_arrow(), safe=False)
 
 
