@@ -1,6 +1,6 @@
 # A log link does not come to rest where it equals the null model
 
-Status: open. It costs time, and the fit is right.
+Status: fixed.
 
 **Found by** independent testing (model-run). On 20,000 uniform nonzeros in 2,000 x 50 x 24, `poisson-log` at rank 1 has a fit of -0.0001 after 27 exchanges. A limit of 70 s stopped it after 652, and 6a687fa after 604.
 
@@ -8,4 +8,7 @@ Status: open. It costs time, and the fit is right.
 
 **Tried.** With the gauge's null deviance raised by 0.3%, it converged after 132 exchanges. We did not keep that: it would move the same fault to fits of -0.003, and loosen "converged" for faint patterns.
 
-**Test.** `test_rank_1_comes_to_rest_on_sparse_noise` is expected to fail.
+**Fix.** Slices of that size are now [summed whole](../speed-of-the-losses.md), so the steps have no noise, and the test passed with nothing more. Larger slices still draw their zeros.
+There the stopping rule takes what is explained to be at least 1% of the deviance. A floor, unlike the shift above, moves the fault nowhere. It does loosen "converged" for a drawn log link that explains less than that, to 0.0001 of the fit, which is below the error of its score.
+
+**Test.** `test_rank_1_comes_to_rest_on_sparse_noise`, both ways.

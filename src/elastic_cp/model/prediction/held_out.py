@@ -31,6 +31,8 @@ MOST_FOLDS, FOLDED_ENTRIES = 4, 2000
 """A small tensor is held out of up to so many times, until about so many entries have been scored."""
 AIMED_ERROR, MOST_FOLDS_A_NODE = 0.011, 10
 """Further folds follow until the error is so small, or each node has made so many."""
+CHEAP_FOLD_ENTRIES = 50_000
+"""On a larger tensor whose figure is already safe, a further fold must also be `WORTHWHILE`."""
 MOST_BLOCKS = 16
 """The cost is mostly a block's, whatever its sample, and a save waits for the slowest."""
 SAMPLED_ENTRIES = (240_000, 60_000)
@@ -92,9 +94,12 @@ def gain_afresh(
 
     def needs_more() -> bool:
         """Only where more can make the difference between a figure and none, or a close one."""
-        so_far, at_best = (mean_of(found, count).error for count in (len(found) * len(nodes), most))
-        optimism = min(max(fits[0] - mean_of(found).gain, 0.0), 1.0)
-        return so_far > AIMED_ERROR and at_best + OTHER_OPTIMUM * optimism < MOST_ERROR
+        counts = len(found) * len(nodes), (len(found) + 1) * len(nodes), most
+        so_far, with_more, at_best = (mean_of(found, count).error for count in counts)
+        allowed = MOST_ERROR - OTHER_OPTIMUM * min(max(fits[0] - mean_of(found).gain, 0.0), 1.0)
+        if problem.totals.nnz > CHEAP_FOLD_ENTRIES and so_far < (1 - WORTHWHILE) * allowed:
+            return so_far > AIMED_ERROR and with_more < (1 - WORTHWHILE) * so_far
+        return so_far > AIMED_ERROR and at_best < allowed
 
     for number in range(nodes.index(index), most, len(nodes)):
         if found and (stopped() or (number >= _folds(problem) and not needs_more())):

@@ -35,6 +35,8 @@ LEAST_SLICE_STEP = 0.4
 PRIOR = 0.01
 """The weight, against the sample, of the slope that a component would have alone. It decides where no drawn
 cell touches an entry."""
+ALONE_SHARE = 0.1
+"""See `_slope_alone`. With 1, a fit at rank 128 still drifted down."""
 LEAST_ABSENT = 1e-3
 """Of an entry's cells. Taking the nonzeros from a closed form in float32 cannot resolve much less."""
 MOST_GROWTH = 2.0
@@ -112,7 +114,8 @@ class MultiplicativeSteps(Steps):
             present = (
                 chunk.nonzeros.sum_into_slices(self._present, self.others) if self._absent_only else None
             )
-            alone = self._slope_alone(rows, np.prod(self._sizes, axis=0))
+            means = chunk.nonzeros.per_slice(chunk.x**2) / (chunk.nonzeros.per_slice(chunk.x) + TINY)
+            alone = self._slope_alone(rows, np.prod(self._sizes, axis=0), means[:, None])
             rise = self._discount(rise, seen, alone, self._exposed(chunk, rows, 0, product), present)
         elif not self.listed:
             fall, rise = self._steadied(fall, rise, rows, product)
@@ -140,7 +143,7 @@ class MultiplicativeSteps(Steps):
                 present = chunk.nonzeros.sum_into_others(self._present, rows, self.others)
             rests = all_but_each([_typical(rows), *self._sizes])[1:]
             for mode, product in enumerate(products):
-                alone = self._slope_alone(self.others[mode], rests[mode])
+                alone = self._slope_alone(self.others[mode], rests[mode], chunk.x.max(initial=0))
                 mass = self._exposed(chunk, rows, 1 + mode, product)
                 rises[mode] = self._discount(rises[mode], seen[mode], alone, mass, present[mode])
         elif not self.listed:
@@ -240,12 +243,17 @@ class MultiplicativeSteps(Steps):
             self._shares = observed_shares(mask, guides, sorted(range(len(guides)), key=own.__ne__))
         return np.asarray(product * self._shares[place])
 
-    def _slope_alone(self, rows: Array, rest: Array) -> Array:
-        """For each entry, at a cell of its component where the other modes' rows multiply to `rest`."""
+    def _slope_alone(self, rows: Array, rest: Array, values: Array) -> Array:
+        """For each entry, at a cell of its component where the other modes' rows multiply to `rest`.
+
+        The model there is taken to be at most a part of the `values`. An entry that is too large has all
+        its draws at its peak, so with a slope that fell as it grew, it would grow without end.
+        """
         if not self._discounted:
             return np.asarray(rows ** (self._power - 1))
         # Binary data has its large odds at the nonzeros, and its rise is that of the absent cells.
-        return self._loss.rise(np.zeros_like(rows) if self._loss.binary else rows * _narrow(rest))
+        most = 0 if self._loss.binary else ALONE_SHARE * self._loss.model_for(values)
+        return self._loss.rise(np.minimum(rows * _narrow(rest), most))
 
     def _discount(
         self,
