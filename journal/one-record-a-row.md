@@ -29,7 +29,7 @@ CPU ns a row from single runs under `perf`, mostly of `benchmarks/load_stages.py
 | Fields that keep their distance are repacked together, and one sum changes all bases | 18.3 | 12.7 |
 | Hexadecimal ids by byte shuffles, with blocks and buckets found in the same strip | 15.1 | 9.3 |
 | Labels are put in hash order by one native call, and a slab's tiles are made by another | Not measured alone | |
-| Narrow fields are squeezed in 32 bits, and a batch's segments share their choices | 34 | 25 |
+| Narrow fields are squeezed in 32 bits, and a batch's segments share their choices. The first figure is of 12 nodes, so the gain is in doubt. | 34 | 25 |
 | Listing looks at 20,000 rows of a file with over 65,536: ms a file | 39 | 19 |
 | The survey tallies only the lowest and the fullest ranges of hashes: ms a batch | 197 | 60 |
 
@@ -44,7 +44,7 @@ On the 32 vCPUs, 1.1 billion cold rows by `spans.py --only-load`. Each other row
 
 The last gains nothing on that disk. It stays because one reader must still hide the waits of a network's file system, which was not measured. Object storage keeps two readers.
 
-Segments are written straight into their chunks, and a batch is let go before the next is read: five nested generators had each held on to it. A whole bundle makes one message for each peer, which halved the messages on 16 machines.
+Segments are written straight into their chunks, and a batch is let go before the next is read: five nested generators had each held on to it. A whole bundle makes one message for each peer, which on 16 machines was 13 for 23.
 A waiting tile has no offsets for ids of one length, and only the bits that its own times need. These were measured only together.
 
 ## Together
