@@ -12,7 +12,7 @@ WAIT_S = 15.0
 
 
 @pytest.mark.parametrize("is_thin", [False, True])
-@pytest.mark.parametrize("kind", ["SaveShards"])
+@pytest.mark.parametrize("kind", ["SaveShards", "SaveBlock"])
 def test_copies_wait_only_for_a_thin_link(kind, is_thin):
     async def story(world):
         world.wires.delays.append(lambda flight: flight.kind == "TryPath" and 0.2 * is_thin)

@@ -16,6 +16,7 @@ from elastic_cp.protocol.core.ports import Member, Refused, Request
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import UNSAVED, Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, every, first
+from elastic_cp.protocol.epochs import thin_links
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, some
 from elastic_cp.protocol.listing.readers import is_at_hand, note_blind
 from elastic_cp.protocol.load import loading, room, shuffling
@@ -30,6 +31,8 @@ COPY_AFTER_S = 3.0
 """The first exchanges gain most, so they get the links to themselves if the input outlives any machine."""
 UNINSURED_SHARE, LONGEST_UNINSURED_S = 0.5, 30.0
 """Of the load's time, and at most: how long the fit runs before the blocks are copied."""
+CROSSING_BYTES = 2.0
+"""Between zones, for each nonzero. On a thin link, copies wait for as long as they would fill it."""
 COPY_AGAIN_S = 10.0
 ENTER_EVERY_S_A_NODE = 0.002
 """A large cluster's record is large, so it takes the copies in fewer writes."""
@@ -150,12 +153,14 @@ async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) 
 async def _until_copies_pay(view: View, *, is_dealt: bool) -> None:
     """They insure the load, and slow the fit. A fit that ends this soon is at risk for less long without."""
     record, members = view.writer.record, view.cluster.members
-    after_s = UNINSURED_SHARE * reading_s(record)
+    after_s, thin_s = UNINSURED_SHARE * reading_s(record), 0.0
     if all(source.machines is None for source in (await job_inputs(view)).sources):
         after_s = max(after_s, COPY_AFTER_S)
+        if not (layout := _layout(view)).grid.in_hash_order:
+            thin_s = await thin_links.crossing_s(view, CROSSING_BYTES * layout.problem.totals.nnz)
     after_s += is_dealt * record.fit_seconds  # The deal has dropped any copies that were under way.
     await first(
-        asyncio.sleep(min(after_s, LONGEST_UNINSURED_S) - record.fit_seconds),
+        asyncio.sleep(max(min(after_s, LONGEST_UNINSURED_S), thin_s) - record.fit_seconds),
         members.changed.until(lambda: any(map(members.roster.is_drained, members.alive()))),
     )
 
