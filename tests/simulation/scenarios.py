@@ -120,6 +120,7 @@ async def lose_a_holder_before_the_commit(world):
     workers = {node.member.id for node in await world.control.nodes() if "worker" in node.roles}
     holder, late = sorted(followers(world), key=lambda place: place.id in workers)
     world.leader.platter.full = True
+    world.leader.node._peers.pings._ping = lambda _: asyncio.sleep(0)  # As behind a proxy that answers them.
     world.wires.delays.append(lambda flight: flight.kind == "SaveShards" and flight.callee is late and 1.0)
     await world.when(reply("SaveShards", at=holder))
     await asyncio.sleep(0.5)

@@ -14,7 +14,7 @@ from tests.simulation import inputs, users
 from tests.simulation.by_slice import dealing
 from tests.simulation.checkers import Violation
 from tests.simulation.faults import Faults
-from tests.simulation.scenarios import finished, followers, play, request
+from tests.simulation.scenarios import finished, followers, play, request, training
 from tests.simulation.test_loading import requests
 from tests.simulation.world import World
 
@@ -120,3 +120,15 @@ def test_a_load_that_is_long_enough_is_cut_anew_for_machines_that_join(read_s, b
         assert (await finished(world, job)).layout.grid.blocks == blocks
 
     play(story, World(0, 2))
+
+
+@pytest.mark.parametrize(("exchanges", "moves"), [(14, 0), (80, 1)])
+def test_a_large_fit_leaves_a_stopping_machine_only_if_it_does_not_end_soon(exchanges, moves):
+    async def story(world):
+        job = await training(world, exchanges=exchanges)
+        epoch = world.records[job].epoch
+        assert not await users.give_notice(world, followers(world)[0].machine)
+        record = await finished(world, job)
+        assert record.epoch == epoch + moves and not any(event.kind == "failure" for event in record.events)
+
+    play(story, dealing(World(0, 5)))

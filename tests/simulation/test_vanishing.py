@@ -6,7 +6,9 @@ import pytest
 
 from elastic_cp.protocol.core.pings import Pings
 from elastic_cp.protocol.jobs import election
-from tests.simulation.scenarios import followers, play, training, written
+from elastic_cp.protocol.jobs.upkeep import Upkeep
+from tests.simulation import test_datasets
+from tests.simulation.scenarios import followers, holders, play, training, written
 from tests.simulation.world import World
 
 
@@ -82,7 +84,30 @@ def test_a_node_that_alone_misses_the_leader_leaves_it_the_lease():
     play(cut_one_from_the_leader, World(0, 6))
 
 
+async def replace_the_holders_in_turn(world, taps):
+    name = taps.record.tile_files[0].file.name
+    world.wires.delays.append(lambda flight: flight.kind == "Get" and 0.1)
+    for number, gap_s in enumerate([5.0, *[1.3] * 12]):
+        lost = next(place for place in holders(world, name) if place.powered and place is not world.leader)
+        lost.lose_power()
+        world.add_place(f"new{number}").start()
+        await asyncio.sleep(gap_s)
+        assert sum(place.powered for place in holders(world, name)) >= 3, "the repair fell behind"
+    for place in world.places:
+        place.start()
+
+
+def test_a_repair_keeps_up_with_machines_that_keep_vanishing():
+    test_datasets.play(replace_the_holders_in_turn, World(0, 6))
+
+
 # Planted bugs.
+
+
+def test_a_repair_that_never_hurries(plant):
+    plant(Upkeep, "_is_in_a_hurry")(lambda *_: False)
+    with pytest.raises(AssertionError, match="fell behind"):
+        test_datasets.play(replace_the_holders_in_turn, World(0, 6))
 
 
 def test_pings_whose_answers_are_ignored(plant):

@@ -15,12 +15,17 @@ from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.view import Hindrance, JobWriter, Stall, View
-from elastic_cp.protocol.train.lost_versions import AwaitingHolders
 
 LOOK_EVERY_S = 5.0
 FIRST_RETRY_S = 5.0
 LONGEST_RETRY_S = 60.0
 LEAST_DOUBT_S = 3.0
+
+
+class AwaitingHolders(Stall):
+    def __init__(self, loss: str, left_s: float) -> None:
+        super().__init__(loss)
+        self.left_s = left_s
 
 
 class Stalls:

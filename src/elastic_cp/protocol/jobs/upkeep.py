@@ -121,7 +121,9 @@ class Upkeep:
                     ):
                         work = functools.partial(self._repair, record)
                         turn = self.repairs.turn(record.id, occasion, f"the repair of {title(record)}", work)
-                        await asyncio.wait([scope.spawn(turn)], timeout=TURN_S)
+                        is_running = isinstance(record, JobRecord) and not record.ended
+                        turn_s = 0.0 if is_running and self._is_in_a_hurry() else TURN_S
+                        await asyncio.wait([scope.spawn(turn)], timeout=turn_s)
         finally:
             scope.close()
 
@@ -152,8 +154,7 @@ class Upkeep:
         """The most pressing first. A dataset may be the only copy of its rows."""
         jobs = [each for each in self._catalog.records.values() if not each.deleted]
         running, ended = [each for each in jobs if not each.ended], [each for each in jobs if each.ended]
-        datasets = self._catalog.datasets.values()
-        return [*datasets, *running, *ended] if self._is_in_a_hurry() else [*running, *datasets, *ended]
+        return [*running, *self._catalog.datasets.values(), *ended]
 
     def _is_in_a_hurry(self) -> bool:
         """Machines keep vanishing, so each one's copies must be replaced before the next goes."""

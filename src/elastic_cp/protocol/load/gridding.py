@@ -26,7 +26,6 @@ from elastic_cp.tensor import needs
 from elastic_cp.tensor.grid import Grid, choose_grid, threads_for
 from elastic_cp.tensor.input.unknown.matching import masked_modes
 from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.scatter.receipts import Receipts
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored.columns import range_grid
 from elastic_cp.tensor.survey import Survey, estimate_sizes, merge_surveys
@@ -35,6 +34,8 @@ SURVEYED_PIECES = 32
 FINE_BLOCKS_A_NODE, FINE_BLOCK_ROWS, MOST_FINE_BLOCKS = 4, 1_000_000, 512
 BUILT_WEIGHT = 0.2
 """What is left to do for a block that has all its rows, as a share of what a lost one needs."""
+FAR_WEIGHT = 1.5
+"""What it adds to have a block's tiles sent from other machines, beside the repair of the lost copies."""
 NODES_A_SPARE = 64
 """One in so many gets no block, the leader first. A lost block would else halve some survivor's speed."""
 
@@ -64,7 +65,7 @@ def resume(view: View, inputs: Inputs) -> Grid | None:
         held = {block: list(nodes) for block, nodes in drafted[grid].items()}
         view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {})
         if _is_fine(view, inputs, grid):
-            _spread_the_lost(view, grid, drafted[grid])
+            spread_the_lost(view, grid, left_to_do(view, grid), _tiles_of(inputs, grid))
         check_least_room(view, inputs, grid)
     return grid
 
@@ -87,15 +88,19 @@ def place_finer(view: View, inputs: Inputs, grid: Grid, found: Survey | None) ->
         return grid
     if found:
         extent = needs.average_extent(found, estimate_sizes(found, rows), rows, fine, inputs.schema.key)
-        memory, holders = needs.block_memory(extent, fine, settings), {}
+        memory = needs.block_memory(extent, fine, settings)
     else:
         memory = needs.least_memory(rows, fine, settings)
-        holders = ranges.holders(view, tile_files(inputs.sources), fine.blocks)
-    view.blocks = placement.place_blocks(fine.blocks, view.workers, {}, holders)
+    view.blocks = placement.place_blocks(fine.blocks, view.workers, {}, {})
+    spread_the_lost(view, fine, {}, _tiles_of(inputs, fine))
     if _fits_twice(view, memory):
         return fine
     view.blocks = before
     return grid
+
+
+def _tiles_of(inputs: Inputs, grid: Grid) -> list[TileFile]:
+    return tile_files(inputs.sources) if grid.in_hash_order else []
 
 
 def _fine_count(view: View, inputs: Inputs, grid: Grid) -> int:
@@ -118,22 +123,29 @@ def _fits_twice(view: View, memory: needs.Memory) -> bool:
     )
 
 
-def _spread_the_lost(view: View, grid: Grid, drafts: Mapping[int, Mapping[Member, Receipts]]) -> None:
-    """By the work that each node has left, and not by its blocks."""
-    left, counts, lost = dict.fromkeys(placement.spread(view.workers), 0.0), Counter[Member](), []
-    for block, node in enumerate(view.blocks):
-        if receipts := drafts.get(block, {}).get(node):
-            left[node] += BUILT_WEIGHT if receipts.are_complete() else 1.0
-            counts[node] += 1
-        else:
-            lost.append(block)
-    for block in lost:
-        node = min(
-            (each for each in left if counts[each] < 2 * grid.blocks / len(left)), key=left.__getitem__
-        )
-        view.blocks[block] = node
-        left[node] += 1.0
+def spread_the_lost(view: View, grid: Grid, left: Mapping[int, float], files: Sequence[TileFile]) -> None:
+    """Places them by the work that each node has `left` for its other blocks, and near a dataset's files."""
+    work, counts = dict.fromkeys(placement.spread(view.workers), 0.0), Counter[Member]()
+    for block, share in left.items():
+        work[view.blocks[block]] += share
+        counts[view.blocks[block]] += 1
+    most, by_range = 2 * math.ceil(grid.blocks / len(work)), ranges.by_range(files, grid.blocks)
+    for block in sorted(set(range(grid.blocks)).difference(left)):
+        held = Counter(node.machine for own in by_range[block] for node in view.inventory.of(own.file.name))
+        far = {machine: 1 - count / len(by_range[block]) for machine, count in held.items()}
+        cost = {
+            node: work[node] + FAR_WEIGHT * far.get(node.machine, 1) for node in work if counts[node] < most
+        }
+        view.blocks[block] = node = min(cost, key=cost.__getitem__)
+        work[node] += 1.0 + FAR_WEIGHT * far.get(node.machine, bool(files))
         counts[node] += 1
+
+
+def left_to_do(view: View, grid: Grid) -> dict[int, float]:
+    """For the blocks whose drafts are where they are placed."""
+    drafts = shuffling.drafted(view)[grid]
+    found = ((block, drafts[block].get(node)) for block, node in enumerate(view.blocks))
+    return {block: BUILT_WEIGHT if own.are_complete() else 1.0 for block, own in found if own}
 
 
 async def survey(view: View, inputs: Inputs) -> Survey | None:

@@ -8,7 +8,7 @@ import asyncio
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -116,16 +116,25 @@ class Labeller:
             by_hop = grouped(owners, lambda shard: mesh.next_hop(me, owners[shard]))
             replies = await every(self._ask(address, owners, shards) for address, shards in by_hop.items())
         return await self._finish(
-            sharding, {s: found for reply in replies for s, found in reply.items()}, {}, m.Unobserved()
+            list(self._drafts.by_block),
+            sharding,
+            {s: found for reply in replies for s, found in reply.items()},
+            {},
+            m.Unobserved(),
         )
 
     async def rebuild(self, request: m.Rebuild) -> list[m.BuiltBlock]:
         files = request.dictionaries
         loaded = await every(self._session.store.load(file, Dictionary) for file in files.values())
         built = await self._finish(
-            request.sharding, dict(zip(files, loaded, strict=True)), request.expected, request.unobserved
+            request.blocks,
+            request.sharding,
+            dict(zip(files, loaded, strict=True)),
+            request.expected,
+            request.unobserved,
         )
-        self._drafts.clear(keeps_chunks=True)
+        for block in request.blocks:
+            del self._drafts.by_block[block]
         return built
 
     async def measure_baseline(self, request: m.MeasureBaseline) -> list[Baseline]:
@@ -158,6 +167,7 @@ class Labeller:
 
     async def _finish(
         self,
+        blocks: Sequence[int],
         sharding: Sharding,
         dictionaries: dict[int, Dictionary],
         expected: Mapping[int, int],
@@ -187,7 +197,7 @@ class Labeller:
             return m.BuiltBlock(index, hashed, built.totals, built.tally, built.extent, draft.receipts.unsent)
 
         with span("finish"):
-            return [await finish_one(*each) for each in list(self._drafts.by_block.items())]
+            return [await finish_one(block, self._drafts.by_block[block]) for block in blocks]
 
 
 def _layers(

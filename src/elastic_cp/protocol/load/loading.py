@@ -14,7 +14,7 @@ from elastic_cp.protocol.core import bounds, packing, placement
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout
 from elastic_cp.protocol.core.tasks import both
-from elastic_cp.protocol.epochs.view import View, by_node
+from elastic_cp.protocol.epochs.view import Recover, View, by_node
 from elastic_cp.protocol.listing.readers import check_readers
 from elastic_cp.protocol.load import gridding, judging, opening, room, shuffling
 from elastic_cp.protocol.load import messages as m
@@ -120,24 +120,37 @@ async def load(view: View, inputs: Inputs) -> None:
 
 
 async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[int]) -> None:
-    """For blocks of which no copy is left."""
-    await fill_again(view, inputs, layout.grid, blocks)
+    """For blocks of which no copy is left.
+
+    Those that have all their rows get an epoch of their own, or failures could keep them from being stored.
+    """
+    drafts = shuffling.drafted(view)[layout.grid]
+    filled = [b for b in blocks if (own := drafts[b].get(view.blocks[b])) and own.are_complete()]
+    if not filled:
+        await fill_again(view, inputs, layout.grid, blocks)
     inputs = _as_loaded(view, inputs)
     tensor = Loaded(
         inputs.schema, layout.problem, layout.sharding, layout.dictionaries, layout.layer_sizes, layout.days
     )
     unobserved = (await masking(view, tensor)).unobserved
-    placed, hashes = by_node(view.blocks, blocks), dict(enumerate(layout.content_hashes))
+    placed, hashes = by_node(view.blocks, filled or blocks), dict(enumerate(layout.content_hashes))
 
     def request(node: Member) -> m.Rebuild:
         own = {
             shard: view.inventory.locate(layout.dictionaries, shard) for shard in view.owners_of(placed[node])
         }
         return m.Rebuild(
-            view.epoch, layout.sharding, own, {b: hashes[b] for b in placed[node] if b in hashes}, unobserved
+            view.epoch,
+            tuple(placed[node]),
+            layout.sharding,
+            own,
+            {b: hashes[b] for b in placed[node] if b in hashes},
+            unobserved,
         )
 
     await view.each(placed, request)
+    if 0 < len(filled) < len(blocks):
+        raise Recover
 
 
 async def fill_again(view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int]) -> None:

@@ -228,6 +228,7 @@ class Rebuild(Request[list[BuiltBlock]], frozen=True):
     """The same for lost blocks, whose dictionaries are stored."""
 
     epoch: Epoch
+    blocks: tuple[int, ...]
     sharding: Sharding
     dictionaries: dict[int, Located]
     expected: dict[int, int]

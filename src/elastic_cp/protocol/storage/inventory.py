@@ -308,12 +308,12 @@ def wanting(
     return [name for name in names if not are_enough(*inventory.of(name))]
 
 
-def too_few(files: Mapping[str, T], inventory: Inventory, usable: Sequence[Member]) -> dict[str, T]:
+def too_few(files: Mapping[str, Stored], inventory: Inventory, usable: Sequence[Member]) -> dict[str, Stored]:
     """Those that lack a copy, and not merely a distance between theirs. The fewest come first."""
     copies, counted = placement.copy_count(usable), set(usable)
     machines = functools.cache(lambda *holders: len({each.machine for each in counted.intersection(holders)}))
     counts = {name: count for name in files if (count := machines(*inventory.of(name))) < copies}
-    return {name: files[name] for name in sorted(counts, key=counts.__getitem__)}
+    return {name: files[name] for name in sorted(counts, key=lambda name: (counts[name], files[name].size))}
 
 
 def scattered(name: str, usable: Sequence[Member]) -> tuple[Member, ...]:

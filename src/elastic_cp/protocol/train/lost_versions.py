@@ -3,15 +3,10 @@
 It stalls first, since the holders may only be late. It never goes on from anything older than that version.
 """
 
-from elastic_cp.protocol.epochs.view import Stall, View
+from elastic_cp.protocol.epochs.stalls import AwaitingHolders
+from elastic_cp.protocol.epochs.view import View
 
 HOLDERS_AWAITED_S = 15.0
-
-
-class AwaitingHolders(Stall):
-    def __init__(self, loss: str, left_s: float) -> None:
-        super().__init__(loss)
-        self.left_s = left_s
 
 
 def await_holders(view: View, loss: str) -> None:
