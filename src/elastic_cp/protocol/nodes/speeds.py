@@ -20,7 +20,7 @@ from elastic_cp.protocol.nodes.messages import EnterSlow, GetSpeed
 SLOW_SHARE, RECOVERED_SHARE = 0.4, 0.6
 """Of the usual speed. Sound machines differ by up to twice."""
 PLAINLY_SLOW = 1 / 8
-UNANSWERED = 0.1
+UNANSWERED = 0.04
 """The figure of a machine that has yet to end a trial."""
 LEAST_MACHINES = 3
 LAGS_FOR_S = 5.0
