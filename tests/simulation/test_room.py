@@ -1,5 +1,6 @@
 """The figures in a refusal for size."""
 
+import asyncio
 import re
 
 import pytest
@@ -7,7 +8,7 @@ import pytest
 from elastic_cp.protocol.load import room
 from elastic_cp.tensor import needs
 from tests.simulation import users
-from tests.simulation.scenarios import play
+from tests.simulation.scenarios import followers, play
 from tests.simulation.world import World
 
 
@@ -25,6 +26,22 @@ def test_memory_that_is_one_byte_short_does_not_read_as_enough(monkeypatch):
     async def story(world):
         wanted, has = await refused_megabytes(world)
         assert has < wanted <= has + 100
+
+    play(story, World(0))
+
+
+@pytest.mark.parametrize(("times", "state"), [(1.1, "stalled"), (2, "failed")])
+def test_a_job_waits_for_a_dead_machine_only_if_that_could_make_it_fit(monkeypatch, times, state):
+    monkeypatch.setattr(needs, "host_bytes", lambda blocks, has: int(times * has))
+
+    async def story(world):
+        (absent := followers(world)[0]).kill()
+        await asyncio.sleep(10)
+        job = await users.submit(world)
+        await asyncio.sleep(10)
+        assert world.records[job].state == state and "too large" in world.records[job].reason
+        await world.control.delete(job)
+        absent.start()
 
     play(story, World(0))
 

@@ -137,7 +137,8 @@ def check_room(
     Blocks count once their `entries` are known, since any part of the rows may be repeats.
     """
     if reason := memory_shortage(view, by_block):
-        _refuse(view, f"{reason}. Labels, shared rows and buffers cannot be spilled; fewer nodes need less")
+        reason += ". Labels, shared rows and buffers cannot be spilled; fewer nodes need less"
+        _refuse(view, reason, for_good=_is_short_with_all(view, by_block))
     _require_room_for_spills(view, by_block, entries is not None)
 
     def version_bytes(rank: int) -> int:
@@ -188,8 +189,19 @@ def _require_disks(view: View, versions_bytes: int, by_block: Sequence[needs.Mem
     return wanted
 
 
-def _refuse(view: View, reason: str) -> None:
-    if len(view.members) < len(view.cluster.members.nodes):
+def _is_short_with_all(view: View, by_block: Sequence[needs.Memory]) -> bool:
+    """Whether a whole host would lack memory even if its need fell in proportion to the nodes not in use."""
+    everyone, by_host = view.cluster.members.known(), _by_host(view, by_block)
+    part, nodes = len(set(view.blocks)) / len(everyone), Counter(node.host for node in everyone)
+    return any(
+        part * needs.host_bytes([[each.least() for each in node] for node in by_host[host]], has) > has
+        for host, has in host_memory(view).items()
+        if len(by_host[host]) == nodes[host]
+    )
+
+
+def _refuse(view: View, reason: str, *, for_good: bool = False) -> None:
+    if not for_good and len(view.members) < len(view.cluster.members.nodes):
         raise Hindrance(f"the job is too large for the nodes that can be used: {reason}")
     raise InputError(f"the job is too large for the cluster: {reason}")
 
