@@ -12,9 +12,11 @@ from collections.abc import Iterator
 
 from elastic_cp.cluster.processes.precedence import Job, Precedence, has_priority
 
-LINGER_S = {False: 0.03, True: 1.0}
+LINGER_S = {False: 0.25, True: 1.0}
 """By priority, how long a job still has work after a piece of it. Calls that others begin delay its next."""
-LOOK_EVERY_S = 0.01
+LOOK_EVERY_S = 0.025
+RELEASE_EVERY_S = 0.03
+"""One thread at a time. Each runs on to its next native call, so together they would outlast a brief lull."""
 IDLE_FOR_S, IDLE_SHARE = 1.0, 0.1
 """If the process computes no more, those that go first wait for something else, such as a disk."""
 
@@ -24,7 +26,7 @@ class GivingWay:
         self._lock, self._precedence = threading.Lock(), Precedence()
         self._calls = Counter[Job]()
         self._lingers_until: dict[Job, float] = {}
-        self._free_until = 0.0
+        self._next_release = 0.0
 
     @contextlib.contextmanager
     def at_work(self, job: Job) -> Iterator[None]:
@@ -50,9 +52,18 @@ class GivingWay:
         if self.goes_first(job) is not False:
             return
         since, spent_s = time.monotonic(), time.process_time()
-        while self.goes_first(job) is False and (now := time.monotonic()) > self._free_until:
-            if now - since > IDLE_FOR_S:
+        while self.goes_first(job) is False or time.monotonic() < self._next_release:
+            if (now := time.monotonic()) - since > IDLE_FOR_S:
                 if time.process_time() - spent_s < IDLE_SHARE * (now - since):
-                    self._free_until = now + 4 * IDLE_FOR_S
+                    self._pass_over_the_first()
                 since, spent_s = now, time.process_time()
             time.sleep(LOOK_EVERY_S)
+        self._next_release = time.monotonic() + RELEASE_EVERY_S
+
+    def _pass_over_the_first(self) -> None:
+        """Until their next piece of work, since this one may hang for good."""
+        with self._lock:
+            jobs = list(self._calls)
+            first = self._precedence.first(jobs, time.monotonic(), 0.0)
+            for job in first if len(first) < len(jobs) else ():
+                del self._calls[job]
