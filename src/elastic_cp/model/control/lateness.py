@@ -21,6 +21,8 @@ class Lateness:
         self.steps = 0
         self.travelled = travelled
         """The strides of all steps so far."""
+        self.forgone = [0.0, 0.0]
+        """By step, the strides before it that late blocks undid."""
         self._shares = np.zeros(blocks)
         self._entries = np.zeros(blocks)
         self._heard_in, self._heard_before, self._origins = np.zeros((3, blocks), int)
@@ -34,7 +36,9 @@ class Lateness:
         self._origins[blocks], self._origins_at[blocks] = self._heard_in[blocks], self._read_at[blocks]
         self._heard_in[blocks], self._entries[blocks] = self.steps, [size for _, size in tally.work.values()]
         self._shares = self._entries / self._entries.sum()
-        self.travelled += float(min(tally.strides / self._entries.sum(), self._longest_stride()))
+        stride = float(tally.strides / self._entries.sum())
+        self.travelled += (counted := min(stride, self._longest_stride()))
+        self.forgone.append(self.forgone[-1] + stride - counted)
         self._read_at[blocks] = self.travelled
 
     @property

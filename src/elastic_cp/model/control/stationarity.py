@@ -169,7 +169,9 @@ class Stationarity:
         overall = float(HORIZON * steepest / explained / OVERALL_GAIN)
         groups = groups.reshape(len(groups), -1)
         least = self._least_explained * self._deviance / groups.shape[1] + 1e-300
-        pace = float(np.max(_slopes(travelled, groups)[0] / np.maximum(np.abs(groups[0]), least)))
+        # Groups follow the momentum's swings, also where the center gets no further.
+        swung = travelled + [self._lateness.forgone[step] for step in steps]
+        pace = float(np.max(_slopes(swung, groups)[0] / np.maximum(np.abs(groups[0]), least)))
         return max(overall, pace * self._lasting(pace) / GROUP_GAIN)
 
     def _lasting(self, pace: float) -> float:
