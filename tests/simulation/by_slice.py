@@ -15,7 +15,7 @@ from elastic_cp.model.block import run_of_slices
 from elastic_cp.model.exchange import Proposal, Report, Score
 from elastic_cp.model.search import samples
 from elastic_cp.model.training.momentum import Momentum
-from elastic_cp.protocol.dealing import deal
+from elastic_cp.protocol.dealing import deal, holdings
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.tensor import grid
 from tests.simulation import counting
@@ -34,6 +34,7 @@ def dealing(world):
         (counting, "RANK", 1 + len(SLICES)),
         (counting, "numerics", functools.partial(_numerics, world)),
         (deal, "LEAST_ENTRIES", 10),
+        (holdings, "HANDING_S_AN_ENTRY", 0.01),
         (samples, "ALIKE", 1e9),
         (allocation, "ROWS_PER_SMALLEST_BLOCK", 30),
         (grid, "PRIVATE_ROWS_WORTH", 100),

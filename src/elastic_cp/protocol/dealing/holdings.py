@@ -18,6 +18,8 @@ from elastic_cp.protocol.nodes.speeds import PLAINLY_SLOW
 from elastic_cp.protocol.windows.versions import job_inputs
 from elastic_cp.tensor.ranges import Range, Stock
 
+HANDING_S_AN_ENTRY = 50e-9
+"""Of a starved node's processor."""
 PIECES = 16
 """Of a block that comes from a machine which was left, and may yet be lost."""
 
@@ -53,7 +55,7 @@ async def find(view: View, layout: Layout) -> Holdings:
     unstored = set(missing(layout, found)).difference(copies.stored_on(view))
     if layout.grid.in_hash_order or not unstored:
         return found
-    least_speed = await _least_speed(view)
+    least_speed = await _least_speed(view, layout)
 
     def is_in_time(node: Member) -> bool:
         return members.slow.get(node.machine, 1.0) >= least_speed
@@ -71,13 +73,13 @@ async def find(view: View, layout: Layout) -> Holdings:
     return found + [(node, _in_pieces(layout, each)) for node, each in wanted if is_in_time(node)]
 
 
-async def _least_speed(view: View) -> float:
-    """Below it the input is read again sooner. To hand a block out takes about as long as to build it."""
-    seconds = view.writer.record.seconds
-    if not (view.cluster.members.slow and seconds.get("build")):
+async def _least_speed(view: View, layout: Layout) -> float:
+    """Below it the input is read again sooner than a block is handed out."""
+    if not (view.cluster.members.slow and (reading_s := copies.reading_s(view.writer.record))):
         return 0.0
     can_read = all(is_at_hand(view, source) for source in (await job_inputs(view)).sources)
-    return can_read * min(seconds["build"] / copies.reading_s(view.writer.record), PLAINLY_SLOW)
+    handing_s = HANDING_S_AN_ENTRY * layout.problem.totals.nnz / len(view.workers)
+    return can_read * min(handing_s / reading_s, PLAINLY_SLOW)
 
 
 def _in_pieces(layout: Layout, held: Range) -> tuple[Range, ...]:
