@@ -58,27 +58,85 @@ that holds the interpreter's lock for 50 ms could stop the event loop for 2 s.
 | The same, owed nine tenths in place of four fifths | 7.0, 6.0, 5.4 | 1.5 |
 | The small job beside a fit with priority | 2.9, 2.4, 2.6 | 1.8 |
 
-The aim for the weekly fit was 1.3, and is missed. We guessed that its weight was too low, and it is not that. The next suspect is work that no thread's priority reaches:
-the event loops, and the leader's listing of 20 jobs, which on two nodes is much of the whole. That was not traced.
+The aim for the weekly fit was 1.3, which thread priorities missed. We guessed that its weight was too low, and it is not that. They now only decide among jobs of one kind.
 
-## Sharing what is opened: not built
+## Standing still
 
-`experiments/shared_windows.patch` keeps each opened block for the next job that asks the same. On a dataset of 6.8 million taps at rank 8, on the same nodes, opening fell from 0.24 s
-to none, and the job from 2.5 s to 2.25 to 2.4 s, with the same nonzeros and fit. The search took 1.8 s. So the gain was a tenth at most, and only for the same window, modes, filters, loss and grid.
-It may be more for a large warm fit, which has no search. To be safe it needs:
+A thread of any priority takes the interpreter's lock and feeds the event loop, and under a quota with spare cores its priority does nothing. So the threads of a job that is passed now stand still, before
+each piece of work, each native call and each file (`giving_way.py`). Jobs with priority pass the rest, and a job passes one of four times its size (`precedence.py`).
+Sizes, unlike use, need no names, so this also serves people who share a login. For the same reason only jobs of about one size compete for a node's places.
+That relation is symmetric: if small jobs took the places of middling ones without waiting for them, a stream of them would keep those out.
 
-- A key with the dataset's version, and an erasure that empties every node's cache before it counts as done, also on a node that was away.
-- An owner for the memory. `Opened.claim` and a spilled block's pages belong to the first job's pool, and the leader's reservations know nothing of a cache.
-- Indices that nobody writes. `renumbered` overwrites them unless they are read-only, and then it copies them, so little memory is saved unless the finished block is what is shared.
+| On the same 2 nodes, behind 20 jobs, against alone: median, worst | Priorities of threads | Standing still | And longer pauses, ended one thread at a time |
+|---|---|---|---|
+| The fit with priority | 1.6, 1.7 | 1.26, 1.48 | 1.07, 1.19 |
+| The small job | 1.6, 2.6; with one login it waited for nearly all | 1.72, 1.96 | 1.55, 1.62, with one login |
+
+Each is of three runs. The last column also has the next two changes, which were not timed by themselves here.
+
+- **Describing files belonged to no job.** Behind a burst of 20, a job's listing took 1.1 s in place of 0.06 s. That request now names its job and size.
+- **Allowances on each node failed on many nodes.** At first each node had a token bucket, by which brief jobs could pass even a fit with priority for a fifth of the time. That was fine on 2 nodes. On 24 crowded ones the weekly fit took
+  8.8 times as long: each bucket filled while the fit waited for another node, so it met the nodes' pauses one after another. Now all nodes give the same end of each second, by their wall clocks, and nothing passes priority.
+  If clocks disagree, the pauses add up again, but each is brief.
+
+With machines in their own network namespaces, real etcd, and one login for all 21 jobs, the small job comes right after the burst:
+
+| Machines | Pauses end together, 30 ms after the small job's last work | One at a time, after 250 ms |
+|---|---|---|
+| 6 with a quota of 0.4 cores | 4.0 to 4.8 | 3.0 to 3.4 |
+| 3 with 0.9 cores | | 1.8, 2.3, 2.6 |
+
+**That misses the aim of 2.** What is left is before the job has nodes: 3 to 5 s to submit and list on the weaker machines, against 0.3 s. The leader was at its quota, starting 20 jobs, and one write to the ledger took 1.6 s.
+Letting every listing pass running jobs gained nothing (3.0 and 3.8). Starting the newest job first would break each submitter's order. Not tried: describing one job's files at a time.
+
+## Sharing what is opened
+
+A node keeps the blocks that it has opened (`protocol/windows/shared.py`), and a job that comes during an opening waits for it. Each doubt of the first attempt has a rule:
+
+| Doubt | Rule | In place of |
+|---|---|---|
+| A stale block | The key has the files and their lists of cancelled rows, which never change | The dataset's version |
+| An erased rider in memory | Any sweep of a dataset empties the table, and an erasure waits for a sweep of every node | A message of its own |
+| Memory that nobody has reserved | At most a quarter of the node's, and none once the node uses half | Reservations at the leader |
+| Writes | The arrays are read-only, so renumbering copies them | Sharing the finished block, which depends on the job's shards |
+
+On 24 nodes a day of 34 million taps opens in 0.4 s of 3.3 s, and a window that is open in none. It serves only the same question on the same range, so small jobs in a crowd, whose nodes vary, often miss.
+
+A job on one day had counted as its whole week, and so waited behind large jobs. It now counts by the record's rows for those days, or with `--where` by a sample of four files (`sizing.py`).
+A stored row counts as a quarter of a raw one: four weeks of 400 million taps took 3.6 s from an open window, and 20.7 s from the files with 6a687fa.
+
+## Fifty analysts
+
+`benchmarks/one_dataset.py` on an idle 32-core machine: 24 local nodes, and 8 cores for the clients. Of the questions 70% are of a day (the small jobs), 27% of a week and 3% of four weeks.
+6a687fa got just the files of each question. One run each, of 40 to 110 s. With 10 to 34 small jobs, the slowest 1% is nearly the slowest job. Every result had the right total.
+Jobs that were given up at the end count with their time so far.
+
+| Riders | Code | `--think` | Jobs an hour | Small jobs against alone: median, slowest 1% | The weekly fit |
+|---|---|---|---|---|---|
+| 6 million | 6a687fa | 1 | 900 | 7.3, over 10 | Had not begun after 45 s |
+| | Token buckets | 1 | 1,890 | 5.2, 8.3 | 8.8 |
+| | And every job on all nodes | 1 | 1,080 | 8.5, over 14 | 6.8 |
+| | Token buckets | 5 | 1,530 | 1.4, 1.7 | 1.7 |
+| | And every job on all nodes | 5 | 1,350 | 1.7, 1.9 | 1.7 |
+| 14 million | 6a687fa | 2 | 540 | Over 9.1, over 13 | Not run |
+| | d4fb4e7e | 2 | 1,200 | 8.3, over 10 | Not run |
+| | d4fb4e7e | 8 | 1,234 | 3.6, 11.4 | **1.10, 1.22** |
+| | The same, and a node falls silent | 8 | 1,407 | 2.7, 5.8 | Not run |
+
+The weekly fit meets its aim, at the cost of the small jobs that meet it. **The jobs an hour are 2.2 times the start's, not 3, and the slowest 1% is within 3 times only in the lighter traffic.**
+In the other rows the cores are nearly all busy. A day's search takes 1.5 to 2 s on all 24 nodes, which is half of the job and more than the weekly fit's search, and the start pays the same.
+Its trials are budgeted in nonzeros, and a day's slices have only two or three each. So a cheaper search for thin slices is the next step. Giving every job all nodes lost because more searchers only add trials.
+The one-at-a-time release came after these runs.
 
 ## What remains
 
-- Nothing here ran on separate machines, or with 50 real clients on a dataset. The jobs an hour were not measured. The analysts of `benchmarks/analysts.py` all have one name, and its weekly fit has no priority.
-- People who share a login, and give no `--submitter`, still wait for each other as before.
+- Nothing here ran on separate machines.
+- Every job's first epoch is on all nodes, also for a dataset, whose size the record could tell. So a silent node holds up each new job until it is given up, which took 4 s.
+- A small job stops a large one on the nodes that they share, and so nearly everywhere.
 - Large jobs take turns by their number, not by their length, and none is interrupted.
 - An add with priority still waits for its dataset's earlier changes, which may have none.
 - An erasure now runs beside a large fit, with no reservation of memory. The two were not measured together.
-- The sums for `anomalies` carry no name. Each takes a turn of its own, and their processor time, like that of exports and of packing files, is in nobody's account.
+- The sums for `anomalies` carry no name. Each takes a turn of its own, and their processor time is in nobody's account.
 - A new leader forgets whose turn it was. Each submitter's order survives.
 - A thread's priority shares neither the network nor the disks, and only Linux has it.
 

@@ -46,3 +46,9 @@ Two dead hosts of five were replaced by two commands at once.
 - The two models of restarts do not include replacements. Nothing here was run on etcd 3.5 or later.
 
 `tests/cluster/test_ledger_replacement.py` covers a running and a dead host under writes and a job, a killed command, the old host's return, and a host that cannot record the change.
+
+## A second reading
+
+A model that had not written it found that `belonging.py` still went by the first hosts. After all were replaced, new keys would have been refused as another cluster's. That is mended.
+It then replaced all three hosts of six machines under a stream of jobs: with the new host killed as it joined (10 s), with the old one paused (21 s), and after a mistyped name had first taken the place (8 s).
+All 35 jobs converged, with no error and at most 5 s between two, and were still there after every machine had been killed and started again.

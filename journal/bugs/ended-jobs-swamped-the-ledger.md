@@ -35,4 +35,7 @@ The case allows etcd 2 GB, and it still peaked at 1.8 to 2.04 GB. etcd keeps its
 
 The case then peaked at 1.35 GB. Those are single runs on a loaded machine. The cost in CPU time with many small writes was not measured. **Test.** `tests/cluster/test_etcd_memory.py`, which times nothing.
 
-A later run, beside four other cases on four cores, peaked at 2.2 GB with etcd 3.4.23, which is over the case's limit. `status` took 3 s at most, and the leader did not change. The cause was not looked for.
+A later run, beside four other cases on four cores, peaked at 2.2 GB with etcd 3.4.23, which is over the case's limit. `status` took 3 s at most, and the leader did not change.
+
+The cause was that every write of a record repeated its list, and a job that runs writes its record about a hundred times. Long lists of `--leave-out` and `--unknown` now have a key of their own, which is written once and erased with the job
+(`protocol/core/long_lists.py`). The case then peaked at 0.51 GB, in one run. A client that dies between the two writes leaves that key behind. **Test.** `test_long_lists_are_written_once_and_erased_with_their_job`.
