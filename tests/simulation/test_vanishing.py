@@ -7,6 +7,7 @@ import pytest
 from elastic_cp.protocol.core.pings import Pings
 from elastic_cp.protocol.jobs import election
 from elastic_cp.protocol.jobs.upkeep import Upkeep
+from elastic_cp.protocol.storage.inventory import scattered
 from tests.simulation import test_datasets
 from tests.simulation.scenarios import followers, holders, play, training, written
 from tests.simulation.world import World
@@ -99,6 +100,10 @@ async def replace_the_holders_in_turn(world, taps):
 
 def test_a_repair_keeps_up_with_machines_that_keep_vanishing():
     test_datasets.play(replace_the_holders_in_turn, World(0, 6))
+
+
+def test_there_are_no_targets_while_no_node_can_be_used():
+    assert scattered("file", []) == ()
 
 
 # Planted bugs.

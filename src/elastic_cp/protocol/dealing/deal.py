@@ -33,6 +33,8 @@ LEAST_ENTRIES = ROWS_A_NODE // 2
 """Of a block that is worth cutting up, and of one that is made for a new node."""
 LEAST_GAIN = 1.2
 """How many times as fast a deal must make the slowest node."""
+MOST_FETCHED = 0.4
+"""Of a share, while failures keep coming: all wait for the fetch and refit, and the epoch may be short."""
 
 
 class Part(NamedTuple):
@@ -101,8 +103,9 @@ async def place(view: View, layout: Layout, *, is_searching: bool) -> Deal | Non
             view.place_shards(layout.sharding)
             await copies.bring_back(view, layout, set(range(len(whole))).difference(missing))
             made = [(whole[block], (holdings.whole(layout, block),)) for block in missing]
-            return _placed(view, layout, sorted(found + made, key=lambda each: each[0] not in view.opened))
-    await copies.place_blocks(view, layout)
+            found = sorted(found + made, key=lambda each: each[0] not in view.opened)
+            return _placed(view, layout, found, MOST_FETCHED if missing and view.writer.losses() > 1 else 1.0)
+    await copies.place_blocks(view, layout, will_deal=can_deal(view) and is_searching)
     if holders := [node for node, opened in view.opened.items() if opened.ranges]:
         await view.each(holders, lambda _: m.DropRanges(view.epoch, is_dealt=False))
     return None
@@ -178,12 +181,15 @@ def _is_due(view: View, layout: Layout, whole: Sequence[Member], found: Holdings
 
 
 def dealt_among(
-    workers: Sequence[Member], view: View, layout: Layout, found: Holdings
+    workers: Sequence[Member], view: View, layout: Layout, found: Holdings, most_fetched: float = 1.0
 ) -> dict[Member, tuple[Range, ...]]:
     held: dict[Member, list[Range]] = defaultdict(list)
     for node, own in found:
         held[node] += own
-    return ranges.deal(holdings.sizes(layout), _speeds(workers, view, layout, found), held)
+    sizes, speeds = holdings.sizes(layout), _speeds(workers, view, layout, found)
+    for node in speeds:
+        speeds[node] *= min(1.0, most_fetched + size_of(held[node]) * len(speeds) / sum(sizes))
+    return ranges.deal(sizes, speeds, held)
 
 
 def _memory(layout: Layout, dealt: Mapping[Member, Sequence[Range]]) -> list[needs.Memory]:
@@ -204,8 +210,8 @@ def _fits(view: View, layout: Layout, found: Holdings) -> bool:
     return bool(layout.memory) and len(dealt) > 1 and room.all_fits(view, _memory(layout, dealt))
 
 
-def _placed(view: View, stored: Layout, found: Holdings) -> Deal:
-    dealt, mode = dealt_among(view.workers, view, stored, found), stored.problem.slice_mode
+def _placed(view: View, stored: Layout, found: Holdings, most_fetched: float) -> Deal:
+    dealt, mode = dealt_among(view.workers, view, stored, found, most_fetched), stored.problem.slice_mode
     counts = tuple(len(dealt) if n == mode else 1 for n in range(len(stored.grid.counts)))
     sizes = tuple(map(size_of, dealt.values()))
     working = replace(

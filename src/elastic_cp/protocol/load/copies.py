@@ -15,11 +15,11 @@ from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused, Request
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import UNSAVED, Folder, Stored
-from elastic_cp.protocol.core.tasks import Signal, every, first
+from elastic_cp.protocol.core.tasks import Signal, both, every, first
 from elastic_cp.protocol.epochs import thin_links
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, some
 from elastic_cp.protocol.listing.readers import is_at_hand, note_blind
-from elastic_cp.protocol.load import loading, room, shuffling
+from elastic_cp.protocol.load import gridding, loading, room, shuffling
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.post import grouped
 from elastic_cp.protocol.storage import inventory
@@ -44,26 +44,39 @@ Saving: TypeAlias = Callable[[m.SaveBlock], _Call]
 """Who stores a block that has been dealt out, and on which request."""
 
 
-async def place_blocks(view: View, layout: Layout) -> None:
+async def place_blocks(view: View, layout: Layout, *, will_deal: bool = False) -> None:
     """Places the blocks and the shards of a loaded job, or stalls it."""
-    view.blocks = await places(view, layout)
+    view.blocks = await places(view, layout, will_deal=will_deal)
+    if will_deal and not room.all_fits(view, layout.memory):
+        view.blocks = await places(view, layout, will_deal=False)
     if reason := room.memory_shortage(view, layout.memory):
         raise Stall(f"too few nodes are left for the job: {reason}")
     view.place_shards(layout.sharding)
 
 
-async def places(view: View, layout: Layout) -> list[Member]:
-    """For the blocks, if they stay whole."""
+async def places(view: View, layout: Layout, *, will_deal: bool = True) -> list[Member]:
+    """For the blocks, if they stay whole. A later deal evens out those that must be rebuilt."""
     held = defaultdict(list)
     for node, opened in view.opened.items():
         for block in opened.blocks:
             held[block].append(node)
     for block, nodes in shuffling.drafted(view)[layout.grid].items():
         held.setdefault(block, list(nodes))
-    on_disk = stored_on(view)
-    if layout.grid.in_hash_order:
-        on_disk = ranges.holders(view, tile_files((await job_inputs(view)).sources), layout.grid.blocks)
-    return placement.place_blocks(layout.grid.blocks, view.workers, held, on_disk)
+    grid, stored = layout.grid, stored_on(view)
+    files = tile_files((await job_inputs(view)).sources) if grid.in_hash_order else []
+    on_disk = ranges.holders(view, files, grid.blocks) if files else stored
+    if will_deal:  # Then a block that cannot be fetched stays where it is.
+        on_disk = {block: nodes for block, nodes in on_disk.items() if block in stored or block not in held}
+    view.blocks = placement.place_blocks(grid.blocks, view.workers, held, on_disk)
+    if will_deal:
+        built = {block for block, node in enumerate(view.blocks) if node in held.get(block, ())}
+        left = (
+            dict.fromkeys(stored, 1.0)
+            | dict.fromkeys(built, gridding.BUILT_WEIGHT)
+            | gridding.left_to_do(view, grid)
+        )
+        gridding.spread_the_lost(view, grid, left, files)
+    return view.blocks
 
 
 async def bring_back(view: View, layout: Layout, skipped: Collection[int] = ()) -> None:
@@ -96,17 +109,25 @@ async def bring_back(view: View, layout: Layout, skipped: Collection[int] = ()) 
         else:
             lost.append(block)
     changing = [node for node in wanted if wanted[node] != dict.fromkeys(view.opened[node].blocks)]
-    await view.each(changing, lambda node: m.FetchBlocks(view.epoch, wanted[node]))
+    builders = {view.blocks[block] for block in lost}
+
+    async def fetch(nodes: Iterable[Member]) -> None:
+        await view.each(nodes, lambda node: m.FetchBlocks(view.epoch, wanted[node]))
+
+    await fetch(node for node in changing if node in builders or not lost)
     if not lost:
         return
+    fetched = asyncio.Event()
 
     async def store_the_others() -> None:
+        await fetch(node for node in changing if node not in builders)
+        fetched.set()
         if _has_failed(view):
             await _store(view, [block for block, node in enumerate(view.blocks) if block in wanted[node]])
         await asyncio.Event().wait()
 
     # The survivors have time for it, and another failure then need not cost another reading.
-    await first(_rebuild(view, layout, lost), store_the_others())
+    await first(both(_rebuild(view, layout, lost), fetched.wait()), store_the_others())
 
 
 async def _rebuild(view: View, layout: Layout, lost: list[int]) -> None:

@@ -318,7 +318,7 @@ def too_few(files: Mapping[str, Stored], inventory: Inventory, usable: Sequence[
 
 def scattered(name: str, usable: Sequence[Member]) -> tuple[Member, ...]:
     """Targets that differ by file, so that all links share a repair. They stay as others come and go."""
-    stride = math.ceil(len(usable) / SCATTER_WIDTH)
+    stride = math.ceil(len(usable) / SCATTER_WIDTH) or 1
     some = usable[xxh3_64_intdigest(name.encode()) % stride :: stride]
     return tuple(sorted(some, key=lambda node: xxh3_64_intdigest(f"{name} {node.id}".encode())))
 
