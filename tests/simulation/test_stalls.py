@@ -27,6 +27,13 @@ async def resumed(world, job, within_s):
     await users.until(world, lambda: world.records[job].state != "stalled", within_s)
 
 
+async def drop_the_workers_rows(world, job):
+    """The job would go on from them in place of a lost version."""
+    for place in filter(lambda place: place.node, world.places):
+        place.node._roles[job].session.kept.clear()
+    await asyncio.sleep(lost_versions.HOLDERS_AWAITED_S + 1)
+
+
 async def is_quiet(world, job):
     """Whether nothing is written to the job's record for five minutes, once it has settled."""
     await asyncio.sleep(40)
@@ -56,9 +63,7 @@ async def test_a_node_that_reaches_the_leader_and_no_holder_is_set_aside(world):
 @scenario(machines=6)
 async def test_a_job_that_waits_for_a_holder_writes_nothing_and_resumes_at_once(world):
     job, absent = await lose_every_holder_of_a_shard(world)
-    for place in set(world.places).difference(absent):  # The workers hold its rows too.
-        place.node._roles[job].session.kept.clear()
-    await asyncio.sleep(lost_versions.HOLDERS_AWAITED_S + 1)
+    await drop_the_workers_rows(world, job)
     assert await is_quiet(world, job)
     absent[0].start()
     await resumed(world, job, within_s=3)
@@ -82,6 +87,7 @@ async def test_a_stall_ends_when_a_disk_comes_back_under_a_running_node(world):
     restarted.kill()
     restarted.start()
     await stalled(world, job, "no live node has a copy")
+    await drop_the_workers_rows(world, job)
     assert await is_quiet(world, job)
     for place in world.places:
         place.platter.broken = False

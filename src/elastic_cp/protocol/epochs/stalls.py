@@ -16,7 +16,8 @@ from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.view import Hindrance, JobWriter, Stall, View
 
-LOOK_EVERY_S = 5.0
+LOOK_EVERY_S = 4.5
+"""With the next epoch's start, a stall then clears within the promised 5 s."""
 FIRST_RETRY_S = 5.0
 LONGEST_RETRY_S = 60.0
 LEAST_DOUBT_S = 3.0

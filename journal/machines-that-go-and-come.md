@@ -1,0 +1,91 @@
+# Machines that go and come
+
+## The problem
+
+With one machine of eight killed silently and replaced every 4 s, a job never left its load. A silence took 3 to 4 s to judge, and a lost block cost a whole reading and then one node's sorting.
+Machines that joined a load got no work, a slow machine had to read its own files, and a lost version needed the operator.
+
+Figures are from one crowded computer. Machines are network namespaces of 0.45 of a core. Unless it says otherwise, the job is 101 million nonzeros at rank 32 from a shared folder.
+Its clean time wandered from 15.7 to 21 s with the computer's other work, and **nearly every case ran once**, so a ratio is good to about a fifth.
+
+## The result
+
+| As a multiple of the clean time | Now | The aim |
+|---|---|---|
+| One of eight replaced every 4 s | **No end in 4.6.** It loads, searches and trains, but slowly. | 2 |
+| The same, a dataset of 60 million taps at rank 64 | **6.2** | 2 |
+| The same, 150 million taps | **The dataset is lost** | |
+| Every 8 s: tidy files; 60 million raw taps; that smaller dataset | 2.06; 1.82; 1.58. The last two were verified. | |
+| A quarter stopped together, in the shuffle; the search; training | **1.35; 1.35;** 1.13 | 1.3 |
+| A zone of three lost with its ledger host, in the shuffle; the search; training, with the leader | 1.53; 1.53; 1.29. A finished result was exported. | 2 |
+| Four machines become eight, started at the submission | **0.82**, of which 0.18 is their start | 0.75 |
+| One at a fifth, with its own files | 1.34 | 1.6 |
+| Eight names that are gone; and the leader lost in training | 1.05; 1.36 | |
+
+## Telling that a machine has vanished
+
+| Option | |
+|---|---|
+| Begin an epoch after 0.75 s without a heartbeat | Not built. A busy loop or a full link is as late, which was the cause of [the false stalls](full-links.md). |
+| **Ask the machine's kernel** (`core/pings.py`) | A new connection is answered however busy or paused the node is. Ten attempts, 50 ms apart, are ten packets, where TCP would repeat one twice. |
+| Keep such a node in doubt, and judge it later | Not built. A node that is given up and returns already has its blocks, so doubt would only be a second name for that. |
+
+A silence must also last four times as long as any answer has lately taken, and a hasty verdict counts as such an answer. Paused nodes, and machines behind a proxy that answers, are waited for as before.
+
+| From the kill to the new epoch | Before | Pings when a heartbeat is overdue | Pings of all, for a minute after a loss |
+|---|---|---|---|
+| A worker | 2 to 4 s | 0.6 to 1.5 s | 0.3 to 0.8 s |
+| The leader | 3 s and more | 1.5 to 2.2 s | The same |
+
+A successor still waits for one missed renewal. At first a node that was only cut off from the leader took the lease whenever the leader left it open, though the leader went on calling it. Such a call now cancels the verdict.
+Full links with queues of 5 ms and 1 s gave no verdict, stall or epoch. Nor did eight clean or capped runs on 16 separate machines give a verdict.
+
+## A load
+
+| Option | A further loss costs | |
+|---|---|---|
+| Twins from the first failure | Nothing, until a block's two nodes are both gone | Calculated: three kills of eight take a pair in 43% of cases. Twice the traffic and sorting. Removed. |
+| **Readers keep their chunks** | The lost node's pieces | Only after a failure, since fresh pages are a sixth of a clean load |
+| **Four blocks a node** | A quarter of the sorting, on four nodes | The first failure begins the load again, which costs little more than reading for one block. A deal joins them to train. |
+
+The two were not measured apart. Together they end the load after 10 to 14 s through two or three kills, and once after 18 s. A clean one takes 5 s.
+
+**The wrong guess** was that a rebuild would gain as much. All lost blocks went to the empty newcomer, and none was finished or stored before the last had its rows. In one run that went on for 80 s.
+They now go to the nodes with the least left to do, and those that are ready are finished first. On 16 machines an empty newcomer took 18 to 27 s to open a dataset's blocks, where a holder takes 4, so distance from the tiles counts too. That was not run there again.
+
+## Why a kill every 4 s is still too many
+
+An epoch of training has about 2.2 s: 0.4 goes to the verdict, and 1.5 to 1.9 to fetching, joining and restoring. Then come a refit and a first period of 1 s. So it makes one exchange, or two, and single exchanges give the stopping rule no trend.
+These machines move about 110 MB/s in all when they do nothing else, and a loss moves 120 MB: the lost copies, the newcomer's share and its rows. The search took 20 to 48 s for a clean 6, of which we can explain only the rebuilding.
+
+| Tried | Outcome |
+|---|---|
+| Share the lost slices among all, so that no newcomer refits them alone (`experiments/sharing_out_lost_slices.patch`) | The refit fell from 1.0 to 0.2 s. But every node then gives and takes, ranges crumble, and recoveries grew from 1.7 to 2.7 s. |
+| A node fetches at most 0.4 of a share | Kept. The newcomer's fetch fell from 1.0 to 0.5 s, measured together with the row above. |
+| A newcomer no longer makes every searcher draw new samples | Kept. Before, each epoch began the samples again. |
+
+What is left is for survivors to train on without the lost slices, which are a fair sample, and for a second node to hold each range in memory.
+
+## A dataset was lost
+
+With 150 million taps, about 400 MB a machine by estimate, a file had lost its last copy after seven or eight kills. A lost machine's files all went to one or two targets, behind copies that were only too close, and each join began the repair again with other targets.
+
+While machines keep vanishing, a repair now begins at once, takes last copies first, and scatters them by a hash that others' coming and going hardly changes. The dataset was lost again with that: six copies were queued at each node, and cannot be called back. Now there is one.
+With that, 60 million taps outlived 18 kills. The larger dataset was lost a third time, with tests running on the same cores. It needs all that these machines can move. **No repair saves a dataset whose machines go faster than their bytes can be copied.**
+
+## Notice
+
+To leave a quarter of the machines costs a third more time, which alone is over the aim. So a large fit now stays 8 s on them, while their files are copied. A load still leaves at once. The leader does not know the grace, and could stay longer if it did.
+
+## Machines that join
+
+A shuffle ends its epoch for them if that gains half a second, and is cut anew if they add over a third. Here a machine takes 3 to 9 s to start. With eight more on five cores they came after the shuffle, and gained nothing.
+
+## A slow machine's own files
+
+It sends their bytes, and a quick node reads them as it would an upload (`borrowing.py`). The file's stamp travels with it, and the lender still looks for rewrites. A file over a sixteenth of a node's memory is read where it lies.
+
+## A lost version
+
+To begin the fit again would break the promise to resume from the latest version or a newer one. But every worker has the shared rows of such a step. So the job stalls for 15 s, in case the holders return, and then goes on from those. If no worker is left, it stays stalled.
+Making lost labels again had dropped the workers' rows, and labels are usually lost with the version, so then it keeps them. A dataset's labels are made again from its tiles. These ran only in the simulator.
