@@ -1,5 +1,7 @@
 # Slow and reclaimed machines
 
+How a loaded job leaves a slow machine, and how soon one is named, have changed since: see [dealing ranges](dealing-ranges.md).
+
 ## The problem
 
 A slow machine cost far more than a dead one. It is given up only if it falls silent, and gets its block back when it answers again. Every phase but the middle of training waits for every block.
@@ -102,6 +104,8 @@ By a model that did not write the change. On eight machines over loopback, two g
 ## What is left, and a design for it
 
 One machine of eight killed silently every 4 s still gives no end: 17 epochs in 70 s, none past the load. A silence takes 3 to 4 s to judge, and everybody waits meanwhile. In the order of their gain:
+
+(The first was [built in another way](dealing-ranges.md#the-unit). That made the third needless, since a seventh of a block is refitted in 0.2 s. Of the fourth, only the export is run twice.)
 
 1. **Units smaller than a block.** Let a block be a set of ranges of the long mode's hashes, about eight a node, each with its private rows. A node trains its ranges as one replica and proposes one sum.
    A new epoch then deals the lost or slow node's ranges among all, by their measured speeds: 8/7 for today's 2. Replicas are made anew in each epoch, so no remembered counts move. Private shards, the blocks' files and the manifests' sequences must then be by range. A newcomer gets ranges the same way, when the remaining exchanges outweigh the fetch.
