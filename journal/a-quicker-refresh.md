@@ -53,6 +53,7 @@ Under a mask it is the observed counts that are estimated, and they are complete
 |---|---|---|---|
 | `neighbourhoods` | 0.004 | 0.06 | 0.005 |
 | `lines` | 0.002 | 0.06 | 0.001 |
+| `stand-in` | 0.023 | 1.7 | -0.05 |
 
 ## What did not pay, or was not built
 
