@@ -3,10 +3,36 @@
 **The problem.** On 32 vCPUs the weekly refresh took 26 s, where the aim is a seventh of `6a687fa`'s cold fit, about 17. Of that, the add's write took 2.8, opening 5.8 and training 8.3.
 The tidy tensor trained for as long as under `6a687fa`, in 10 exchanges for 8.
 
-Unless a section says otherwise, figures are single runs on two nodes of a shared Xeon, each with one node's part of the full size: 93 million rows of 1.2 million cards.
-That machine's speed varied by a third, so only neighbouring figures compare. Limits are computed.
+**Both aims are still missed:** the refresh takes 24 to 25 s, and the tidy fit 0.76 to 0.78 of `6a687fa`'s time against 0.7.
 
-## Each change's own gain
+## At full size
+
+`benchmarks/refresh.py DIR --spans` and `raw_taps.py DIR tidy` at `9278b241`, on 32 vCPUs of an EPYC without AVX-512. Totals were exact, and the tidy fits within 0.06% of `6a687fa`'s and never below.
+The refresh's earlier figures are from another VM, on which `6a687fa` took 33 to 35 s for the tidy fit, against 36 to 39 here.
+
+| Refresh | Whole | Add (shuffle, write) | Drop | Open | Build | Search | Train | Save | Export |
+|---|---|---|---|---|---|---|---|---|---|
+| [At `535f26b`](raw-taps-on-one-machine.md), medians | 26.8 | 7.2 (3.5, 2.8) | 0.6 | 5.9 | 0.9 | 0.7 | 8.3 | 0.8 | 1.4 |
+| 1 | 24.7 | 6.5 (2.9, 2.7) | 0.7 | 4.2 | 0.8 | 0.7 | 8.1 | 0.9 | 1.7 |
+| 2 | 25.3 | 7.6 (3.2, 3.5) | 0.6 | 4.7 | 0.8 | 0.7 | 7.4 | 0.9 | 1.5 |
+| 3 | 23.6 | 6.9 (3.0, 3.0) | 0.6 | 4.1 | 0.8 | 0.7 | 7.1 | 0.9 | 1.6 |
+
+| Tidy, seeds 1 to 3 | Whole | Train | Exchanges |
+|---|---|---|---|
+| `6a687fa` | 38.7, 36.1, 35.7 | 9.3, 9.2, 9.1 | 8 |
+| `9278b241` | 29.5, 28.3, 27.0 | 9.6, 9.4, 9.0 | 9 |
+
+We had projected 17 s from two nodes. That run came last, and showed what two nodes cannot:
+
+- The add's write takes 1.5 to 1.9 s of a processor and 2.7 to 3.5 of the clock, while 4.7 GB go to one disk. So its gain in computing bought nothing.
+- A node trains for 5.8 to 7.0 s, and waits 1.1 for the slowest. The first pass takes 4.0 s, which is 43 ns a nonzero and 1.4 times the Xeon's. The kernel was never profiled on that processor, and its changes were not timed alone there.
+- The tidy fit gained nothing in training. Its nine exchanges suggest three whole passes and no estimate, because it skipped the share of a half. **That skip was then removed, which was not timed at full size.**
+- A cold fit of the raw taps rests after one whole pass, so it has nothing to estimate.
+
+## On two nodes
+
+The other figures are single runs on two nodes of a shared Xeon, each with one node's part of the full size: 93 million rows of 1.2 million cards.
+That machine's speed varied by a third, so only neighbouring figures compare. Limits are computed.
 
 | Change | Before, s | After | Limit |
 |---|---|---|---|
@@ -15,7 +41,7 @@ That machine's speed varied by a third, so only neighbouring figures compare. Li
 | The kernel's addresses and maxima, with AVX2: a first pass, in ns a nonzero | 42 | 37 | About 25 at 3.8 inner steps |
 | The same on the tidy tensor; its last refit | 34; 19 | 29; 15 | |
 | A cold fit estimates its later passes: tidy, with 750 stations | 6.32 | 5.28 | One fresh pass and the refit: 2.9 |
-| And goes from a quarter of the cards straight to all | 5.28 | 4.98 | |
+| And goes from a quarter of the cards straight to all (since removed) | 5.28 | 4.98 | |
 | Estimates on a sixteenth where that has enough cards, not an eighth | 4.98 | 4.67 | |
 | Gauges on at most 2^26 nonzeros, scaled here to 2^22 | 4.67 | 4.11, of which about 0.2 is the machine | |
 | Counting a block's values natively, for the saturated loss | 0.18 | 0.05 | |
@@ -38,16 +64,27 @@ Two of them are looks, which only gauge. The passes were the same as before: fiv
 |---|---|
 | Two whole passes | 0.414365 |
 | One, and an estimate | 0.414360 |
-| As kept, with three estimates | 0.414341 |
-| From an eighth straight to all, which was not kept | 0.414255 |
+| From a quarter straight to all, and three estimates | 0.414341 |
+| From an eighth straight to all, and an estimate | 0.414255 |
 
 On raw taps, which were not tuned on, training went from 6.6 s to 5.2, and the fit from 0.403743 to 0.403755.
 
 A cold fit moves twenty times as far in its first whole pass as a warm one, so the first estimate has more noise: it gained 81 millionths where a real pass gained 126. That could pass for rest, so a cold fit never rests on its first estimate.
 
+A second tidy tensor, of 2 million cards at 1,200 stations, is further from rest after its shares:
+
+| Largest share | Estimates up to this multiple of the limit | Whole passes | Seconds | Fit |
+|---|---|---|---|---|
+| A quarter | 5 | 4 | 6.5 | 0.38980 |
+| A quarter | 30, and six of them | 1 | 4.5 | 0.38949 |
+| A half | 5 | 3 | 5.8 | 0.38984 |
+| **A half** | **10** (run with 20, and it stayed under 7) | 1 | 4.5 | 0.38962 |
+
+There the second estimate lost 77 millionths where a real pass gained 196. Both count as rest, but estimates could hide a pace of about one and a half times the limit.
+
 Under a mask it is the observed counts that are estimated, and they are completed afterwards. Before, a mask ruled estimates out.
 
-`benchmarks/audit.py` made 200 more passes from cold fits of 460,000 cards at 160 stations. At that size the first kind is too far from rest to be given estimates, so the guard was loosened twentyfold for all, which makes the test harder.
+`benchmarks/audit.py` made 200 more passes from cold fits of 460,000 cards at 160 stations. At that size the first kind is too far from rest to be given estimates, so the guard was raised to 100 times the limit for all, which makes the test harder.
 
 | Kind | Overall, % (limit 1) | Worst 512th (25) | Quietest tenth (25) |
 |---|---|---|---|
