@@ -19,7 +19,7 @@ Its clean time wandered from 15.7 to 21 s with the computer's other work, and **
 | A quarter stopped together, in the shuffle; the search; training | **1.35; 1.35;** 1.13 | 1.3 |
 | A zone of three lost with its ledger host, in the shuffle; the search; training, with the leader | 1.53; 1.53; 1.29. A finished result was exported. | 2 |
 | Four machines become eight, started at the submission | **0.82**, of which 0.18 is their start | 0.75 |
-| One at a fifth, with its own files | 1.34 | 1.6 |
+| One at a fifth, with its own files | 1.34. Two more runs took 21.6 and 20.3 s, beside a disturbed clean one of 21.5. | 1.6 |
 | Eight names that are gone; and the leader lost in training | 1.05; 1.36 | |
 
 ## Telling that a machine has vanished
