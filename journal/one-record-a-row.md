@@ -99,3 +99,15 @@ On the 32 vCPUs, in ns a row, for the whole load of 1.1 billion rows with the no
 
 A third of DuckDB's time is 262 ns of all 32 cores for each row of a week. Listing, the survey, opening and the dictionaries take 140 of those, which leaves the shuffle 120, against 225 now.
 A small Parquet file costs about 10 ms to list and 10 to read, nearly all in Python. Joining such files, as small text files are joined, was not tried.
+
+## A second reading
+
+By a model that did not write the change. It found no lost or doubled row, but [wide rows exceeded the memory](bugs/wide-rows-exceeded-the-memory.md).
+
+- Nine million uneven rows in six kinds of Parquet gave DuckDB's nonzeros and total, and its sums for every card and station to within 0.04%, which is the precision of a fit. That held with keys, `--memory` and datasets, through kills and pauses, after a cancellation, under `ulimit -v` and `-f`, with a full `/dev/shm`, and with the `/proc` of another PID namespace.
+- No arena was left 4 s after a job, and another user could not open one. Only local clusters lend, since any other needs two machines for a job.
+- `tests/simulation/test_lending.py` now lends every batch and overwrites each arena once it is free. So did one run of 194 random seeds on one host, with 3,188 loans. One failed, in the repair of a dataset's copies, as it does without lending.
+- The sanitizers found nothing in 778 tests of the loader, nor in 17,475 damaged Parquet files. Eight of those were read although Arrow's way refused them: where that was traced, the damage had made two words of a dictionary equal, which no reader can tell without checksums.
+- `test_duckdbs_second_version_is_read` is stricter than it was.
+- `test_ids_of_one_length_meet_their_equals_among_those_of_many` is as strict in effect: a wrong hash would pass with a chance of one in 2^31.
+- The adapted copy of input-13 adds only `--multiline`, which the user must now say, and it passes.

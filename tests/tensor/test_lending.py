@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import astuple, replace
 
+from elastic_cp.cluster.processes.own_memory import resident_bytes
 from elastic_cp.protocol.load import lending
 from elastic_cp.protocol.load.messages import Parcel
 from elastic_cp.tensor.grid import Grid
@@ -93,3 +94,9 @@ def test_an_arena_whose_sending_was_cancelled_is_not_written_again():
         assert lender.arena(ROWS, 4096) is not arena
 
     asyncio.run(cancel())
+
+
+def test_an_arena_counts_as_the_nodes_memory():
+    arena, before = Arena(size := 64 << 20), resident_bytes()
+    arena.take(size)[:] = 1
+    assert resident_bytes() - before > size / 2

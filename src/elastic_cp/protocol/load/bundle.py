@@ -24,7 +24,7 @@ class Bundle:
         *,
         sends_keys: bool,
     ) -> None:
-        self.rows = 0
+        self.rows, self._is_full = 0, False
         self._all_rows = sum(order.source.file.rows // order.source.file.pieces for order in orders)
         self._unread = [
             (order, of_piece(read(order), order.number, order.piece)) for order in reversed(orders)
@@ -47,13 +47,13 @@ class Bundle:
 
     def take(self, rows: int, stretches: dict[int, Stretch], on_step: OnStep) -> Iterator[Placed]:
         """Notes in `stretches`, by piece, which rows these are. A few more may complete a piece."""
-        enough = self.rows + rows
+        enough, self._is_full = self.rows + rows, False
         while self._unread:
             order, batches = self._unread[-1]
             had = max(order.start, self._reached)
             start = stretches[order.number].start if order.number in stretches else had
             on_step(order.source.name)
-            if not self._reached and self.rows >= enough:
+            if not self._reached and (self._is_full or self.rows >= enough):
                 break
             if (run := self._runs.pop(order.number, None)) and (joined := self._read_joined(run)):
                 yield self._take_run(run, joined, stretches)
@@ -64,7 +64,8 @@ class Bundle:
                 self._unread.pop()
                 self._reached, self._unsent = 0, Unsent()
                 continue
-            if self.rows >= enough + rows // 4:  # Only now, so that a piece's end needs no chunk of its own.
+            # Only now, so that a piece's end needs no chunk of its own.
+            if self._is_full or self.rows >= enough + rows // 4:
                 self._ahead = placed
                 break
             is_new = had == self._reached
@@ -76,6 +77,10 @@ class Bundle:
                 stretches[order.number] = Stretch(order.number, start, self._reached)
                 self.rows += self._reached - had
             del placed
+
+    def keep_within(self, room: int, held: int) -> None:
+        """Ends a `take` whose rows have turned out to need more bytes than it was meant to hold."""
+        self._is_full = held >= room + room // 4
 
     def _take_run(self, run: Sequence[ReadOrder], joined: Joined, stretches: dict[int, Stretch]) -> Placed:
         numbers = [order.number for order in run]

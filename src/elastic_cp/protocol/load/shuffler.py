@@ -136,7 +136,15 @@ class Shuffler:
             noted: dict[int, Stretch] = {}
             batches, before = bundle.take(rows, noted, unless_ended), bundle.rows
             wanted, expected = None if keeps else blocks, min(rows, bundle.rows_left)
-            chunks = split(batches, form, wanted, squeeze=plan.squeeze, expected_rows=expected, arena=arena)
+            chunks = split(
+                batches,
+                form,
+                wanted,
+                squeeze=plan.squeeze,
+                expected_rows=expected,
+                arena=arena,
+                on_bytes=partial(bundle.keep_within, room),
+            )
             if chunks:
                 self._row_bytes = sum(map(len, chunks.values())) / max(1, bundle.rows - before)
             return Split(tuple(map(with_stamp, noted.values())), chunks)

@@ -1,7 +1,7 @@
 """Cuts batches into chunks, one for each block that gets rows."""
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -47,6 +47,7 @@ def split(
     squeeze: bool = False,
     expected_rows: int = 0,
     arena: Arena | None = None,
+    on_bytes: Callable[[int], None] = lambda _: None,
 ) -> dict[int, Chunk]:
     """The chunks by block. Each batch is let go before the next is read, which can then take its memory."""
     is_wanted = np.full(form.grid.blocks, wanted is None)
@@ -60,6 +61,7 @@ def split(
     for placed in batches:
         add(placed)
         del placed
+        on_bytes(chunks.held_bytes)
     return chunks.finish()
 
 

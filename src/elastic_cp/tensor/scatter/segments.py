@@ -43,6 +43,10 @@ class GrowingChunks:
         self._addresses, self._used, self._sizes = np.zeros((3, blocks), np.int64)
         self._expected_rows, self._arena = expected_rows, arena
 
+    @property
+    def held_bytes(self) -> int:
+        return int(self._used.sum())
+
     def ends(self, room: Array, rows: int) -> Array:
         """Makes that room for a batch, and gives where it is, or 0 for none."""
         batches = min(max(1, 1.125 * self._expected_rows / rows), _MOST_EXPECTED_BATCHES)
