@@ -1,7 +1,7 @@
 # The speed of the other losses
 
-The aim is that every loss takes at most 4 times Poisson's time, at ranks 8, 32 and 128, on 0.2 and 3 million nonzeros. **It is not met.**
-This entry has the measurements, the first changes, and a design for the rest. SPLATT was not run beside `gaussian`.
+The aim is that every loss takes at most 4 times Poisson's time, at ranks 8, 32 and 128, on 0.2 and 3 million nonzeros. **It is met in part.**
+This entry has the first measurements, [what was then built](#exact-steps), and [where that leaves each loss](#now).
 
 ## Before any change
 
@@ -69,7 +69,7 @@ Exchanges and fits were identical to the last digit in all six pairs.
 | `gaussian` | 11.8, 11.7, 11.0 | 8.6, 8.7, 7.2 |
 | `huber` | 12.6, 11.9, 11.7 | 8.5, 8.6, 8.5 |
 
-**Cholesky's factors in place of eigenvectors,** from rank 48 and without a ridge (not kept; `git apply experiments/cholesky-hessians.patch`). The damping needs the largest eigenvalue, which five squarings estimate.
+**Cholesky's factors in place of eigenvectors,** from rank 48 and without a ridge (not kept; `experiments/cholesky-hessians.patch`, for the solver of that day). The damping needs the largest eigenvalue, which five squarings estimate.
 A `Hessian` takes 0.33 ms in place of 0.70 at rank 64, 1.4 in place of 2.5 at 128, and 3.8 in place of 7.1 at 256. At 16 and below it is slower.
 
 | | Before | After |
@@ -102,33 +102,116 @@ Afterwards the command converged under `gaussian` at rank 128, on the smaller te
 The first guess was the disk. But py-spy puts 312 of the 517 samples in `model/` in the predictive fit, whose `gain_afresh` searches and trains anew in one thread.
 The profiles above leave that out. **It is the largest gap of that fit,** so before the steps below, try starting those fits beside the search, or ending them at a looser tolerance.
 
-## A design for the rest
+## Exact steps
 
-None of this is built or measured. It is in order of expected gain.
+The plan was to cut the number of passes by ending the noise. Below, unless it says otherwise: `visits` with 0.2 million nonzeros, three blocks in one process, seconds of the CPU, and single runs on a busy machine.
 
-1. **Give the suite the cases that are slow.** It has no rank above 16, and no log link with sampled zeros, so it cannot yet judge what follows.
-   Add `visits` at rank 64 for `gaussian` and `huber`, and at 32 for both log links. The 66 fits above took about five minutes on two cores, so CI needs a job of its own for the suite, with one seed.
-2. **Fewer passes for the squares.** `gaussian` at rank 128 has 0.753 after 14 exchanges and a cut search, and 0.768 after 201. First find how many of those go to a few groups of slices.
-   Along a step the loss is a polynomial, so the blocks could report its coefficients, and an exact line search could replace the tuned paces and momenta.
-3. **Fewer passes for the log links.** Exact gradients and Hessians [gained more in two sweeps](log-links.md) than the steps of that day in 100.
-   Here a slice has 5,760 cells and a pool already draws about 2,500, and up to 8 times that in a refit. So list every cell wherever the pool would be a large part of them.
-   That ends the drawing, the grouping and the noise, and so the long windows of the stopping rule. Larger slices keep their pools.
-4. **Fewer mini-batches at a high rank.** Their number heeds entries and rows, but each also costs rank³. Bound it by that too, or keep a pass's factorisations for all its mini-batches. That is up to 40% of `huber`'s training.
-5. **One native call for a chunk's refit,** with the conjugate gradients inside, while a slice's rows are in the cache. Pad the rows once a mini-batch, since a pruned start's rank + 6 copies them in every call.
-6. **Check the time limit within the log links' first round of a refit,** which is the likely cause of the overruns.
+### Log links sum small slices whole
 
-### One solver for each family
+Up to 32,768 cells a slice and 512 a nonzero, where slices are private. A period is then one whole pass, whose step never shrinks. The objective at rank 32, from one Poisson start:
 
-| Family | It has today | It would have |
-|---|---|---|
-| Squares: `gaussian`, `huber` | `GaussianSteps`, its exact, masked and exact masked kinds, `SparseHuberSteps`, `ListedHuberSteps` | One class: the closed form, less a list of corrections (unobserved cells; Huber's remainder, on cells that are listed or drawn). Exactness is a setting. |
-| Log links | `LogLinkSteps` | The same, with a pool that is listed or drawn |
-| Non-negative | `MultiplicativeSteps`, `LargeOddsSteps`, `FaintSteps` | One class, where the loss supplies the guide for the draws |
+| Steps | After 10 passes | 20 | 30 |
+|---|---|---|---|
+| Every cell, with the old step of 1/8 | 0.4744 | 0.4860 | 0.4888 |
+| Full steps for the slices | 0.4785 | 0.4786 | 0.4710 |
+| The same with 8 conjugate gradients | 0.4820 | 0.4859 | 0.4796 |
+| Half steps | 0.4820 | 0.4888 | 0.4905 |
+| And a momentum of 0.85 from the third pass | 0.4847 | 0.4893 | 0.4906 |
+| And the shared Hessian at a weight of 0.5 in every mode (kept) | 0.4854 | 0.4896 | 0.4908 |
+| That Hessian alone for the shared modes, which would need no tilts | 0.0977 | 0.0634 | 0.0618 |
 
-`GivenCellSteps` stays, since it has no zeros. Try these deletions one at a time, against the suite and the test that each was added for:
+On the real trips the kept version swung with two blocks, and not with one: 0.2159 after 60 exchanges, against 0.2241. The tilts still grew by the whole Hessian. With half, it has 0.2237 in 6 s, where drawn pools have 0.2208 in 17 s.
+Exact steps also need the stopping rule's 512 groups. With the coarse ones of sampled steps, 300 slices at rank 6 left 82% on one, and with these at most 10%, for up to five times the exchanges there and a third more at most on `visits`.
 
-- `NewtonSteps._terms`, which every subclass overrides or never calls, and `_step_lengths`, which none overrides.
-- `ListedHuberSteps`, with `NewtonSteps.refit` and `_add_curvatures` if nothing else then needs them. "mixed units, huber" and `test_huber_sizes.py` decide.
-- The inexact Gaussian constants, which serve only a lone block, `tied`, `--batch` and `--period`.
-- `LargeOddsSteps`, if its more even draws cost the other losses nothing.
-- Once small slices are listed: `MOST_OWN_CELLS`, `MOST_CAUTIOUS_POOLS`, `JOLT` and the two tables of refit pools, which all answer a pool's noise.
+**The roofline.** A pass is two sweeps, each a product, an exponential and another product: 2·rank multiply-adds a cell. At 32 a cycle and 2.1 GHz, with about 0.25 ns for the exponential, nanoseconds for each cell of a sweep:
+
+| | Rank 8 | 32 | 128 |
+|---|---|---|---|
+| The limit | 0.5 | 1.2 | 4.1 |
+| BLAS around a native exponential, in tiles of 128 slices | 1.5 to 1.7 | 2.7 to 2.8 | 7.4 to 8.0 |
+| Fused (`native/cells/rates.h`) | 0.74 to 0.85 | 1.4 to 1.8 | 4.8 to 5.8 |
+
+The kernel is about 60% of a pass. With 3 million nonzeros there are 333 million cells, so at rank 128 a pass cannot take under 2.7 core-seconds, and 4 times Poisson's time on 3 cores buys fewer than 30 of them. **These steps cannot meet the aim there.** Matrix units in bfloat16 might, and were not tried.
+
+**The search.** Pruned starts score higher after a short fit, and that misled the last attempt. Trained to rest at rank 32, one ended at 0.5278 after 109 exchanges, and the Poisson start at 0.5301 after 37. On sparse data there is now one generation, all from Poisson.
+Up to 16 more passes in each trial saved about two on the large tensor, for as much time, and were dropped.
+
+**What did not help.** A damping of 1e-4 or 1e-5, a momentum of 0.95, or no guard against jolts changed the objective by 0.0005 at most. The creep that is left is along a true valley.
+And larger slices cannot take these steps with drawn pools. On `long-last`, four variants ended at 0.255 to 0.326 after 61 exchanges, where the old steps have 0.349. **Such tensors gain only the faster kernel and the shorter search.**
+
+### `huber` lists the cells beyond its threshold
+
+Within `δ` an absent cell costs its square, which has a closed form. The few others are found by branch and bound over the modes (`solvers/large_cells.py`).
+
+| At rank 32 | Exchanges | Seconds | Fit |
+|---|---|---|---|
+| Sampled, in mini-batches, as before | 132 | 13.8 | 0.3737 |
+| Sampled, in whole passes | over 80 | 7.0 | 0.3731 |
+| Listed, with momentum in the slices too | 53 | 1.5 | 0.3721 |
+| Listed, without (kept, with ten times the damping) | 69 | 2.0 | 0.3724 |
+
+So it rests 0.3% lower than the noise carried it. At rank 128 components cancel and the bound prunes little: a pass over 3 million nonzeros took 2.2 s. A list now holds the cells above 0.6 `δ`, and serves up to 20 passes, which made that 0.7 s. A cell that is missed counts by its square, which is an upper bound.
+With momentum in the slices, or 0.95, components on the real trips grew to cancel a thousandfold, and the fit swung or diverged. `visits` never showed it.
+
+### The rest
+
+| Change | Gain |
+|---|---|
+| Exact steps gauge in passing, and the loops use AVX-512 | Not measured apart |
+| An inverse in place of eigenvectors, without a ridge | `gaussian` at rank 128 trains in 7.6 s for 9.7, to the same fit in the same 129 exchanges |
+| That, each component's heirs ending by themselves, and Gram matrices kept between modes | Its search takes 5.9 s for 10.2 |
+| Dense blocks use matrix products (`WholeSlices`) | None at 0.2 million, whose mini-batches hold too few slices. See `gamma` below for 3 million. |
+| The predictive fit takes no fold that cannot give a figure, nor on a large tensor one that narrows a safe figure by under a tenth | One node made up to 10 fits afresh, 13 s under `beta`, of which the last seven took the error from 0.0127 to 0.0113. `gaussian` still needs 7 to 10. |
+
+**Extrapolating the whole loss's pace** (taken back). As for the groups, it cut `beta` from 78 exchanges to 34, and `huber` from 53 to 34. Four audits gained 0.2 to 0.8%, but `huber`'s left 26% on a 512th.
+And the fault tests' checker holds "converged" to the pace as measured, [as it did before](training.md). It is the largest gain that is left.
+
+### Special cases
+
+Each was switched off, and held against the suite or the tests that it was added for.
+
+| Case | Outcome |
+|---|---|
+| The two exact kinds of Gaussian step, and the inexact steps of a lone block | Deleted. Exactness is a setting. |
+| `NewtonSteps._terms` and `_step_lengths` | Deleted |
+| Weighing Huber's closed form; its own plateau, verdict and test of divergence | Deleted, once [its zeros kept their kink](bugs/huber-stood-still-on-large-values.md) |
+| `LargeOddsSteps` | Kept: 4 of its 6 tests fail without it |
+| `FaintSteps` | Kept: `gamma` and `beta` on faint tables no longer rest |
+| `ListedHuberSteps` | Kept, and not properly tried: the sparse steps pass on small listed blocks, but take no dense one |
+| The guards against a pool's noise | Kept untried, since large slices still draw |
+
+The suite has sparse cases at ranks 6, 32 and 64 for each loss that takes zeros, and the tests run a case of every loss. The small one first had 80 patterns for its 300 slices at rank 6. A 512th is then one slice with almost no gain, and `bernoulli-odds` and `beta` left 28% and 73% on one. That is the stated limit of sampled steps, and the case now has 8 patterns.
+
+## Now
+
+    python benchmarks/loss_speeds.py DATA --seed 5 [--rows 3000000] -- --time-limit 60
+
+Seconds of the whole command to "converged", on 3 vCPUs of a busy machine. The limit was 40 s on the larger tensors. These are single runs, or the worse of two, and for Poisson the better: its other run on the smaller tensor took 5.2, 3.9 and 9.6 s.
+The seed was not tuned on, except for [one bug that it showed](bugs/negative-binomial-ran-away-at-a-high-rank.md) and the rule for folds. `gaussian`, `huber` and `poisson-log` on the smaller tensor were timed before the second half of that rule. Bold is over 4 times Poisson's time.
+
+| Loss | 0.2 million, rank 8 | 32 | 128 | 3 million, rank 8 | 32 | 128 |
+|---|---|---|---|---|---|---|
+| `poisson` | 3.8 | 3.3 | 5.9 | 3.4 | 3.2 | 5.6 |
+| `gaussian` | 4.2 | 8.4 | 22.9 | 3.9 | 9.9 | **25.5** |
+| `huber` | 4.5 | 5.8 | 15.0 | 9.4 | 12.5 | **Over 40** |
+| `negative-binomial` | 5.8 | 7.9 | 9.9 | 7.0 | 9.7 | **25.1** |
+| `beta` | 7.1 | **20.5** | 12.9 | 10.9 | **18.5** | **Over 40** |
+| `bernoulli-odds` | 5.1 | 8.8 | **54.0** | 9.8 | **18.5** | **Over 40** |
+| `gamma` | 4.7 | 5.0 | 6.1 | **18.6** | **15.9** | 14.5 |
+| `rayleigh` | 5.0 | 4.0 | 6.2 | **21.3** | 9.3 | 12.8 |
+| `poisson-log` | **24.7** | 11.5 | **53.1** | **33.4** | **Over 40** | **Over 40** |
+| `bernoulli-logit` | 11.2 | 12.8 | Not run | **Over 40** | **Over 40** | **Over 40** |
+
+So 22 of 27 cases meet the aim on the smaller tensor, and 11 on the larger. More cores were not tried. Of the multiplicative losses only the dense ones got faster steps, and the 296 exchanges of `bernoulli-odds` at rank 128 were not looked into.
+
+In every fit that met the limit, the search and training ended within 0.7 s of it, since a log link's refit now gives up its first round when time is out. The save follows, as under every loss: 1.2 to 4.5 s under a log link, and 1.0 to 1.4 s under the others.
+
+**Beside SPLATT** (`benchmarks/peer_programs.py --iterations 50`), at rank 32 on 3 million nonzeros and the same vCPUs, three seeds. Seconds, and the fit:
+
+| Tensor | SPLATT | With a time limit | To "converged" |
+|---|---|---|---|
+| `visits`, limit 2 s | 7.2, 6.5, 6.4 (0.6210, 0.6202, 0.6233) | 3.0, 2.9, 3.1 (0.6220, 0.6254, 0.6233) | 7.3, 6.1, 7.8 (0.627 to 0.628) |
+| `signed`, limit 0.8 s | 3.7, 3.6, 3.0 (0.597, 0.652, 0.643) | 1.8 (0.560 to 0.572) | 2.6, 2.7, 2.7 (0.701) |
+| `three-large`, limit 1 s; one seed, before the search was trimmed | 3.0 (0.0052) | 3.1 (0.0025) | 31 (0.0060) |
+
+Half of SPLATT's time is met on `visits` alone. About a second of each command is start-up. Under a limit, the signed losses now leave half of it to training, in place of a quarter.
