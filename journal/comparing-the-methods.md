@@ -48,3 +48,23 @@ On the bike trips one seed in three ends 1.4% short, and `sync` from the same st
 
 **A new fare is handled.** On a simulated week of raw taps in which a new fare appears (rank 10), warm fits reach 0.3782 to 0.3790 and cold ones 0.3776 to 0.3792.
 Neither puts any of the new fare's taps on cards that never use it. The warm ones mark 2, 3 and 5 components of the 10, so the marks depend on the seed.
+
+## Again, with two sites and an allreduce of every mini-batch
+
+The aim was 0.6 of the better baseline's time with stragglers on a thin link, and never over 1.05. **Both are missed.** Ratios are `elastic` over `sync`, by seed.
+
+| Case | After the search | With opening and the search |
+|---|---|---|
+| Equal workers | 1.11, 0.75, 1.26 | 1.03, 0.88, 1.07 |
+| Two sites | 0.93, 1.10, 0.94 | 0.97, 1.03, 0.98 |
+| One worker at a tenth | 0.67, 0.43, 0.57 | 0.76, 0.53, 0.67 |
+| Both | 0.65, 0.71, 0.68 | 0.74, 0.80, 0.78 |
+| Both, at a twentieth | 0.71 | 0.77 |
+| Both, at a tenth, where work may move | 0.66 | 0.79 |
+
+The last column adds `elastic`'s opening and search to both. Other programs disturbed the later two seeds of the first two rows, and `sync`'s first seed under "Both", where the methods also had searches of their own.
+
+- In one process, on tensors of a tenth the size, a straggler costs one whole pass and the last refit. Here the exchanges and times suggest two passes, besides its scoring. `elastic` then ends up to 0.1% higher than `sync`, so its stopping rule is the stricter one.
+  Counting the groups' pace by whole strides saved a slow pass in one process, and none here. Looking at those rounds' residuals is the next step.
+- `sync` needs only six passes, the last refit included. So no exchange rule can take a straggler's cost much below a third. Moving its work can, for either method.
+- An allreduce of 256 nonzeros a worker needs 14,000 exchanges for a pass: 17 minutes at the measured rate (extrapolated). Its rows are sent dense. Its low fit is mostly that of a last refit which the time limit cut short, we suppose.

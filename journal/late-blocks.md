@@ -32,7 +32,7 @@ That was wrong, probably because private rows, which take one step a visit, limi
 | `bernoulli-logit` | 0.24 | 0.00% | −0.37% |
 
 Those are of the first version. At four times slower the times were 0.16 to 0.50. A fit of four or five exchanges gains a quarter at most, since two refits and two passes remain.
-With the final code, 39 of the suite's cases with such a block all passed their audits, at most 0.19% short (one seed).
+Before the last change to the groups' pace, 39 of the suite's cases with such a block all passed their audits, at most 0.19% short (one seed).
 
 - The log links' tilts sum to zero only if every block takes part in every step. A proposal now includes its tilt, as in asynchronous ADMM, so the sum restores itself.
 - Where blocks share the slices, times were 0.67 to **1.9**. So those grids still wait.
@@ -44,13 +44,14 @@ This was [a wrong answer of the release](bugs/a-late-block-made-a-creeping-fit-s
 
 | Rule | Transit: time | Creeping: time | Creeping: fit |
 |---|---|---|---|
-| Every step counts with its whole stride | 0.3 to 0.5 | 0.03 to 1.6 | **Up to 1.7% lower** |
+| Every step counts with its whole stride | 0.3 to 0.55 | 0.03 to 1.6 | **Up to 1.7% lower** |
 | No travel counts once the late blocks' pull undoes a step | 0.5 to 1.0 | 1.3 to 1.5 | −0.04% |
-| The others start ahead by as much as the late are behind (`experiments/leading_late_blocks.py`) | 0.3 to 0.5, and 0.01% more fit | 0.2 to 3 | **57% lower** once; up to 1.3% with a guard |
+| The others start ahead by as much as the late are behind (`experiments/leading_late_blocks.py`) | 0.3 to 0.55, and 0.01% more fit | 0.2 to 3 | **57% lower** once; up to 1.3% with a guard |
 | **Such steps count as plain ones, a late gauge is booked to the past, and a creeping fit waits** | 0.4 to 0.55 | 0.74 to 1.25 | Within 0.02% |
 
 - The lead is exact for alike blocks. But a small block has directions of its own, and its stale step is amplified there. The prototype for the other losses, whose stand-ins followed the center by 0.7 of its move, saved up to a third of the slow passes, and was dropped for the same risk.
-- A late gauge brings gains that were made long ago. Taken for today's, they kept two stragglers' fits going for two slow passes more.
+- Only the overall pace is counted so. The groups' swings, over so little travel, cost a slow pass more.
+- A late gauge brings gains that were made long ago. Taken for today's, they kept two stragglers' fits going for a slow pass or two more.
 - A held center's exchanges gain nothing, so the others now wait once f times the missed steps passes 0.75. With 0.9, that took `beta` from 155 exchanges to 96, and `gamma` from 214 to 136.
 
 ## A brief first pass

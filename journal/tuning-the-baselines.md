@@ -51,3 +51,6 @@ Exchanges to its own stop, from the same searched start (8 nodes, 20,000 riders,
 
 So it begins at 1/16 for the Poisson loss. With a given `--period` it still begins at 1, since a short period is precise already.
 `sync` and `tied` were not tuned again.
+
+With today's stopping rule that no longer held. On three transit tensors in one process, first steps of 1, 1/2, 1/4 and 1/8 took 120, 113, 72 and 81 exchanges in all. On two of them 1/16 took 64, against 26 for 1/4, which is now the default.
+Periods of 4 and 64 mini-batches, and `sync` with half or a sixteenth of a block, took 130 exchanges or were cut off after 60 and 300.
