@@ -51,6 +51,8 @@ BRIEF_SLICES_PER_ROW = 32
 """With fewer, a late block's own slices sway the shared rows, and would miss a pass."""
 NEAR_REST = 5.0
 """The next step may bring a residual below this to rest."""
+NEAR_REST_AFTER_SHARES = 10.0
+"""The same in a cold fit's first whole pass, which gains mostly what its shares lacked."""
 PLATEAU = 1e-3
 """A round that gains or loses less of what is explained. That may be the gauge's sample, not the tensor."""
 RISE = {True: 2e-5, False: 0.02}
@@ -77,8 +79,6 @@ Rows that lag hold the momentum back, so the pace seems lower than it is."""
 MOST_PASSES = 3000
 MOST_UNGAUGED_PASSES = 4
 MOST_ESTIMATES = 3
-LARGEST_SHARE = 1 / 4
-"""Where passes can be estimated. A larger one costs more than the estimates that take its place."""
 LEAST_MASS = 1e-9
 """Of the total. A count that is kept up by differences cannot be told from zero below this."""
 DROWNED = "a few labels hold nearly all counts, so the fit may rest far short of the others' patterns"
@@ -307,8 +307,6 @@ class Controller:
 
     def _grow_share(self, share: float) -> None:
         share = max(share, self._memory.share)
-        if share > LARGEST_SHARE and self._may_estimate():
-            share = 1.0
         self._memory.share = min(2.0 ** math.ceil(math.log2(share)), 1.0)
 
     def _may_guess(self, tally: Tally) -> bool:
@@ -385,7 +383,8 @@ class Controller:
         if gauge := self._is_gauge_due() or bool(self._quorum.behind):
             self._ungauged = 0
         anchor = memory.share == 1 and not memory.whole and self._may_estimate()
-        is_near = self._gauges.residual <= NEAR_REST and self._gauges.gain > 0 and self._deadline == math.inf
+        near = NEAR_REST if self._problem.warm else NEAR_REST_AFTER_SHARES
+        is_near = self._gauges.residual <= near and self._gauges.gain > 0 and self._deadline == math.inf
         estimated = self._estimates > 0 and is_near and self._has_long_passes()
         self._estimates = MOST_ESTIMATES if anchor else (self._estimates - 1) * estimated
         return replace(
