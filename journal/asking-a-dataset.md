@@ -35,10 +35,35 @@ One week of 25 million raw taps, 1.4 million cards and 12,000 stations at rank 3
 
 A wrong guess: we scaled the sample's number of cards by its share, and got 8.8 million for 1.4. The sketch keeps the lowest hashes, and the sample is the lowest hashes, so it already estimates the whole.
 
-**The target of 5 s on a full-size week was not measured, and is probably missed.** That week has 1.7 times these rows for each of 32 cores.
-If all scaled perfectly, `verify` would take about 6 s and `assign` about 8 (extrapolated). `anomalies` spent 3 s judging on one core, whatever the rows, and about 1.5 s summing.
-`assign` is a whole job: 1 s to open, 2 s to fit the cards, and then a save, an export and a second writing of every row in the client. Letting the nodes write the assignment would remove the last two.
-`inspect` is a sixth of a fit on a dataset, and still over a third on files of this size, of which it reads every row.
+## At full size
+
+From those figures we had extrapolated 6 s for `verify` and 8 for `assign`. **They took 54 and 26.** The client did its work in threads, which scale on 2 cores and not on 32.
+We take the interpreter's lock and the shared heap for the cause, and did not tell the two apart.
+
+`benchmarks/weekly_commands.py`: 375 million taps of 22 million cards, on 32 vCPUs of an EPYC. The columns are from two such machines, and not alternate. Other work made the fit itself quicker between them.
+
+| Seconds | Before, one run | After | Aim | Limit, by calculation |
+|---|---|---|---|---|
+| `fit` of the dataset | 10.5 | 8.8, 9.3, 9.2 | | |
+| `inspect` | 1.7 | 1.2, 1.2, 1.5 | 2.3 | 0.6, which any command takes to connect |
+| `anomalies` | 11.2 | 5.0, 5.0, 5.1 | 5 | 1.5: two weeks at 20 ns a row, and the judging |
+| `assign` | 25.9 | 6.2, 5.7, 6.2 | 5, **missed** | 3.5: an opening, a refit and Parquet |
+| `verify` | 53.6 | 6.2, 6.8, 6.8 | 5, **missed** | 2: 100 ns a row for the cells and the model in float64 |
+| `assign` without input | 18.8 | 2.1 | | |
+| `fit` of the files | 16.1 | 14.0 | | |
+| `inspect` of the files | 54.7 | 7.8, 8.1, 8.0 | 3.5, **missed** | 2 |
+| `verify` of the files | 49.6 | Not changed, and not run | | |
+
+| Change | Its own gain |
+|---|---|
+| Worker processes, forked from a fresh interpreter | Most of the gain of `assign` without input, and of `inspect` on files. Forking the client itself is unsafe beside its threads, and `spawn` would run a user's script again. |
+| `verify` takes a row group of the long factor at a time, with the same range of the tiles. The sum of a group's rows stands for them all among the absent cells. | None on 2 cores, 5.2 to 5.0 s. It is what lets processes share the work. |
+| Closures are scored only for labels that lost enough to have one | The client's 5.7 core-seconds became 2.8 |
+| Margins of stored rows are summed by their codes | The nodes' 4.8 core-seconds became 3.1, at a sixteenth of the size |
+| A card's entries are ordered in C, and only long slices are tried for alike patterns | Those two were 47% of the assigning. Not timed alone afterwards. |
+
+**Left.** `verify` of files, of another loss than Poisson, of under 10 million nonzeros or with a mask on the long mode still uses threads, as does `anomalies` on files without a cluster.
+`assign` still saves, exports and rewrites its rows, where the nodes could write them at once. `anomalies` sums its two weeks in turn.
 
 ## Erasing a rider from a result
 
