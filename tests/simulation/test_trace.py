@@ -2,6 +2,9 @@
 
 import itertools
 from collections import Counter, defaultdict
+from unittest import mock
+
+from msgspec.structs import replace
 
 from elastic_cp.protocol.access import tracing
 from tests.simulation import users
@@ -43,3 +46,13 @@ async def test_no_time_falls_outside_a_phase_when_the_coordinator_is_lost(world)
     )
     assert {"submit", "shuffle", "train", "takeover", "recover", "save"} <= {bar["name"] for bar in phases}
     assert trace["metadata"]["missing_nodes"] == [leader.id]
+
+
+@scenario()
+async def test_a_node_whose_address_another_has_taken_is_missing(world):
+    record = await finished(world, await users.submit(world, grid=(4, 1, 1)))
+    nodes, whole = await world.control.nodes(), bars(await tracing.trace(world.control, record.id))
+    gone = replace(nodes[0], member=replace(nodes[0].member, id="gone"), alive=False)
+    with mock.patch.object(world.control, "nodes", return_value=[gone, *nodes]):
+        trace = await tracing.trace(world.control, record.id)
+    assert trace["metadata"]["missing_nodes"] == ["gone"] and bars(trace).keys() == whole.keys()

@@ -302,7 +302,7 @@ class Node:
             return await self._renderer.render(request)
 
     async def _timeline(self, request: GetTimeline) -> NodeTimeline:
-        return NodeTimeline(self._host.wall_clock(), self._timelines.spans(request.job))
+        return NodeTimeline(self._host.wall_clock(), self._timelines.spans(request.job), self._host.me.id)
 
     async def _probe(self, _: Probe) -> Member:
         return self._host.me

@@ -27,7 +27,7 @@ async def trace(control: Control, job: str) -> dict[str, Any]:
         async with turns:
             asked_at = control.wall_clock()
             reply = await ask(control.network, member.address, GetTimeline(job), ASK_TIMEOUT_S)
-        if reply is None:
+        if reply is None or reply.node != member.id:
             return None
         # A node's clock is corrected only as far as the call proves it wrong.
         shift_s = min(max(reply.now, asked_at), control.wall_clock()) - reply.now

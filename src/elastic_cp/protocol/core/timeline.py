@@ -41,6 +41,8 @@ class NodeTimeline(msgspec.Struct, frozen=True):
     now: float
     """By the node's wall clock."""
     spans: list[TimedSpan]
+    node: str
+    """Who answers. It may have taken over the address of the one that was asked."""
 
 
 class GetTimeline(Request[NodeTimeline], frozen=True):
