@@ -87,7 +87,8 @@ def test_a_slow_machine_hands_its_block_out_unless_reading_it_again_is_quicker(k
         job = await users.submit(world, exchanges=20, method="sync", period_ms=600)
         await world.when(request(kind), lambda _: setattr(slow, "slowness", slowness))
         read_again = world.when(request("Shuffle"))
-        await finished(world, job, 25)
+        record = await finished(world, job, 25)
+        assert not [event.text for event in record.events if event.kind == "failure"]
         *_, dealt = deals.values()
         assert slow not in dealt and is_even(dealt)
         assert read_again.done() == (slowness == 20 and not role)

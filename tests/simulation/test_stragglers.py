@@ -40,6 +40,7 @@ def test_a_job_leaves_a_machine_that_turns_slow_in_training(is_leader, width):
         assert f"moving work to other nodes, since {slow} runs at 5% of the others' speed" in [
             event.text for event in record.events
         ]
+        assert not [event.text for event in record.events if event.kind == "failure"]
         assert slow not in {world.leader.machine, *machines_at_work(world, record)}
         assert any(slow in note for note in (await world.control.ask_leader(GetOverview())).troubles)
 

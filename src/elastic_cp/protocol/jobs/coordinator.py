@@ -70,7 +70,7 @@ class Coordinator:
         self._attempt: Attempt | None = None
         self._stalls = Stalls(self._writer)
         self._watch = Watch(self._stalls)
-        self._failure = None if record.state == "queued" else COORDINATOR_LOST
+        self._failure = None if record.state == "queued" or self._is_handed_over(record) else COORDINATOR_LOST
         """Why the last epoch ended, unless that was planned."""
         self._earned: dict[int, State | None] = (
             {record.rank: "converged"} if record.spec and record.spec.assigns else {}
@@ -85,6 +85,9 @@ class Coordinator:
         self._blind = Blind()
         self._has_extra_readers = False
         """The job has stalled without the nodes that are drained or set aside, which may have input."""
+
+    def _is_handed_over(self, record: JobRecord) -> bool:
+        return self._cluster.members.speeds.lead_was_handed_over and record.term == self._cluster.term - 1
 
     def learn(self, record: JobRecord) -> None:
         self._newest = record
@@ -190,7 +193,8 @@ class Coordinator:
 
         def change(record: JobRecord) -> JobRecord:
             record = upgraded(record, cluster.numerics)
-            why = encodable(reason) if reason else (COORDINATOR_LOST if record.term < cluster.term else None)
+            was_lost = record.term < cluster.term and not self._is_handed_over(record)
+            why = encodable(reason) if reason else (COORDINATOR_LOST if was_lost else None)
             record = replace(
                 record, epoch=record.epoch + 1, coordinator=cluster.host.me.id, term=cluster.term
             )

@@ -27,6 +27,7 @@ from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.jobs.witness import A_RENEWAL, Witness
 from elastic_cp.protocol.nodes.following import GRACE_S, Following
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S
+from elastic_cp.protocol.nodes.speeds import Starved
 
 RENEW_EVERY_S = 0.5
 LEASE_IF_GONE_S = 1.25
@@ -188,6 +189,8 @@ class Election:
         is_silent = isinstance(following.failure, Vanished) or following.silent_s >= following.pulse.silence_s
         is_lost = (has_ended or is_silent) and following.lease != lease
         predecessor = following.lease.leader if following.lease and is_lost else None
+        has_resigned = isinstance(following.failure, Starved) or (following.saw_leader_end and not is_lost)
+        resigned = following.lease.leader if following.lease and has_resigned else None
         leader = self._make_leader(lease)
         self.leader, self._led_in = leader, lease.term
         leader.root.renewal_due_at += self._slack_s()
@@ -196,7 +199,9 @@ class Election:
         following.hurry()
         try:
             lost = await first(
-                leader.run(predecessor), self._renew(leader, lease, revision), self._hand_over(leader)
+                leader.run(predecessor, resigned),
+                self._renew(leader, lease, revision),
+                self._hand_over(leader),
             )
         finally:
             self.leader, self._led_until, following.leads = None, now(), False

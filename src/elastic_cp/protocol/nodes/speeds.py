@@ -27,6 +27,10 @@ LAGS_FOR_S = 5.0
 TRY_EVERY_S = 10.0
 
 
+class Starved(Unreachable):
+    """The leader has asked to be replaced."""
+
+
 async def tell_speed(host: Host, request: GetSpeed) -> float | None:
     if request.trial_s:
         return await host.threads.quick(lambda: host.speed(request.trial_s))
@@ -38,7 +42,7 @@ async def enter_slow(registry: Registry, following: Following, request: EnterSlo
     entry = {request.machine: request.share}
     await registry.update_roster(lambda roster: replace(roster, slow=entry | roster.slow))
     if request.share < PLAINLY_SLOW and following.lease and following.lease.term == request.term:
-        following.failure = Unreachable("it is starved", gone=True)
+        following.failure = Starved("it is starved", gone=True)
         following.trouble.notify()
     return True
 
@@ -52,6 +56,8 @@ class Speeds:
         """By machine: its share of the usual speed at ordinary work."""
         self.unheard: set[Member] = set()
         """Late with an answer, and not tried since. One that is given up meanwhile may return as slow."""
+        self.lead_was_handed_over = False
+        """Whether the last term's leader gave way to this one, for being slow."""
         self.leader_slow_at = -math.inf
         self.paces: dict[Member, float] = {}
         """Of those that have lately trained at an unusual pace, over the usual one."""
