@@ -96,8 +96,17 @@ async def gathered(session: Session, sources: m.Sources, *, keeps: bool = False)
             session.spare.append(held)
         return held
 
+    def join() -> HeldBlock:
+        """A piece of the node's own keeps its whole block in memory, so only the largest stays in place."""
+        own = (at for at, source in enumerate(sources.ranges) if source.address == session.host.me.address)
+        for at in sorted(own, key=lambda at: len(parts[at].block.values))[:-1] if keeps else ():
+            block = parts[at].block
+            copy = replace(block, indices=block.indices.copy(), values=block.values.copy())
+            parts[at] = replace(parts[at], block=copy)
+        return _joined(parts, sources.shard)
+
     parts = await every(map(fetch, sources.ranges))
-    return await session.threads.quick(lambda: _joined(parts, sources.shard))
+    return await session.threads.quick(join)
 
 
 def _part(held: HeldBlock, wanted: Range) -> HeldBlock:
