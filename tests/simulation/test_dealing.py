@@ -96,9 +96,25 @@ def test_a_slow_machine_hands_its_block_out_unless_reading_it_again_is_quicker(k
     play_dealing(story)
 
 
-def test_a_starved_machine_that_was_given_up_is_tried_before_it_works_again():
+@pytest.mark.parametrize("after_s", [0.0, 0.2, 0.4])
+def test_a_machine_that_stands_still_for_two_seconds_keeps_its_work(after_s):
+    async def story(world, _):
+        job = await training(world, exchanges=20, method="sync")
+        await asyncio.sleep(after_s)
+        resume = followers(world)[0].pause()
+        await asyncio.sleep(2.0)
+        resume()
+        await finished(world, job)
+        assert not world.roster.slow
+
+    assert not play_dealing(story)
+
+
+@pytest.mark.parametrize("leads", [False, True])
+def test_a_starved_machine_that_was_given_up_is_tried_before_it_works_again(leads):
     async def story(world, deals):
-        job, slow = await training(world, exchanges=80, method="sync"), followers(world)[0]
+        job = await training(world, exchanges=80, method="sync")
+        slow = world.leader if leads else followers(world)[0]
         resume = slow.pause()
         await users.until(world, lambda: deals)
         slow.slowness = 20

@@ -15,7 +15,7 @@ from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import abandon, both, every, first, now
 from elastic_cp.protocol.epochs.view import View, some
 from elastic_cp.protocol.nodes import speeds
-from elastic_cp.protocol.nodes.heartbeats import TICK_S
+from elastic_cp.protocol.nodes.heartbeats import TICK_S, Probe
 from elastic_cp.protocol.nodes.messages import EndWork, EnterSlow, GetSpeed
 
 T = TypeVar("T")
@@ -26,6 +26,8 @@ TRIAL_S = 0.25
 COMPARED_MACHINES = 3
 PLAINLY_LATE = {False: 6, True: 4}
 """Of the time that the others take over a trial, by whether the machine was late before it."""
+PAUSE_S = 2.25
+"""A machine that stands still for less is waited for, since leaving it costs more."""
 HANDING_OVER_S = 5.0
 """A leader that has just turned slow hands over the sooner, the less else it does."""
 LATE_S = 1.0
@@ -146,17 +148,29 @@ async def _try(view: View, machines: list[str], patience: float) -> dict[str, fl
 
         await every(on(node) for node in nodes if (node.machine in machines) == are_doubted)
 
-    doubted = asyncio.ensure_future(run(are_doubted=True))
+    async def awake_from() -> float:
+        """When the last of them answered a question that takes no work. The silent do not count."""
+
+        async def of(node: Member) -> float:
+            is_awake = await ask(view.cluster.peers, node.address, Probe(), PAUSE_S - ASK_EVERY_S)
+            return now() if is_awake else began
+
+        return max(await every(of(own[0]) for own in groups if own[0].machine in machines), default=began)
+
+    doubted, awake = asyncio.ensure_future(run(are_doubted=True)), asyncio.ensure_future(awake_from())
     try:
         await run(are_doubted=False)
         # A loaded job moves at little cost, and a starved node may take many seconds to answer.
         is_pressing = view.writer.record.layout and not members.slow.keys() >= set(machines)
-        limit_s = (now() - began) * (patience - 1) if is_pressing else None
-        await asyncio.wait([doubted], timeout=limit_s)
+        usual_s = now() - began
+        await asyncio.wait([doubted], timeout=usual_s * (patience - 1) if is_pressing else None)
+        if not doubted.done():  # One that was paused has begun late.
+            await asyncio.wait([doubted], timeout=max(0.0, await awake + 2 * usual_s - now()))
         if not doubted.done():
             shares = dict.fromkeys(machines, speeds.UNANSWERED)
     finally:
         abandon(doubted)
+        abandon(awake)
     usual = {node: found.pop(node) for node in list(found) if node.machine not in machines}
     has_enough = len({node.machine for node in usual}) >= speeds.LEAST_MACHINES - 1
     return shares | speeds.shares(found, usual) if has_enough else {}
