@@ -86,8 +86,24 @@ Four machines that double took 0.75, 0.72 and 0.71 of the remaining time, for an
 The audit ran on 20 million nonzeros, once for each of six slow cases from the search to the last save, and once for three machines that doubled during the search. It was before blocks were joined in place.
 The slow cases gained at most 0.06% overall and 0.35% on a 512th, and the doubling 0.28% and 0.84%. The clean fit gained 0.09% and 0.48%. `verify` agreed with each disturbed fit.
 
+## A second reader
+
+A model that did not write this forced uneven deals on 26 kinds of fit of 4,000 riders, with nodes killed or paused inside the deals' requests: eight losses, four methods, masks, warm starts, fixed modes, several ranks and two zones.
+`verify` agreed with each. Recomputed in NumPy, no rider's loss was over 1.5 above that in the undisturbed fit, and some were lower by as much. Eighteen dealt fits of a dataset or an upload ran side by side, and verified too.
+Fourteen exports to a mock of S3 with a slow holder left no draft. Clean jobs on one computer and on six stand-in machines had no deal.
+It found that [a pause was taken for slowness](bugs/a-pause-was-taken-for-slowness.md), and that [small ranges kept whole blocks](bugs/pieces-kept-whole-blocks.md). The fault tests' checker now replays dealt epochs.
+
+| Changed | Its verdict |
+|---|---|
+| `tests/simulation/spills.py` | Only a name changed |
+| The timing script's copy | It adds sources and cases, and leaves faults and timing alone |
+| `test_dealt_fits.py` | Sound, but its fit may differ by 3%, which would hide a few wrong rows if `verify` agreed. `tests/faults/test_deals.py` now follows each row. |
+| The test of a machine at half the speed | Sound |
+| The test of a starved machine that returns | It does fail without its fix |
+
 ## What is left
 
+- The loss of a node with small ranges of many blocks brings all those blocks back.
 - A lost block is brought back whole, on one node, before it is dealt. On the 16 machines, 8 nodes reopened a dataset's blocks for 2.8 s while 112 waited. Each taker could open its own hashes.
 - Training waits for that too. It could begin on the other slices, as it does on a share.
 - Naming a machine and moving cost 3 to 5 s whatever the job, so one of 7 s took 1.6 to 1.7 times as long.

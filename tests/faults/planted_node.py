@@ -101,6 +101,16 @@ class EmptyChunks(KeptChunks):
         super().__init__(host)
 
 
+class ShiftedRange(Node):
+    """The rows of a range come one place off."""
+
+    async def handle(self, request):
+        reply = await super().handle(request)
+        if isinstance(request, m.Recall) and request.run:
+            return {mode: rows[range(-1, len(rows) - 1)] for mode, rows in reply.items()}
+        return reply
+
+
 class OneCopy(Node):
     """Only a shard's owner writes the copy of a version that it acknowledges."""
 

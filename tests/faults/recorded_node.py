@@ -7,6 +7,7 @@ FAULTS_SLOW_EXPORT_S delays some exports, so that cleanup meets them. FAULTS_WID
 the relays and the tree of a large cluster, and FAULTS_NODES_A_SPARE its spare nodes. With FAULTS_SAMPLE the
 search sees only so many entries, so that it leaves training as much to do as on a large tensor.
 A warm fit has few steps, so FAULTS_WARM_PACE_S delays each by that much more. FAULTS_LATE_S delays block 0.
+FAULTS_ROWS_A_NODE spreads a small tensor over the nodes without a grid, so that its ranges are dealt.
 """
 
 import asyncio
@@ -32,6 +33,9 @@ from elastic_cp.protocol.core import packing, tree
 from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.dealing import deal
+from elastic_cp.protocol.dealing.messages import JoinRanges
+from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.epochs.messages import Open
 from elastic_cp.protocol.jobs import upkeep
 from elastic_cp.protocol.load import gridding
@@ -257,13 +261,15 @@ class RecordedNode(Node):
         gridding.NODES_A_SPARE = int(os.environ.get("FAULTS_NODES_A_SPARE", gridding.NODES_A_SPARE))
         if entries := int(os.environ.get("FAULTS_SAMPLE", 0)):
             samples.TRAINING = samples.SIGNED_TRAINING = (1, entries, entries)
+        if rows := int(os.environ.get("FAULTS_ROWS_A_NODE", 0)):
+            allocation.ROWS_A_NODE, deal.LEAST_ENTRIES = rows, rows // 2
         self._pace_s = float(os.environ.get("FAULTS_PACE_S", 0))
         self._slow_export_s = float(os.environ.get("FAULTS_SLOW_EXPORT_S", 0))
         self._random = random.Random(host.me.id)
         self._unread = set()
         self._opened = set()
         self._saved_with_momentum = set()
-        self._shardings = {}
+        self._shardings, self._ranges = {}, {}
         self._plans = defaultdict(Plan)
         """By job, the latest that this node has handed out as a coordinator."""
         host = dataclasses.replace(
@@ -298,6 +304,8 @@ class RecordedNode(Node):
             await self._hold_back(request)
         if isinstance(request, Render):
             await self._delay_some(request)
+        while isinstance(request, m.Serve) and request.dealt and request.epoch not in self._ranges:
+            await asyncio.sleep(0.01)  # The two are sent at once.
         self._record_request(request)
         if isinstance(request, RunTrial):
             await self._wait_while(f"generation-{request.generation}")
@@ -360,11 +368,14 @@ class RecordedNode(Node):
         match request:
             case m.Serve(epoch=epoch, sharding=sharding):
                 self._shardings[epoch] = sharding
-                self._unread |= {(epoch, shard) for shard in request.shards}
+                cut = self._cut(request)
+                self._unread |= {(epoch, shard) for shard in (*request.shards, *cut)}
                 shared = [shard for shard in request.shards if not sharding.is_private(shard)]
                 first_rows = request.warm_start and request.warm_start.name
                 fields = {"problem": request.problem, "rank": request.problem.settings.rank}
-                write("serve", **_epoch(epoch), **fields, shared=shared, first_rows=first_rows)
+                write("serve", **_epoch(epoch), **fields, shared=shared, first_rows=first_rows, cut=cut)
+            case JoinRanges(epoch=epoch, ranges=ranges):
+                self._ranges[epoch] = ranges
             case m.Work(epoch=epoch, block=block, sequence=sequence):
                 write(
                     "work",
@@ -374,6 +385,7 @@ class RecordedNode(Node):
                     shards=list(request.owners),
                     step=request.step,
                     plan=request.plan,
+                    refit=[(run.start, run.stop) for run in request.refit],
                 )
             case m.Refitted(epoch=epoch, shard=shard, rows=rows):
                 write("refitted", **_epoch(epoch), shard=shard, rows=rows)
@@ -388,6 +400,14 @@ class RecordedNode(Node):
                 write("staged", **_exchange(request), part=request.part)
             case m.Apply(epoch=epoch, step=step, rule=rule, exchanges=exchanges):
                 write("step", **_epoch(epoch), step=step, rule=rule, exchanges=exchanges)
+
+    def _cut(self, serve):
+        """The stored blocks' private shards are numbered from the same place as the epoch's."""
+        if not serve.dealt:
+            return {}
+        (first,) = serve.sharding.layer_shards(0, serve.problem.slice_mode)
+        ranges = self._ranges[serve.epoch]
+        return {serve.dealt.shard: [(first + each.block, each.start, each.stop) for each in ranges]}
 
     def _record_read(self, request, rows):
         # No step can change a shard before some block has read it.

@@ -7,18 +7,22 @@ An epoch's first rows are those of the latest version, or those of a later step 
 Only private rows may differ from that step's, and those must be refitted before anything is made of them.
 """
 
+import math
 from collections import defaultdict
 
 import msgspec
+import numpy as np
 
 from elastic_cp.model.exchange import Proposal, Rule
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.center import combine, merge
+from tests.faults.checker import cuts
 from tests.faults.record import has_sketch, sketch
 
 KINDS = ("serve", "work", "start", "sent", "staged", "step", "read", "collected", "refitted")
 REFITTED = "P2 lost private rows are refitted"
+KEPT = "P2 a dealt slice keeps its row, or is refitted"
 
 
 def check(record, ledger, findings):
@@ -58,7 +62,7 @@ def check(record, ledger, findings):
         for step in replay.steps():
             if manifest := manifests[job, epoch].pop(step, None):
                 replay.check_saved(manifest, stored)
-                centers[job, manifest["version"]] = dict(replay.rows)
+                centers[job, manifest["version"]] = replay.as_stored(replay.rows)
         replay.check_nothing_left()
     for (job, _), left in manifests.items():
         for manifest in left.values():
@@ -72,6 +76,8 @@ class Replay:
         self.rows = {event["shard"]: event["rows"] for event in events["start"]}
         self._name, self._events, self._findings = name, events, findings
         self._problem = msgspec.convert(events["serve"][0]["problem"], Problem)
+        self.blocks = math.prod(self._problem.grid)
+        self._cut = {shard: runs for event in events["serve"] for shard, runs in event["cut"].items()}
         self._shards_of = {event["block"]: event["shards"] for event in events["work"]}
         self._sequences = {event["block"]: event["sequence"] for event in events["work"]}
         self.first_step = max((event.get("step", 0) for event in events["work"]), default=0)
@@ -89,13 +95,21 @@ class Replay:
             len(e["exchanges"]) > 1 for e in events["collected"]
         )
 
+    def as_stored(self, rows):
+        return cuts.as_stored(rows, self._cut, self._problem.slice_mode)
+
+    def _as_dealt(self, stored):
+        return cuts.as_dealt(stored, self._cut, self._problem.slice_mode, self._problem.settings.rank)
+
     def check_start(self, manifest, center):
+        center, saved = center and self._as_dealt(center), dict(enumerate(manifest["sequences"]))
+        saved = cuts.renumbered(saved, len(saved), self.blocks)
         rule = "P1 recovery resumes from the latest saved version or a later step"
         for shard, rows in self.rows.items():
             same = center is not None and has_sketch(center[shard], sketch(rows))
             self._require(same, rule, f"shard {shard} is not as in version {manifest['version']}")
         for block, sequence in self._sequences.items():
-            self._require(sequence == manifest["sequences"][block], rule, f"block {block} is at {sequence}")
+            self._require(sequence == saved[block], rule, f"block {block} is at {sequence}")
 
     def check_resumed(self, earlier):
         """`earlier` are the replays since the latest version's."""
@@ -108,7 +122,14 @@ class Replay:
                 if rows.get(s) is None or not has_sketch(rows[s], sketch(own))
             }
 
-        states = [each.history[self.first_step] for each in earlier if self.first_step in each.history]
+        def state(other):
+            rows, sequences = other.history[self.first_step]
+            return self._as_dealt(other.as_stored(rows)), cuts.renumbered(
+                sequences, other.blocks, self.blocks
+            )
+
+        states = [state(each) for each in earlier if self.first_step in each.history]
+        self._check_kept([rows for rows, _ in states])
         alike = [
             differing(rows) for rows, sequences in states if self._sequences.items() <= sequences.items()
         ]
@@ -120,6 +141,16 @@ class Replay:
         begun = [differing(rows) for rows, sequences in states if sequences.items() < self._sequences.items()]
         found += [shards for shards in begun if found and not shards & shared]
         self._unfitted = min(found, key=len, default=set())
+
+    def _check_kept(self, earlier):
+        mode = self._problem.slice_mode
+        for work in self._events["work"]:
+            refitted = [row for start, stop in work["refit"] for row in range(start, stop)]
+            for shard in self._cut.keys() & self.rows.keys() & set(work["shards"]):
+                own, *others = (
+                    {mode: np.delete(rows[shard][mode], refitted, 0)} for rows in (self.rows, *earlier)
+                )
+                self._require(any(has_sketch(rows, sketch(own)) for rows in others), KEPT, f"shard {shard}")
 
     def steps(self):
         """Applies the steps in order, and yields the number of each."""
@@ -146,8 +177,9 @@ class Replay:
     def check_saved(self, manifest, stored):
         rule, version = "P2 a version is the center as of one step", f"version {manifest['version']}"
         self._require(dict(enumerate(manifest["sequences"])) == self._sequences, rule, f"{version} miscounts")
+        center = self.as_stored(self.rows)
         for shard, file in enumerate(manifest["files"].items()):
-            found, rows = stored.get(file), self.rows.get(shard)
+            found, rows = stored.get(file), center.get(shard)
             same = found and rows is not None and has_sketch(rows, found["sketch"])
             same = same and found["sequences"].items() <= self._sequences.items()
             self._require(same, rule, f"{version}, shard {shard}")

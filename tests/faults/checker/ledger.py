@@ -3,6 +3,8 @@
 import itertools
 from collections import defaultdict
 
+from tests.faults.checker.cuts import renumbered
+
 COMPARED = ("run", "epoch", "state", "latest", "kept", "holds")
 
 
@@ -62,8 +64,10 @@ def _check_order(history, findings):
                 new["epoch"] >= before["epoch"], "P5 an ended epoch saves nothing", _named(after)
             )
             if new["outcome"] == "converged" and new["repeats"] is None and new["rank"] == old["rank"]:
+                earlier = dict(enumerate(old["sequences"]))
+                earlier = renumbered(earlier, len(earlier), len(new["sequences"]))
                 findings.require(
-                    all(now > then for now, then in zip(new["sequences"], old["sequences"], strict=True)),
+                    all(now > then for now, then in zip(new["sequences"], earlier.values(), strict=True)),
                     "P4 every block exchanges afresh before convergence",
                     _named(after),
                 )
