@@ -53,3 +53,7 @@ No run stalled, **but on these VMs the old budget did not either.** So they show
 A message of 165 kB takes 0.66 ms of processor at both ends together: 0.13 for any call, and 0.15 for the cipher. That is a tenth of the shuffle above, and fewer copies might gain a third of it. Not built.
 
 A handshake takes 13 ms here, and 4 with X25519 or P-256: these machines' OpenSSL is set to prefer P-384. That choice is the operator's, so the product leaves it. Resuming a session still exchanges keys, and took 11 ms.
+
+## A machine that could not send
+
+**The question.** In two later capped runs one machine sent at a sixth of its link for many seconds. Does taking the inbound queue off its frames' times end that? Only the 16 machines have shown it.

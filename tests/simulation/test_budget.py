@@ -42,6 +42,13 @@ class Flow:
         return link.free_at - began
 
 
+class Queued(Flow):
+    """Its link's round trip is a queue, which the kernel's least round trip leaves out."""
+
+    def backlog(self):
+        return super().backlog()._replace(round_trip_s=0.0)
+
+
 def run(story):
     process = Process(scheduler := Scheduler(), "sender", pytest.fail)
     task = process.create_task(story())
@@ -77,12 +84,24 @@ def test_what_was_earned_on_a_free_link_is_not_spent_on_a_full_one_later():
 
 
 def test_a_queue_that_another_program_keeps_does_not_starve_a_process():
-    class Queued(Flow):
-        def backlog(self):
-            return super().backlog()._replace(round_trip_s=0.0)
-
     async def story():
         assert await Queued(Link(125e6, round_trip_s=0.2)).send(Budget(), 4 * 10**6) < 8
+
+    run(story)
+
+
+@pytest.mark.parametrize("clock_rate", [1 - 1e-4, 1 + 1e-4])
+@pytest.mark.parametrize("inbound_s", [0.0, 0.05, 0.15])
+def test_a_queue_into_its_machine_neither_starves_a_process_nor_lengthens_its_own(inbound_s, clock_rate):
+    async def story():
+        link, shared = Link(125e6), Budget()
+        sending = asyncio.create_task(Queued(link).send(shared, 5 * 10**9))
+        while not sending.done():
+            link.round_trip_s = min(inbound_s, max(0.0, now() - 1) / 20)
+            shared.inbound.hear("other", 1234.5 + clock_rate * (now() - link.round_trip_s))
+            link.longest_wait_s *= now() > 2
+            await asyncio.sleep(0.05)
+        assert sending.result() < 42 and link.longest_wait_s < 0.06
 
     run(story)
 

@@ -14,7 +14,9 @@ from elastic_cp.cluster.network.handshake import Handshake
 from elastic_cp.cluster.network.slices import Slices
 from elastic_cp.cluster.network.tls import Tls
 from elastic_cp.protocol.core.budget import SMALL_BYTES, Backlog, Budget, is_bulk, is_prompt
+from elastic_cp.protocol.core.inbound import RECENT_S
 from elastic_cp.protocol.core.ports import Request
+from elastic_cp.protocol.core.tasks import now
 
 HANDSHAKE_S = 60.0
 """Long, because a machine packed with nodes may not run one for many seconds."""
@@ -44,6 +46,7 @@ class Connection(asyncio.Protocol):
         self._packet_bytes = self._written_bytes = self._acknowledged_bytes = 0
         self._deferred = b""
         self.machine = ""
+        self._told_at = -math.inf
         self._wants_padding = False
         self._proving_from: int | None = None
         """Where a write begins whose arrival will show that the path carries large packets."""
@@ -78,6 +81,7 @@ class Connection(asyncio.Protocol):
                     await self._wait_for_room()
                 if budget and request and not self.closed:
                     await budget.spend(self, len(frame), prompt=is_prompt(request, size))
+                    self._tell_the_time()
                 if self.closed:
                     return
                 self._write(frame)
@@ -166,7 +170,9 @@ class Connection(asyncio.Protocol):
                 data = self._shake_hands(self._handshake, data)
             if not self.closed:
                 for message in self._assembler.feed(data):
-                    if message.kind is not Kind.PADDING:
+                    if message.kind is Kind.TIME and self._budget:
+                        self._budget.inbound.hear(self.machine, message.call / 1e6)
+                    elif message.kind not in (Kind.TIME, Kind.PADDING):
                         self.on_message(message)
         except (ValueError, ssl.SSLError) as error:
             log.warning("dropped a connection: %s", error)
@@ -189,6 +195,11 @@ class Connection(asyncio.Protocol):
     def _host(self, end: str) -> str:
         address = self._stream and self._stream.get_extra_info(end)
         return str(address[0]) if address else ""
+
+    def _tell_the_time(self) -> None:
+        if (time := now()) - self._told_at > RECENT_S / 4:
+            self._told_at = time
+            self._write(*frames.split(int(time * 1e6), Kind.TIME, b"", ()))
 
     def _frame_bytes(self) -> int:
         assert self._budget is not None

@@ -27,6 +27,8 @@ class Kind(enum.IntEnum):
     """The rest of this call's message will never come."""
     PADDING = 5
     """Means nothing. Its acknowledgement shows that large packets get through."""
+    TIME = 6
+    """In place of a call's number it has the sender's clock, in microseconds."""
 
 
 class Message(NamedTuple):

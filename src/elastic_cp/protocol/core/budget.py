@@ -17,6 +17,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Protocol
 
+from elastic_cp.protocol.core.inbound import InboundQueue
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.tasks import now
 
@@ -141,6 +142,7 @@ class _Waiter(NamedTuple):
 
 class Budget:
     def __init__(self) -> None:
+        self.inbound = InboundQueue()
         self._whole = _Window()
         self._by_machine: dict[str, _Window] = defaultdict(_Window)
         self._accounts: dict[Flow, _Account] = defaultdict(_Account)
@@ -237,7 +239,7 @@ class Budget:
                     yield waiter
 
     def _count(self) -> None:
-        time = now()
+        time, inbound_s = now(), min(self.inbound.wait_s(), MOST_STANDING_S)
         self._whole.begin_count(has_waiters=self._is_looking)
         busy = {flow.machine: self._by_machine[flow.machine] for flow in self._accounts}
         for machine, window in busy.items():
@@ -246,7 +248,7 @@ class Budget:
             left_bytes, round_trip_s, is_unread = flow.backlog()
             for written_at, size in account.take_arrived(left_bytes):
                 # It may have arrived just after the last count. A busy process must not blame its link.
-                took_s = self._counted_at - written_at
+                took_s = self._counted_at - written_at - inbound_s
                 scale = _scale(took_s, QUEUE_S + max(2 * round_trip_s, busy[flow.machine].standing_s(took_s)))
                 if scale < LOST_SCALE:
                     self._wary_until = time + WARY_S
