@@ -57,3 +57,24 @@ A handshake takes 13 ms here, and 4 with X25519 or P-256: these machines' OpenSS
 ## A machine that could not send
 
 **The question.** In two later capped runs one machine sent at a sixth of its link for many seconds. Does taking the inbound queue off its frames' times end that? Only the 16 machines have shown it.
+
+Its link was full inwards, since 120 senders at their least of one frame fill a queue of 50 ms. Its own acknowledgements waited there, so its budget fell to one frame. That makes 19 MB/s for eight nodes, and the counters showed 18 and 19. The shuffles took 40 and 48 s.
+
+| Option | |
+|---|---|
+| A longer aim for the whole window than for a machine's | Not built. It would have to exceed every queue. |
+| A process may send as fast as it receives | Not built. It would also hold where frames are really lost. |
+| The sender says its time, and the inbound delay is taken off a frame's | The ratio that scales the window then swings. In the test a queue of 150 ms made it overshoot and collapse. |
+| **The same delay is added to the allowed time** (`inbound.py`) | The same balance, and steady. The test's 40 s of bytes take under 42 s, and over 60 without it. |
+
+The 16 machines ran the third, before its test was understood. They have not run the fourth.
+
+| 1 Gbit/s, in this order | Command, s | Shuffle, s | The slowest sender's worst 4 s in mid-shuffle | Over the busiest link's need |
+|---|---|---|---|---|
+| With it | 67.3 | 35.0 | 83 MB/s | 1.41 |
+| With it, and a key | 78.1 | 45.8 | 72 | 1.45 |
+| Without | 68.9 | 36.4 | 60 | 1.44 |
+| With it | 65.7 | 34.2 | 99 | 1.38 |
+
+None stalled or repeated a call, and all sent 12.4 bytes a row, or 14.6 with the key. The fault was mild in the one run without the remedy, so this is weak evidence.
+The links now stand idle for 15 s, in listing, sorting, the search and training. The aim of 1.3 allows 14.

@@ -248,8 +248,9 @@ class Budget:
             left_bytes, round_trip_s, is_unread = flow.backlog()
             for written_at, size in account.take_arrived(left_bytes):
                 # It may have arrived just after the last count. A busy process must not blame its link.
-                took_s = self._counted_at - written_at - inbound_s
-                scale = _scale(took_s, QUEUE_S + max(2 * round_trip_s, busy[flow.machine].standing_s(took_s)))
+                took_s = self._counted_at - written_at
+                path_s = max(2 * round_trip_s, busy[flow.machine].standing_s(took_s), inbound_s)
+                scale = _scale(took_s, QUEUE_S + path_s)
                 if scale < LOST_SCALE:
                     self._wary_until = time + WARY_S
                 scale = min(scale, WARY_GROWTH) if time < self._wary_until else scale
