@@ -12,12 +12,14 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 |---|---|---|
 | [unknown-cells](unknown-cells.md) | Weights, filling in for outages, and fitting only the given cells | Stands |
 | [the-weekly-phases](the-weekly-phases.md) | Looks, estimated passes, a refit that scores, and rows without zeros | Stands; adds to last-refit |
+| [a-quicker-refresh](a-quicker-refresh.md) | Events opened as keys, estimated passes in cold fits, and what holds the refresh | Stands; its aim is missed |
 | [bounded-memory](bounded-memory.md) | Paged arrays, and a fit within `--memory` | Stands |
 | [search](search.md) | Annealed trials on samples find the components before training | Stands; the next two replaced its samples and its budget |
 | [searching-on-groups](searching-on-groups.md) | A search in a fifth of the time | Groups stand; the next replaced its trial and its cure for faint patterns |
 | [contrast-and-ablations](contrast-and-ablations.md) | What each part of the search earns; faint patterns; searching beside the loading | Stands |
 | [samples-by-weight](samples-by-weight.md) | Samples that miss no heavy slice | Stands |
 | [training](training.md) | Local steps, steps without a barrier, and one stopping measure | Stands; fewer-passes replaced its extrapolation of the pace |
+| [late-blocks](late-blocks.md) | Standing proposals under every loss, a held center, and the period | Stands; replaces training's part on other losses |
 | [fewer-passes](fewer-passes.md) | Longer steps, a growing share of the slices, and waiting near rest | Stands; last-refit changed its schedule and its grace |
 | [last-refit](last-refit.md) | The least number of whole passes, ending on the last refit, and slow blocks | Stands |
 | [right-fits](right-fits.md) | A suite of fits, and the wrong ones that it found | Stands |
@@ -38,7 +40,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
-| [speed-of-the-losses](speed-of-the-losses.md) | Every loss beside Poisson, profiles, and a design for one solver a family | Stands; the design is not built |
+| [speed-of-the-losses](speed-of-the-losses.md) | Every loss beside Poisson, exact steps, and the log links' kernel | Stands; the aim is met in part |
 | [sampling-the-zeros](sampling-the-zeros.md) | Where absent cells are drawn for the reported loss | Stands |
 | [every-loss](every-loss.md) | Every loss on the one route | Stands |
 | [general-losses](general-losses.md) | Native loops that know no loss; sampling the zeros | Stands; every-loss replaced its exploring and stopping |
@@ -64,6 +66,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 |---|---|---|
 | [stored-tiles](stored-tiles.md) | A dataset's files, and how adds, drops and erasures change them | Stands |
 | [fewer-passes-over-a-row](fewer-passes-over-a-row.md) | Native decoders, a fused scatter and a sorting network | Stands; replaces what tiles lists as left |
+| [one-record-a-row](one-record-a-row.md) | Pages by the megabyte, one record a row, and shared memory within a host | Stands; replaces what fewer-passes-over-a-row lists as left |
 | [choosing-rows](choosing-rows.md) | `--where`, and a service day that keeps the clock's hours | Stands |
 | [delta-and-iceberg](delta-and-iceberg.md) | Why the client copies a snapshot, and what is refused | Stands |
 | [one-reader](one-reader.md) | One reader and one rule for labels in every command | Stands |
@@ -81,7 +84,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [building-blocks](building-blocks.md) | Sorting rows into a block in little memory | Its sort stands; tiles replaced the rest |
 | [shuffling-in-groups](shuffling-in-groups.md) | Fewer bytes, peers and barriers | Stands |
 | [loading-in-the-cache](loading-in-the-cache.md) | Small batches, huge pages, and squeezed chunks and blocks | Stands |
-| [resuming-a-load](resuming-a-load.md) | Receipts, so that a failure costs only the lost blocks | Stands |
+| [resuming-a-load](resuming-a-load.md) | Receipts, so that a failure costs only the lost blocks | Stands for a first failure |
 | [declared-folders](declared-folders.md) | Declared folders, in place of guessing where the input lives | Stands |
 | [manifests](manifests.md) | The exporter's list of files, and where it is checked | Stands |
 | [raw-taps](raw-taps.md) | Generating a feed in order of time, with known totals | Stands |
@@ -91,8 +94,10 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | Entry | Subject | Today |
 |---|---|---|
 | [keeping-datasets](keeping-datasets.md) | Sweeping, moving and recovering a dataset's files | Stands |
-| [fair-shares](fair-shares.md) | Submitters take turns and share the cores; why opened windows are not shared | Stands; replaces the order in jobs-side-by-side |
-| [slow-machines](slow-machines.md) | Leaving slow machines, SIGTERM, lost labels and sums by place; a design for the rest | Stands; the aims from training and under silent kills are missed |
+| [fair-shares](fair-shares.md) | Turns, priority, standing still for smaller jobs, shared windows, and fifty analysts | Stands; replaces the order in jobs-side-by-side |
+| [slow-machines](slow-machines.md) | Leaving slow machines, SIGTERM, lost labels and sums by place | dealing-ranges replaced its trials and its move of a loaded job |
+| [dealing-ranges](dealing-ranges.md) | Ranges of blocks for slow, lost and new machines | Stands; the aim is met in part |
+| [machines-that-go-and-come](machines-that-go-and-come.md) | Pings, kept chunks, hurried repair, borrowed files and lost versions | Stands; a kill every 4 s is still too many |
 | [protocol-as-coroutines](protocol-as-coroutines.md) | Coroutines over ports, and requests that can be repeated | Stands |
 | [one-tree](one-tree.md) | One tree for calls, heartbeats and announcements | Stands |
 | [sums-in-the-tree](sums-in-the-tree.md) | Calls packed and answers added up; idle nodes; what the transport costs | Stands |
@@ -102,7 +107,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [resuming-from-memory](resuming-from-memory.md) | Recovery from the workers' rows | Stands |
 | [repeated-kills](repeated-kills.md) | Not waiting for a dead process; trials that outlive an epoch | Stands; continued by gaps-between-failures |
 | [gaps-between-failures](gaps-between-failures.md) | What must fit between two failures | Stands; cheaper-failures ended its limits on the stopping rule and the load |
-| [cheaper-failures](cheaper-failures.md) | Earlier verdicts, spare nodes, twins, and a trend that outlives an epoch | Stands |
+| [cheaper-failures](cheaper-failures.md) | Earlier verdicts, spare nodes, twins, and a trend that outlives an epoch | machines-that-go-and-come replaced its twins, and its waits but for paused nodes |
 | [cost-of-a-failure](cost-of-a-failure.md) | How often to save | Superseded by resuming-from-memory |
 | [slow-disk](slow-disk.md) | A slow disk deposed the leader | Stands |
 
@@ -110,7 +115,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
-| [ledger-replacements](ledger-replacements.md) | Replacing a ledger host by one with another name | Only in `experiments/` |
+| [ledger-replacements](ledger-replacements.md) | Replacing a ledger host by one with another name | Stands |
 | [ledger-lines](ledger-lines.md) | Telling ledgers and their resumptions apart without a clock | Stands |
 | [large-ledger-values](large-ledger-values.md) | A record that grows with the cluster | Stands |
 | [ledger-members](ledger-members.md) | Founding the ledger, old disks, and why witnesses went | Stands |
@@ -121,6 +126,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [assumptions](assumptions.md) | What the code assumes of SQLite, etcd, TLS and others | Stands |
 | [upgrading](upgrading.md) | A job that was running during an upgrade | Stands |
 | [full-links](full-links.md) | A budget for bytes in flight, and telling starvation from a cut | Stands; replaces the last section of transport |
+| [losses-on-full-links](losses-on-full-links.md) | Why the budget lost packets and starved a sender, and what the transport costs | Stands; changes full-links' rule |
+| [thin-links](thin-links.md) | What filled the link between two sites | Stands |
 | [zones](zones.md) | Copies in different zones, or far apart by name, with the odds | Stands; triples are no longer neighbours, as earlier entries have them |
 | [disk-ids](disk-ids.md) | A record off each disk, in place of `/etc/fstab` | Stands |
 | [ledger-rollbacks](ledger-rollbacks.md) | Stalling when the ledger has gone back | Stands |
@@ -164,6 +171,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 |---|---|---|
 | [a-year-on-64-machines](a-year-on-64-machines.md) | Adding and fitting 35 billion taps | Stands |
 | [the-refresh-on-16-machines](the-refresh-on-16-machines.md) | The weekly refresh and the cold fit, on free and full links | Stands; its aims are missed |
+| [moving-work-on-16-machines](moving-work-on-16-machines.md) | Slow and vanishing machines at full size, and later refreshes | Stands |
 | [first-complete](first-complete.md) | The first complete version | History |
 | [full-size](full-size.md) | One machine, from one bottleneck to the next | History |
 | [512-machines](512-machines.md) | The first runs on 512 machines | History; relays and one-tree replaced its standby connections |

@@ -9,9 +9,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | Bug | Cases |
 |---|---|
 | [A change waited for ever, and a late machine passed for a second restore](a-datasets-operator-was-misled.md) |  |
-| [One giant card takes a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
-| [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
-| [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
 | [A dataset misread or refused files that were written otherwise than its first](later-adds-were-misread.md) |  |
 | [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
 
@@ -23,6 +20,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
 | [A loaded job did not outlive two machines just after a save](a-loaded-job-did-not-outlive-two-machines.md) |  |
+| [A pause was taken for slowness, and a starved leader for a quick one](a-pause-was-taken-for-slowness.md) |  |
 | [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
 | [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
@@ -52,6 +50,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [An upload went on after its job was deleted](a-deleted-upload-went-on.md) |  |
 | [A deposed leader's handlers never returned](a-deposed-leaders-handlers-never-returned.md) |  |
 | [A drain stalled a job that was loading, and waited for the save that it was meant to cure](a-drain-stalled-the-job-that-it-was-to-move.md) | storage-5, storage-10, operator-10 |
+| [A dropped row no longer superseded its key](a-dropped-row-superseded-nothing.md) |  |
 | [A failed `assign --cluster` left its job and the uploaded cards](a-failed-assign-left-its-cards.md) | restore-13 |
 | [A machine whose share failed to mount can stall jobs that could go on](a-failed-share-can-stall-jobs.md) |  |
 | [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
@@ -60,13 +59,17 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A forked child that exited deleted its parent's only copy of a fit, or hung](a-forked-child-deleted-its-parents-fit.md) | clients-5 |
 | [A frozen data disk silenced its node](a-frozen-disk-silenced-its-node.md) | storage-12 |
 | [A full disk kept a new machine from starting, and a local cluster from deleting](a-full-disk-kept-machines-and-local-clusters-from-starting.md) |  |
+| [One giant card takes a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
+| [A slow leader's handover was shown as a loss](a-handover-shown-as-a-loss.md) |  |
 | [A new share that hung was called empty](a-hanging-share-was-called-empty.md) |  |
 | [A hub made the log links' prior flatten the other stations](a-hub-strengthened-the-prior.md) |  |
 | [`safe to stop` counted a ledger host whose etcd did not run](a-hung-member-counted-for-safe-to-stop.md) |  |
 | [A read that hung below a relay was waited for twice](a-hung-read-was-waited-for-twice.md) |  |
 | [A job failed as bad input while the machines that mount its folder were down](a-job-failed-while-its-folders-machines-were-down.md) |  |
+| [With a dead name in the roster, a job that could never fit stalled](a-job-that-could-never-fit-stalled.md) |  |
 | [A job failed as bad input when only its own share of the machines lacked a file](a-jobs-share-was-taken-for-all-machines.md) |  |
 | [Kills for lack of memory failed a job that was not using the node](a-lack-of-memory-was-blamed-on-a-bystander.md) |  |
+| [A late block made a creeping fit seem converged](a-late-block-made-a-creeping-fit-seem-converged.md) |  |
 | [A data disk that was mounted after the start left the nodes unable to read or write](a-late-data-disk-left-the-nodes-unable-to-write.md) |  |
 | [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
 | [A machine whose shared mount came after its nodes' start stalled every job once it died](a-late-mount-was-not-known-once-its-machine-died.md) |  |
@@ -77,6 +80,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) |  |
 | [The manual's replacement began with a drain, which a ledger host without nodes refuses](a-ledger-host-without-nodes-had-no-steps-for-its-replacement.md) |  |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
+| [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
 | [Under a log link, `predictive_fit` was 0.1 to 0.4 too low on real trips](a-log-links-predictive-fit-was-far-too-low.md) |  |
 | [Ledger hosts whose disks were not mounted founded a new ledger](a-lone-ledger-host-without-its-disk-founds-a-ledger.md) |  |
 | [A lost greeting hid which machine was cut off](a-lost-greeting-hid-a-cut.md) |  |
@@ -121,6 +125,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`anomalies --cluster` waits silently and without end behind stalled jobs](a-sum-waited-behind-stalled-jobs.md) |  |
 | [A `fit` that was suspended took its own sleep for a stall, and an export gave up on the ledger after 30 s](a-suspended-client-threw-its-fit-away.md) |  |
 | [A timetable in parts that were cut by size was refused as copies](a-timetable-cut-by-size-was-refused.md) |  |
+| [A trace had a node's spans twice](a-trace-had-spans-twice.md) |  |
 | [A waiting job held up every stop](a-waiting-job-held-up-every-stop.md) |  |
 | [After an upgrade, a job that had not been listed took other files than its release would](a-waiting-job-took-other-files-after-an-upgrade.md) |  |
 | [A warm-started job could not be exported over a slow link](a-warm-export-failed-on-a-slow-link.md) |  |
@@ -200,6 +205,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A signal during `--overwrite` left the replaced result hidden, and half of it came back later](half-of-a-replaced-result-came-back.md) | clients-15 |
 | [`predictive_fit` was too low at a low rank, and on sparse tensors of full boxes](held-cells-were-a-fibre-or-a-zero.md) |  |
 | [Hosts that were replaced "one at a time", as the manual said, lost converged jobs](hosts-replaced-in-turn-lost-jobs.md) |  |
+| [`huber` filled in sparse counts too low](huber-filled-in-counts-too-low.md) |  |
+| [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
 | [Hubs in two modes still hide patterns](hubs-in-two-modes.md) |  |
 | [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
 | [Ids that had been through floating point were merged or split](ids-rounded-by-floating-point.md) | input-4 |
@@ -227,6 +234,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Under `bernoulli-odds`, `predict_smoothed` predicted badly on a sparse tensor with near-certain boxes](near-certain-odds-spoil-the-smoothing.md) |  |
 | [`negative-binomial` ended up to 19% short on large counts, or diverged](negative-binomial-fell-short-on-large-counts.md) | fits-4, fits-5 |
 | [`negative-binomial` reported a wrong loss on large counts](negative-binomial-loss-cancelled.md) | clients-17 |
+| [`negative-binomial` ran away at a high rank](negative-binomial-ran-away-at-a-high-rank.md) |  |
 | [`assign` and `anomalies` added up a new column of prices](new-column-of-prices-added-up.md) |  |
 | [With a mode of dates, the same taps a week later moved 35% between components](new-dates-spoke-for-no-pattern.md) |  |
 | [In `track` and `score`, labels that are new in every period counted against the patterns](new-labels-counted-against-the-patterns.md) |  |
@@ -248,6 +256,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Ordinary files were refused with a wrong cause](ordinary-files-refused.md) | input-13 |
 | [Four misreadings of Parquet's footers and Arrow's errors](parquet-footers-went-unheeded.md) |  |
 | [DuckDB's Parquet of version 2 was called damaged](parquet-of-version-2-called-damaged.md) |  |
+| [Small ranges kept whole blocks in memory](pieces-kept-whole-blocks.md) |  |
 | [`poisson-log` failed as diverging on ordinary sparse counts, and gave no result](poisson-log-kept-diverging.md) | fits-11 |
 | [`poisson-log` ended 30% short on some tensors](poisson-log-rested-at-a-poor-optimum.md) | fits-13 |
 | [`predict` did not read labels as `fit` had](predict-missed-labels.md) | clients-10 |
@@ -281,6 +290,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A month with one Monday fewer was reported as "Monday has 18% fewer taps"](the-calendar-was-reported-as-a-change.md) |  |
 | [The client sent only its own part of the input, or nothing](the-clients-files-were-not-compared.md) | history-2, storage-4, clients-12 |
 | [With several ranks and a time limit, the first rank could leave the later ones no time](the-first-rank-takes-the-whole-time-limit.md) |  |
+| [The last copies of a damaged file were deleted](the-last-copies-were-deleted.md) |  |
 | [The memory estimate left out the measuring of a version, and the fit afresh](the-memory-estimate-is-under-for-beta.md) |  |
 | [With a million labels in a shared mode, a fit took twice the memory that was estimated](the-memory-estimate-missed-the-grouping.md) | fits-6 |
 | [The queue was ordered by the clients' clocks](the-queue-was-ordered-by-the-clients-clocks.md) |  |
@@ -302,5 +312,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`wait` and `export` that began without the ledger gave up after 30 s, whatever `--stall-timeout` said](wait-and-export-begun-without-the-ledger-gave-up.md) |  |
 | [A job that waited through an upgrade failed on a question that its release did not ask](waiting-job-asked-new-questions.md) |  |
 | ["What changed" and the warnings guessed from a mode's name what it was](what-a-mode-is-was-guessed-from-its-name.md) |  |
+| [Wide rows took a load over `--memory`](wide-rows-exceeded-the-memory.md) |  |
 | [Workers without their disks were `up` and `safe to stop`](workers-without-their-disks-were-up-and-safe.md) |  |
 | [A stretch of zero bytes deep in a text file hid the rows that it had replaced](zero-bytes-hid-rows.md) | input-12 |
