@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import notes as notes_of
-from elastic_cp.protocol.changes import rereading
+from elastic_cp.protocol.changes import ordering, rereading
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.spellings import stored_lists
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord
@@ -47,7 +47,13 @@ async def fixed_files(view: View, dataset: DatasetRecord, notes: Notes) -> tuple
     sources, claimed = await listing.listed(view)
     new, old, notes = await notes_of.new_among(view, dataset.name, notes, sources)
     named = [] if "from_memory" in view.spec.notes else [source.file.path for source in new]
-    again = rereading.to_read(dataset, notes, named, old, allow_overlap=view.spec.options.allow_overlap)
+    allow_overlap = view.spec.options.allow_overlap
+    if view.spec.options.key:
+        present = {number: source.file.path for number, source in old.items()}
+        places = ordering.places(notes.added, present, named, allow_overlap=allow_overlap)
+        new = [replace(source, place=places.get(source.file.path)) for source in new]
+        named = [places.get(path, path) for path in named]
+    again = rereading.to_read(dataset, notes, named, old, allow_overlap=allow_overlap)
     new = [*(old[number] for number in again), *new]
     paths = {source.file.path for source in new}
     found = await listing.described(

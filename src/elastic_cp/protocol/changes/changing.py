@@ -197,7 +197,7 @@ class Changing:
             if "from_memory" in view.spec.notes
             else None
         )
-        return grid, [Added(source.file, digests[source.file.path], after) for source in sources]
+        return grid, [Added(own.file, digests[own.file.path], after, own.place) for own in sources]
 
 
 async def _await_third_copies(view: View, folder: str) -> None:

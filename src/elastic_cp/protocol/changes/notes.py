@@ -31,10 +31,12 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """Of all its bytes."""
     after: str | None = None
     """A table from memory has no name. It comes after this one, which was the last when it was added."""
+    place: str | None = None
+    """From `ordering.places`."""
 
     @property
     def sorts_as(self) -> str:
-        return self.file.path if self.after is None else self.after
+        return (self.place or self.file.path) if self.after is None else self.after
 
 
 class Notes(msgspec.Struct, frozen=True):

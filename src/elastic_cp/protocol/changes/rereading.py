@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.notes import Notes
+from elastic_cp.protocol.changes.ordering import THEN
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.tensor.stored.rewriting import week_of
@@ -33,24 +34,35 @@ def without_week(dataset: DatasetRecord, week: int, added: int) -> DatasetRecord
 def to_read(
     dataset: DatasetRecord, notes: Notes, new: Sequence[str], given: Collection[int], *, allow_overlap: bool
 ) -> list[int]:
-    """Of the `given` files, which are in already. `new` has the paths of the others."""
+    """Of the `given` files, which are in already. `new` has what the others sort as."""
     lacking = {number for own in dataset.unloaded.values() for number in own}
     restored = lacking.intersection(given)
-    first = min([*new, *(notes.added[number].sorts_as for number in restored)], default=None)
+    places = [(own.sorts_as, number) for number, own in enumerate(notes.added)]
+    first = min([*((own, len(places)) for own in new), *(places[at] for at in restored)], default=None)
     if first is None or not (dataset.schema and dataset.schema.key):
         return sorted(restored)
     in_key = {column.source.lower() for column in dataset.schema.key}
     may_be_any = any(name.lower() not in in_key for name in notes.erased)
     rivals = {
         number
-        for number, own in enumerate(notes.added)
-        if own.sorts_as >= first and (may_be_any or number < dataset.dropped_from or number in lacking)
+        for number, place in enumerate(places)
+        if place >= first and (may_be_any or number < dataset.dropped_from or number in lacking)
     }
     if (absent := sorted(rivals.difference(given))) and not allow_overlap:
-        paths = some([notes.added[number].file.path for number in absent])
+        names = [
+            own.file.path if own.after is None else f"input {at} (a table)"
+            for at, own in enumerate(notes.added, 1)
+        ]
+        own, later = [*names, first[0].rpartition(THEN)[2]][first[1]], some([names[at] for at in absent])
+        has_tables = any(notes.added[at].after is not None for at in lacking.intersection(absent))
+        way = (
+            "Add a week's tables again from the last back"
+            if has_tables
+            else "Name those files in this add too"
+        )
         raise InputError(
-            f"{first} comes before {paths}, of which dataset {dataset.name} no longer has every row, so it "
-            "cannot tell which rows they correct. Name those files in this add too; "
+            f"{own} comes before {later}, of which dataset {dataset.name} no longer has every row, so it "
+            f"cannot tell which rows they correct. {way}; "
             "or say --allow-overlap if the rows that are gone correct none"
         )
     return sorted(restored | rivals.intersection(given))

@@ -87,6 +87,8 @@ class Source(msgspec.Struct, frozen=True):
     holding: Holding | None = None
     cancelled_at: tuple[str, ...] = ()
     """These three if it is a file of a dataset. The addresses have its list of cancelled rows."""
+    place: str | None = None
+    """In an add, what it sorts as, if not as its path."""
 
     @property
     def name(self) -> str:

@@ -35,6 +35,7 @@ def window_of(name: str, found: DatasetRecord | None, given: InputOptions) -> tu
     margin = options.day_starts_s != read.options.day_starts_s
     first, last = day_of(options.since or date.min) - margin, day_of(options.until or date.max) + margin
     by_week = _dated_column(schema) in (None, _dated_column(read.schema))
+    _refuse_unloaded(dataset, options, range(first, last + 1) if by_week else None)
     sources = tuple(
         Source(
             InputFile(
@@ -55,6 +56,19 @@ def window_of(name: str, found: DatasetRecord | None, given: InputOptions) -> tu
         has = f"its dates are {date_of(days[0])} to {date_of(days[-1])}" if days else "it is empty"
         raise InputError(f"{PREFIX}{name}: there are no entries to fit; {has}")
     return Inputs(sources, schema, dataset=read), options
+
+
+def _refuse_unloaded(dataset: DatasetRecord, options: InputOptions, window: range | None) -> None:
+    closed, first = set(map(day_of, options.closed or ())), day_of(dataset.before or date.min)
+    for monday in (7 * week - 3 for week in sorted(dataset.unloaded)):
+        days = [day for day in range(max(monday, first), monday + 7) if window is None or day in window]
+        if not closed.issuperset(days):
+            raise InputError(
+                f"the week of {date_of(monday)} was unloaded from dataset {dataset.name}, and lacks rows. "
+                "Add its files again, with those that had its late rows; or choose other dates with --since "
+                "and --until. To go on without those rows, say "
+                f"--closed {date_of(days[0])}..{date_of(days[-1])}"
+            )
 
 
 def readable(inputs: Inputs, inventory: Inventory) -> Inputs:

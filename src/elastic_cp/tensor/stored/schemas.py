@@ -102,6 +102,8 @@ def options_to_keep(options: InputOptions, columns: Schema) -> InputOptions:
     """They name the modes, so that a column which later files bring along does not become one."""
     if options.unknown:
         matched(columns, options)  # A list that no fit could use is refused before it is kept.
+    if columns.key:  # It then speaks of one add's files.
+        options = replace(options, allow_overlap=False)
     return replace(options, modes=options.modes or tuple(mode.source for mode in columns.modes))
 
 
