@@ -14,7 +14,7 @@ Its clean time wandered from 15.7 to 21 s with the computer's other work, and **
 |---|---|---|
 | One of eight replaced every 4 s | **No end in 4.6.** It loads, searches and trains, but slowly. | 2 |
 | The same, a dataset of 60 million taps at rank 64 | **6.2** | 2 |
-| The same, 150 million taps | **The dataset is lost** | |
+| The same, 150 million taps | **No end.** The dataset [is kept, narrowly](#what-really-limited-the-repair). | |
 | Every 8 s: tidy files; 60 million raw taps; that smaller dataset | 2.06; 1.82; 1.58. The last two were verified. | |
 | A quarter stopped together, in the shuffle; the search; training | **1.35; 1.35;** 1.13 | 1.3 |
 | A zone of three lost with its ledger host, in the shuffle; the search; training, with the leader | 1.53; 1.53; 1.29. A finished result was exported. | 2 |
@@ -56,7 +56,7 @@ They now go to the nodes with the least left to do, and those that are ready are
 ## Why a kill every 4 s is still too many
 
 An epoch of training has about 2.2 s: 0.4 goes to the verdict, and 1.5 to 1.9 to fetching, joining and restoring. Then come a refit and a first period of 1 s. So it makes one exchange, or two, and single exchanges give the stopping rule no trend.
-These machines move about 110 MB/s in all when they do nothing else, and a loss moves 120 MB: the lost copies, the newcomer's share and its rows. The search took 20 to 48 s for a clean 6, of which we can explain only the rebuilding.
+A loss moves 120 MB: the lost copies, the newcomer's share and its rows. The search took 20 to 48 s for a clean 6, of which we can explain only the rebuilding.
 
 | Tried | Outcome |
 |---|---|
@@ -71,7 +71,27 @@ What is left is for survivors to train on without the lost slices, which are a f
 With 150 million taps, about 400 MB a machine by estimate, a file had lost its last copy after seven or eight kills. A lost machine's files all went to one or two targets, behind copies that were only too close, and each join began the repair again with other targets.
 
 While machines keep vanishing, a repair now begins at once, takes last copies first, and scatters them by a hash that others' coming and going hardly changes. The dataset was lost again with that: six copies were queued at each node, and cannot be called back. Now there is one.
-With that, 60 million taps outlived 18 kills. The larger dataset was lost a third time, with tests running on the same cores. It needs all that these machines can move. **No repair saves a dataset whose machines go faster than their bytes can be copied.**
+With that, 60 million taps outlived 18 kills. The larger dataset was lost a third time, with tests running on the same cores. We took 110 MB/s for all that these machines can move, which was wrong. Still, **no repair saves a dataset whose machines go faster than their bytes can be copied.**
+
+### What really limited the repair
+
+A model that had not written it counted the copies on the disks every second. A kill takes 330 to 440 MB. A copy costs 7 core-ns a byte, with its checksums and syncs, and the machines reached 350 MB/s.
+So the 110 was a mean over a repair that often stood still: once for 7 s, from a leader's loss through the next kill. The budget was left as it is.
+
+| It waited for | Now |
+|---|---|
+| The leader's one loop: 2 s between rounds, and up to 10 s for each ended job's repair | Datasets have their own, for a minute after a machine has vanished |
+| A copy from a holder that had vanished. It doubted that after 2 s, and a repeated request waited for it. | The repeated request names the holders that are left |
+| The job. Under a quota, a thread's low priority saves no time for others. | With last copies, new epochs wait for the repair, up to 15 s from each count |
+| Third copies, fetched from the same lone holder as second ones | Every last copy gets a second first |
+
+| 150 million taps, a kill every 4 s | Kills | |
+|---|---|---|
+| Before | 10 | A fifth was lost by the sixth |
+| The first three, but jobs waited only for the last copies | 18; 13 | Kept; **2 of 66 files lost**, with tests on the same cores |
+| All four | 13; 13 | Kept. Up to 150 and 260 MB were on one machine. |
+
+They were not measured apart, but the first three have a test each. The margin is thin: a lone holder sends about 100 MB/s, and a leader's loss leaves 2 s of the 4. A job that has lost no machine works on, and the waiting one hardly advances.
 
 ## Notice
 
@@ -88,4 +108,20 @@ It sends their bytes, and a quick node reads them as it would an upload (`borrow
 ## A lost version
 
 To begin the fit again would break the promise to resume from the latest version or a newer one. But every worker has the shared rows of such a step. So the job stalls for 15 s, in case the holders return, and then goes on from those. If no worker is left, it stays stalled.
-Making lost labels again had dropped the workers' rows, and labels are usually lost with the version, so then it keeps them. A dataset's labels are made again from its tiles. These ran only in the simulator.
+Making lost labels again had dropped the workers' rows, and labels are usually lost with the version, so then it keeps them. A dataset's labels are made again from its tiles.
+
+On real processes, with saves made more frequent, a version's three holders were cut off for 8 s, for 18 s, and killed with the leader. Each job said `stalled`, went on, and was verified.
+For a fortieth of the riders, 25 steps of EM in NumPy gained under 0.001 a tap at the 99th percentile, as after a clean fit. A dataset's labels usually lie on the same three machines as its tiles, and then the job stays stalled and names the week.
+
+## A second reading of the changed tests
+
+By a model that did not write them.
+
+| Test | Verdict |
+|---|---|
+| The planted bugs for twins, now for kept chunks, and the seeds' limit | As strict: the same stories and checks |
+| `test_losing_every_holder_of_a_shard_stalls_and_never_falls_back`, and two in `test_stalls.py` | They now demand a lasting stall only where no worker has the rows. P4 asks for a stall while the shard is out of reach, and P1 allows a newer step, which `test_relabelling.py` demands after 15 s. Shared rows come from one step, and lost private ones are refitted before a save, so no versions mix. |
+| `lose_a_holder_before_the_commit`, with pings answered | Sound: it reaches its planted bug again |
+| `test_a_leaked_task`, the stand-in host's `ping`, the count of idle tasks | No assertion is weaker |
+
+The datasets' own loop then added an idle task, and `test_a_repair_that_never_hurries` turns that loop off too. Those two have had no second reader.

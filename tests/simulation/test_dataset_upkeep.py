@@ -305,6 +305,7 @@ async def test_files_out_of_reach_are_counted_and_their_machines_not_forgotten(w
     await asyncio.sleep(30)
     found = (await state_of(world)).copies
     assert (found.files, found.fewest, found.out_of_reach) == (18, 0, 6)
+    assert found.absent_weeks == tuple(sorted({own.monday for own in record_of(world).tile_files}))
     assert "dataset taps has files with no copy on any running node" in await notes(world)
     with pytest.raises(InputError, match="has files of dataset taps of which no running node has a copy"):
         await forget(world.control, lost[0].machine)

@@ -7,9 +7,10 @@ import pytest
 from elastic_cp.protocol.core.pings import Pings
 from elastic_cp.protocol.jobs import election
 from elastic_cp.protocol.jobs.upkeep import Upkeep
+from elastic_cp.protocol.storage import last_copies
 from elastic_cp.protocol.storage.inventory import scattered
 from tests.simulation import test_datasets
-from tests.simulation.scenarios import followers, holders, play, training, written
+from tests.simulation.scenarios import finished, followers, holders, play, request, training, written
 from tests.simulation.world import World
 
 
@@ -102,6 +103,76 @@ def test_a_repair_keeps_up_with_machines_that_keep_vanishing():
     test_datasets.play(replace_the_holders_in_turn, World(0, 6))
 
 
+def live_holders(world, name):
+    return [place for place in holders(world, name) if place.powered]
+
+
+def fewest_copies(world, taps):
+    return min(len(live_holders(world, name)) for name in taps.record.files())
+
+
+def after_a_first_loss(story, seed=0):
+    async def whole(world, taps):
+        await finished(world, await taps.fit())
+        followers(world)[-1].lose_power()
+        await asyncio.sleep(8 + 2 * world.random("phase").random())
+        await story(world, taps)
+        world.wires.delays.clear()
+        for place in world.places:
+            place.start()
+
+    test_datasets.play(whole, World(seed, 8))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_datasets_repair_waits_for_no_jobs(seed):
+    async def story(world, taps):
+        def is_a_jobs(flight):
+            return flight.kind == "Get" and not flight.request.name.startswith(taps.record.id)
+
+        world.wires.delays.append(lambda flight: is_a_jobs(flight) and 5.0)
+        for place in [world.leader, *followers(world)[:2]]:
+            place.lose_power()
+            await asyncio.sleep(2.5)
+            assert fewest_copies(world, taps) >= 3
+
+    after_a_first_loss(story, seed)
+
+
+def test_a_copy_does_not_wait_for_a_holder_that_has_been_given_up():
+    async def story(world, taps):
+        name = next(name for name in taps.record.files() if world.leader not in holders(world, name))
+        for place in live_holders(world, name)[2:]:
+            place.lose_power()
+
+        def is_asked_by_a_newcomer(seen):
+            flight = seen.detail
+            return request("Get")(seen) and flight.request.name == name and flight.caller is not seen.place
+
+        await world.when(is_asked_by_a_newcomer, lambda seen: seen.place.lose_power())
+        await asyncio.sleep(1.2)
+        assert len(live_holders(world, name)) >= 3
+
+    after_a_first_loss(story)
+
+
+@pytest.mark.parametrize("copying_s", [0.3, 100.0])
+def test_a_job_waits_for_last_copies_but_not_for_long(copying_s):
+    async def story(world, taps):
+        name = next(name for name in taps.record.files() if world.leader not in holders(world, name))
+        world.wires.delays.append(lambda flight: flight.kind == "Copy" and copying_s)
+        for place in live_holders(world, name)[1:]:
+            place.lose_power()
+        await asyncio.sleep(1)
+        began = world.now
+        await taps.fit()
+        await world.when(request("Prepare"))
+        assert (fewest_copies(world, taps) >= 3) == (copying_s < last_copies.LONGEST_WAIT_S)
+        assert world.now - began < last_copies.LONGEST_WAIT_S + 1
+
+    after_a_first_loss(story)
+
+
 def test_there_are_no_targets_while_no_node_can_be_used():
     assert scattered("file", []) == ()
 
@@ -111,6 +182,7 @@ def test_there_are_no_targets_while_no_node_can_be_used():
 
 def test_a_repair_that_never_hurries(plant):
     plant(Upkeep, "_is_in_a_hurry")(lambda *_: False)
+    plant(Upkeep, "_rescue_datasets")(lambda *_: asyncio.sleep(0))
     with pytest.raises(AssertionError, match="fell behind"):
         test_datasets.play(replace_the_holders_in_turn, World(0, 6))
 

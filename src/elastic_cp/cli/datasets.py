@@ -95,9 +95,13 @@ def show(name: _Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
 def _notes(facts: "DatasetFacts") -> Iterator[str]:
     if facts.copies.out_of_reach:
         yield f"note: no running node has {facts.copies.out_of_reach:,} of its {facts.copies.files:,} files"
-    for monday in facts.copies.damaged_weeks:
+    troubles = dict.fromkeys(
+        facts.copies.absent_weeks, "out of reach. If its machines are gone for good, run"
+    )
+    troubles |= dict.fromkeys(facts.copies.damaged_weeks, "damaged beyond mending. Run")
+    for monday, trouble in sorted(troubles.items()):
         yield (
-            f"note: a file of the week of {monday} is damaged beyond mending. Run `elastic-cp dataset unload "
+            f"note: a file of the week of {monday} is {trouble} `elastic-cp dataset unload "
             f"{facts.name} --week {monday}`, and add that week's files again"
         )
     for monday in facts.unloaded_weeks:

@@ -5,7 +5,7 @@ from collections import Counter
 from tests.simulation.checkers.records import FINISHED, folder_files, is_sound, kept_files
 from tests.simulation.checkers.zones import shared_zone
 
-IDLE_TASKS = {"follower": 8, "leader": 17}
+IDLE_TASKS = {"follower": 8, "leader": 18}
 
 
 def running(world):

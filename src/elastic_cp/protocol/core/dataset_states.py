@@ -22,6 +22,8 @@ class Copies(msgspec.Struct, frozen=True):
     """Files of which no running node has a sound copy."""
     damaged_weeks: tuple[date, ...] = ()
     """The Mondays of those whose damaged copies do not mend each other."""
+    absent_weeks: tuple[date, ...] = ()
+    """And of the others."""
 
     @staticmethod
     def of(files: Iterable[tuple[int, int]]) -> "Copies":

@@ -31,6 +31,7 @@ from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.allocation import Allocation, Claim, Share
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
+from elastic_cp.protocol.storage.last_copies import LastCopies
 from elastic_cp.protocol.storage.messages import Keeper, ListFolders
 from elastic_cp.tensor.grid import Sharding
 
@@ -78,6 +79,7 @@ class Cluster:
     term: int
     learn: Callable[[JobRecord], None]
     allocation: Allocation
+    last_copies: LastCopies = field(default_factory=LastCopies)
 
 
 @dataclass

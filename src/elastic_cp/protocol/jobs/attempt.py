@@ -108,6 +108,7 @@ class Attempt:
     async def _fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
         view, writer = self.view, self._writer
         await self._note_zones()
+        await view.cluster.last_copies.give_way()
         if self._changing:
             async with self._past_blind_machines():
                 return await self._changing.finish()

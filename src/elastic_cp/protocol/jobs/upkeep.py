@@ -38,6 +38,7 @@ from elastic_cp.protocol.windows.parts import span_of_index
 
 REPAIR_AFTER_S = 2.0
 REPAIR_AGAIN_S = 30.0
+HURRIED_LOOK_S = 0.05
 TURN_S = 10.0
 """A job's repair that takes longer goes on beside the next job's."""
 AUDIT_EVERY_S = 120.0
@@ -55,12 +56,12 @@ def title(record: Kept) -> str:
     return f"job {record.id}" if isinstance(record, JobRecord) else f"dataset {record.name}"
 
 
-def _damaged_weeks(record: DatasetRecord, found: Inventory) -> tuple[date, ...]:
+def _lost_weeks(record: DatasetRecord, found: Inventory, *, damaged: bool) -> tuple[date, ...]:
     lost = (
         own
         for own in record.tile_files
         for file in own.named()
-        if not found.of(file.name) and found.damaged(file.name)
+        if not found.of(file.name) and bool(found.damaged(file.name)) == damaged
     )
     return tuple(sorted({own.monday for own in lost if own.last_day}))
 
@@ -104,6 +105,7 @@ class Upkeep:
                 members.generation != generation and self._is_in_a_hurry()
             )
 
+        scope.spawn(self._rescue_datasets(scope))
         try:
             while True:
                 with contextlib.suppress(TimeoutError):
@@ -116,16 +118,28 @@ class Upkeep:
                     self._audit = audit
                 self._sound = {key: each for key, each in self._sound.items() if key[1] == members.generation}
                 for record in map(self._latest, self.kept()):
-                    if members.settled() and self.repairs.is_due(
-                        record.id, occasion := self._occasion(record)
-                    ):
-                        work = functools.partial(self._repair, record)
-                        turn = self.repairs.turn(record.id, occasion, f"the repair of {title(record)}", work)
+                    if self._is_due(record):
                         is_running = isinstance(record, JobRecord) and not record.ended
                         turn_s = 0.0 if is_running and self._is_in_a_hurry() else TURN_S
-                        await asyncio.wait([scope.spawn(turn)], timeout=turn_s)
+                        await asyncio.wait([scope.spawn(self._take_turn(record))], timeout=turn_s)
         finally:
             scope.close()
+
+    async def _rescue_datasets(self, scope: Scope) -> None:
+        """Once a machine has vanished, a dataset waits for no job's repair, and for no other duty."""
+        while True:
+            await self._members.changed.until(self._root.vanishings.are_expected)
+            for record in filter(self._is_due, self._catalog.datasets.values()):
+                scope.spawn(self._take_turn(record))
+            await asyncio.sleep(HURRIED_LOOK_S)
+
+    def _is_due(self, record: Kept) -> bool:
+        return self._members.settled() and self.repairs.is_due(record.id, self._occasion(record))
+
+    async def _take_turn(self, record: Kept) -> None:
+        if self._is_due(record):  # Another may have begun it meanwhile.
+            work = functools.partial(self._repair, record)
+            await self.repairs.turn(record.id, self._occasion(record), f"the repair of {title(record)}", work)
 
     async def scrub(self, kind: type[Kept]) -> None:
         """Those of this kind that are due, one after another."""
@@ -267,7 +281,11 @@ class Upkeep:
             found = await Inventory.for_files(down, alive, files, members.patience_s)
             if isinstance(record, DatasetRecord):
                 counts = ((each.stored.size, len(found.of(each.name))) for each in record.current_files())
-                copies = replace(Copies.of(counts), damaged_weeks=_damaged_weeks(record, found))
+                copies = replace(
+                    Copies.of(counts),
+                    damaged_weeks=_lost_weeks(record, found, damaged=True),
+                    absent_weeks=_lost_weeks(record, found, damaged=False),
+                )
                 self._copies[record.id] = (record.version, generation), copies
             return found
 
@@ -275,9 +293,11 @@ class Upkeep:
             found = await count()
             if has_mended := await self._mend_damage(record, files, found, usable):
                 found = await count()
-            if await self._make_copies(record, files, found, usable, sound):
-                return await count(), True
-            return found, has_mended
+            if await self._rescue_last_copies(record, files, found, usable, sound):
+                found, has_mended = await count(), True
+            has_tried = await self._make_copies(record, files, found, usable, sound)
+            self._cluster.last_copies.note_repaired(record.id)
+            return (await count(), True) if has_tried else (found, has_mended)
 
         def has_lost_one() -> bool:
             return not (all(map(members.is_alive, alive)) and set(usable) <= set(members.usable()))
@@ -305,7 +325,10 @@ class Upkeep:
             self.out_of_reach.add(record.id)
         else:
             self.out_of_reach.discard(record.id)
-        if any(found.of(name) or found.silent for name in wanting):
+        if wanting and self._is_in_a_hurry() and not inventory.too_few(files, found, usable):
+            self.being_copied.add(record.id)  # They are yet to be spread.
+            self.short_of_copies.discard(record.id)
+        elif any(found.of(name) or found.silent for name in wanting):
             self.short_of_copies.add(record.id)
         else:
             self._whole_in[record.id] = generation
@@ -329,6 +352,24 @@ class Upkeep:
         tiles = record.tile_files if isinstance(record, DatasetRecord) else ()
         indexes = {own.file.name: span_of_index(own) for own in tiles if own.file.name in spoilt}
         return await mending.mend(self.down(), spoilt, found, usable, indexes)
+
+    async def _rescue_last_copies(
+        self,
+        record: Kept,
+        files: dict[str, Stored],
+        found: Inventory,
+        usable: list[Member],
+        sound: set[tuple[str, Member]],
+    ) -> bool:
+        """Each gets a second before any gets a third, since their holders may be few. False if none."""
+        if not (isinstance(record, DatasetRecord) and self._is_in_a_hurry()):
+            return False
+        if last := {name: file for name, file in files.items() if len(found.of(name)) == 1}:
+            self._cluster.last_copies.note_found(record.id)
+        caller = inventory.InTurn(self.down(), at_once=1)
+        for part in inventory.in_parts(last):
+            await inventory.copy_once(caller, part, found, usable, sound)
+        return bool(last)
 
     async def _make_copies(
         self,

@@ -8,7 +8,7 @@ greeting. Holders are asked one by one. The next is asked beside one that is sil
 import asyncio
 import contextlib
 import zlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core.peers import GreetUrgently, Peers
@@ -35,6 +35,13 @@ class Fetch:
         self._request, self._is_sound = request, is_sound
         self._failures: dict[str, str] = {}
         self._cut_off: list[str] = []
+        self._doubted = {address: asyncio.Event() for address in file.addresses}
+
+    def doubt_all_but(self, addresses: Collection[str]) -> None:
+        """The other holders have been given up since it began."""
+        for address, doubted in self._doubted.items():
+            if address not in addresses:
+                doubted.set()
 
     async def run(self, *, insist: bool, zone: str = "") -> Array:
         """Holders in the `zone` are asked before those beyond it."""
@@ -61,7 +68,7 @@ class Fetch:
         return data
 
     async def _in_turn(self, addresses: list[str]) -> Array | None:
-        doubted = asyncio.Event()
+        doubted = self._doubted[addresses[0]]
 
         async def others() -> Array | None:
             with contextlib.suppress(TimeoutError):

@@ -200,6 +200,23 @@ async def replace_copies(
     return True
 
 
+async def copy_once(
+    caller: Caller,
+    files: Mapping[str, Stored],
+    inventory: Inventory,
+    usable: Sequence[Member],
+    sound: set[tuple[str, Member]],
+) -> None:
+    """One try for each file, on a machine that lacks it."""
+
+    async def copy(name: str, file: Stored) -> None:
+        machines = {holder.machine for holder in inventory.of(name)}
+        if others := [node for node in scattered(name, usable) if node.machine not in machines]:
+            await _copy(caller, others[0], inventory.source(name, file), sound)
+
+    await every(itertools.starmap(copy, files.items()))
+
+
 def targets(kept: list[Member], nodes: Sequence[Member], copies: int, topology: Topology) -> Iterator[Member]:
     """Where to try a copy next, while the caller adds to `kept`. A copy close by is better than none."""
     tried = set()
