@@ -285,6 +285,8 @@ class RecordedNode(Node):
 
     def _saving_on_cue(self, wants_pin):
         def wanted(versions):
+            if "no-saves" in self._tap.switches:
+                return False
             is_first = not (versions._pin or versions._view.writer.record.latest)
             if is_first and "brake" in self._tap.switches and math.isfinite(versions._gap_s):
                 return True  # A fit may be too short to save any version but its last.

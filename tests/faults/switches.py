@@ -4,6 +4,7 @@ full-MACHINE        writes fail as on a full disk
 cut-MACHINE-HOST    the machine's calls to that host get no answer
 no-ledger-MACHINE   its nodes' calls to the ledger get none
 brake               a job saves a version at once, and waits after BRAKE_AFTER exchanges or before the last
+no-saves            a job saves only its last version, so a recovery resumes from memory
 momentum            the first step between two with momentum is saved, and no later one is sealed
 final-refit         the last step is not sealed
 generation-N        that generation's trials wait
