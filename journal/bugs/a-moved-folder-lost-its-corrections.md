@@ -11,7 +11,7 @@ Status: fixed. Found by independent testing (model-run), before datasets were re
 
 Giving moved files their new paths was rejected: it would reorder them against files that are no longer in the folder, and after a mere copy.
 
-**Limits.** The first add after a move must name the folder, or nothing shows the move. A file that was compressed since its add does not bring its week back until it is decompressed.
+**Limits.** Only the moved files that an add names show the move, so each add after one must name the folder. A file that is named alone may sort by its path, as one from another folder does. That made 5 of 52 histories with moves differ from DuckDB. A file that was compressed since its add does not bring its week back until it is decompressed.
 
 ## Second reading
 
