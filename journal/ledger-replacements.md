@@ -52,3 +52,6 @@ Two dead hosts of five were replaced by two commands at once.
 A model that had not written it found that `belonging.py` still went by the first hosts. After all were replaced, new keys would have been refused as another cluster's. That is mended.
 It then replaced all three hosts of six machines under a stream of jobs: with the new host killed as it joined (10 s), with the old one paused (21 s), and after a mistyped name had first taken the place (8 s).
 All 35 jobs converged, with no error and at most 5 s between two, and were still there after every machine had been killed and started again.
+
+Another such model replaced a host of a cluster that 6a687fa had made, and restored backups from before one, two and three replacements. After one the ledger started by itself, and after two with `resume --lose-history`, which showed [a fault](bugs/a-restore-forgot-replaced-ledger-hosts.md).
+After three the new hosts wait and found no empty ledger. As second reader: `test_ledger_names.py` rightly lost the refusal of a new name, and a handshake tests each spelling as a peer would.

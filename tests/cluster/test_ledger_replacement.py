@@ -1,5 +1,6 @@
 """Ledger hosts give way to hosts with other names. Each machine has its own copy of the cluster file."""
 
+import contextlib
 import shutil
 import subprocess
 import sys
@@ -7,13 +8,14 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import uvloop
 
 from elastic_cp import Cluster, generate, replace_ledger_host
-from elastic_cp.cluster.config import ClusterConfig
+from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.ledger.replacements import Replacement, decode, encode
 from elastic_cp.cluster.setup import init
 from elastic_cp.errors import ElasticError, InputError
-from elastic_cp.protocol.core.ports import Entry
+from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
 from tests.cluster.machines import Machines
 from tests.cluster.test_ledger_disks import kill, start
 from tests.cluster.test_machines import count_up
@@ -122,6 +124,34 @@ def test_the_new_host_waits_until_those_that_serve_have_it_on_file(tmp_path):
             replace_ledger_host(machines.path, old.address, second.address)
         with pytest.raises(InputError, match="is a ledger host already"):
             replace_ledger_host(machines.path, first.address, second.address)
+
+
+def test_a_ledger_that_is_restored_from_before_a_replacement_tells_of_it_again(tmp_path):
+    async def stored():
+        async with connect(machines.config) as (_, ledger):
+            with contextlib.suppress(LedgerUnavailable):
+                return decode(await ledger.read(machines.config.replacements_key()))
+
+    *staying, old, new = machines = Machines(tmp_path, 4, nodes=0)
+    earlier = ClusterConfig.load(copy_of_file(machines, "analyst"))
+    machines.remove(new)
+    with machines:
+        count_up(machines)
+        kill(*machines)
+        backups = [shutil.copytree(each.data_dir / "etcd", tmp_path / f"{each.name}.bak") for each in staying]
+        start(*machines, until="this member serves")
+        machines.append(new)
+        replace_ledger_host(machines.path, old.address, new.address, on_recorded=new.start)
+        kill(*machines)
+        for each in (*staying, new):
+            shutil.rmtree(each.data_dir / "etcd")
+        for each, backup in zip(staying, backups, strict=True):
+            shutil.copytree(backup, each.data_dir / "etcd")
+        start(*staying, new, until="this member serves")
+        eventually(lambda: uvloop.run(stored()))
+        staying[0].kill()
+        machines.config = earlier
+        assert count_up(machines) == 2
 
 
 def test_only_a_whole_list_that_continues_the_known_one_is_believed(tmp_path):

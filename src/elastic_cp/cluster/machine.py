@@ -181,8 +181,9 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
     try:
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
         member = [EtcdMember(config, etcd, records, options.zone or "").run()] if etcd else []
+        telling = [host_list.keep_ledger_current(config)] if etcd else []
         renamed = _until_another_host(config, data_dir, options, ledger_host)
-        await _while_unchanged(disks, follow_node_disks(), renamed, *member)
+        await _while_unchanged(disks, follow_node_disks(), renamed, *member, *telling)
     finally:
         os.close(lock)
     if disks.have_changed():

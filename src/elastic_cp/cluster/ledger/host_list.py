@@ -8,7 +8,7 @@ import msgspec
 
 from elastic_cp.cluster.config import FORMAT, ClusterConfig
 from elastic_cp.cluster.ledger.following import ASK_EVERY_S
-from elastic_cp.cluster.ledger.replacements import Replacement, decode
+from elastic_cp.cluster.ledger.replacements import Replacement, decode, encode
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 
@@ -28,6 +28,22 @@ async def keep_file_current(config: ClusterConfig) -> None:
             except InputError as error:
                 if complaint != str(error):
                     log.warning("%s", complaint := str(error))
+            await asyncio.sleep(ASK_EVERY_S)
+
+
+async def keep_ledger_current(config: ClusterConfig) -> None:
+    """A restored ledger lacks the later replacements, and clients with an earlier file look for them there.
+
+    Only for ledger hosts, whose lists count anyway, since they tell each other.
+    """
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((ledger := config.open_ledger()).close)
+        while True:
+            with contextlib.suppress(LedgerUnavailable):
+                if known := config.replacements:
+                    stored = decode(entry := await ledger.peek(key := config.replacements_key()))
+                    if stored != known and stored == known[: len(stored)]:
+                        await ledger.swap(key, entry.revision if entry else 0, encode(known))
             await asyncio.sleep(ASK_EVERY_S)
 
 
