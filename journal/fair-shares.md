@@ -146,3 +146,9 @@ A model that did not write the change ran a warm fit of 37 million nonzeros with
 The leader was then killed with 14 jobs of four submitters running or queued, and all converged.
 
 As second reader: the simulator's rule on large jobs in `checkers/records.py` is looser, as the promise is. It counts only jobs that name inputs. The status line in `test_service.py` is still compared whole.
+
+Another such model made 40 fits of one dataset, with other filters, lists, dates, modes, losses, grids and outages, and after an add, a drop, an erasure, an unloading and a new dataset of the same name.
+Each had DuckDB's nonzeros and total, and passed `verify`. Each of the 27 kept blocks that a job took was also opened afresh, and was the same to the byte. Eleven fits in a row under `--memory 1200MB` took the nodes to 648 MB at most.
+Beside two to four fits with priority, on a busy host, a job of 8 s took 128 s, and `status` said only `running`. A cancel took 1.1 s and no machine was named slow, but one job was [called stalled](bugs/a-job-that-gave-way-was-called-stalled.md).
+
+As second reader: `test_threads.py` still demands four fifths for priority, within the same 0.02, though no longer against three jobs. `test_large_values.py` still compares the whole record.

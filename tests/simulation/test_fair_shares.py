@@ -11,7 +11,7 @@ from elastic_cp.client.api.job import status_of
 from elastic_cp.protocol.core.ports import Party
 from elastic_cp.protocol.epochs import allocation, fairness
 from tests.simulation import test_datasets, users
-from tests.simulation.scenarios import finished, play, request, training
+from tests.simulation.scenarios import finished, play, request, stalled, training
 from tests.simulation.test_side_by_side import ENDLESS, LARGE, cancel_all, machines, queued, shared
 from tests.simulation.world import World
 
@@ -52,6 +52,20 @@ async def test_a_small_job_does_not_wait_for_another_submitters_twenty(world):
     assert (
         await status(world, many[3])
     ).reason == "waiting for one of 3 jobs to end, 3 of them its submitter's"
+    await cancel_all(world)
+
+
+@shared(4)
+async def test_a_slow_save_beside_a_job_with_priority_blames_no_machine(world):
+    urgent = await training(world, priority=True, exchanges=ENDLESS)
+    job = await training(world, exchanges=ENDLESS)
+    world.wires.delays.append(lambda flight: flight.kind == "ScoreBlock" and 120.0)
+    await stalled(world, urgent, "taking too long")
+    await asyncio.sleep(15)
+    assert world.records[job].state == "running"
+    await world.control.cancel(urgent)
+    await stalled(world, job, "taking too long")
+    world.wires.delays.clear()
     await cancel_all(world)
 
 

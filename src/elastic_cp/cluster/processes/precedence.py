@@ -9,9 +9,7 @@ from collections.abc import Sequence
 from typing import Protocol, TypeVar
 
 from elastic_cp.protocol.core.ports import Party
-from elastic_cp.protocol.epochs.fairness import is_smaller
-
-LEAST_SHARE = 0.03
+from elastic_cp.protocol.epochs.fairness import LEAST_SHARE, is_smaller
 
 
 class Job(Protocol):

@@ -176,6 +176,9 @@ class Allocation:
         self._parked[record.id] = claim.memory or self._parked.get(record.id, +memory)
         self.leave(claim)
 
+    def runs_priority(self) -> bool:
+        return any(each.share and each.ticket.party.priority for each in self._line.values())
+
     def forget_memory(self, job: str) -> None:
         if self._parked.get(job) != {}:
             self._parked[job] = {}

@@ -27,6 +27,7 @@ from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest,
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.dealing.deal import Deal, is_scored_whole
 from elastic_cp.protocol.epochs import thin_links
+from elastic_cp.protocol.epochs.fairness import LEAST_SHARE
 from elastic_cp.protocol.epochs.messages import Confirm
 from elastic_cp.protocol.epochs.view import REPEATED_ANSWER_S, View, some
 from elastic_cp.protocol.load import room
@@ -103,7 +104,7 @@ class Versions:
         return self._overdue
 
     async def _name_what_is_slow(self, pin: Pin) -> Never:
-        await asyncio.sleep(SLOWEST_SAVE_BASE_S + self._bytes_a_host() / SLOWEST_SAVE_BYTES_PER_S)
+        await self._until_it_has_had(SLOWEST_SAVE_BASE_S + self._bytes_a_host() / SLOWEST_SAVE_BYTES_PER_S)
         while True:
             late = await self._view.laggards(
                 (m.SaveShards, m.ScoreBlock, m.CrossValidate, m.FitAfresh, rank_scores.ScoreFolds, Confirm)
@@ -114,6 +115,14 @@ class Versions:
                     slow
                 )
             await asyncio.sleep(SLOWEST_SAVE_BASE_S)
+
+    async def _until_it_has_had(self, own_s: float) -> None:
+        """Beside a job with priority, this one may have only a little of each second."""
+        view = self._view
+        while own_s > 0:
+            await asyncio.sleep(1.0)
+            is_passed = view.cluster.allocation.runs_priority() and not view.spec.priority
+            own_s -= LEAST_SHARE if is_passed else 1.0
 
     async def _holding_up(self, machine: str, pin: Pin) -> str:
         """The late machine itself, unless it only waits for its copies in another zone."""
