@@ -40,6 +40,9 @@ A silence must also last four times as long as any answer has lately taken, and 
 A successor still waits for one missed renewal. At first a node that was only cut off from the leader took the lease whenever the leader left it open, though the leader went on calling it. Such a call now cancels the verdict.
 Full links with queues of 5 ms and 1 s gave no verdict, stall or epoch. Nor did eight clean or capped runs on 16 separate machines give a verdict.
 
+A second model tried six machines, once each. In the minute after a loss, a blip of 0.5 s cost one epoch, and later ones of 2 s none. A leader that was cut off for 2 s was sometimes replaced. Losing 5% of the packets gave no verdict.
+Two kills on full links were judged in under a second, and four in a load with `--key` and `--memory` left the fit as it was. A borrowed file that was rewritten behind its time failed the job.
+
 ## A load
 
 | Option | A further loss costs | |
@@ -95,7 +98,7 @@ They were not measured apart, but the first three have a test each. The margin i
 
 ## Notice
 
-To leave a quarter of the machines costs a third more time, which alone is over the aim. So a large fit now stays 8 s on them, while their files are copied. A load still leaves at once. The leader does not know the grace, and could stay longer if it did.
+To leave a quarter of the machines costs a third more time, which alone is over the aim. So a large fit now stays 8 s on them, while their files are copied. A load still leaves at once. The leader does not know the grace, and could stay longer if it did. With `--grace 2` the fit recovered as from a crash, in 0.6 s.
 
 ## Machines that join
 
@@ -111,7 +114,7 @@ To begin the fit again would break the promise to resume from the latest version
 Making lost labels again had dropped the workers' rows, and labels are usually lost with the version, so then it keeps them. A dataset's labels are made again from its tiles.
 
 On real processes, with saves made more frequent, a version's three holders were cut off for 8 s, for 18 s, and killed with the leader. Each job said `stalled`, went on, and was verified.
-For a fortieth of the riders, 25 steps of EM in NumPy gained under 0.001 a tap at the 99th percentile, as after a clean fit. A dataset's labels usually lie on the same three machines as its tiles, and then the job stays stalled and names the week.
+For a fortieth of the riders, 25 steps of EM in NumPy gained under 0.001 a tap at the 99th percentile, as after a clean fit. A dataset's labels usually lie on the same three machines as its tiles, and then the job stays stalled and names the week. With only the labels deleted it made them again, and was verified.
 
 ## A second reading of the changed tests
 
