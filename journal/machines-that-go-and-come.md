@@ -14,7 +14,7 @@ Its clean time wandered from 15.7 to 21 s with the computer's other work, and **
 |---|---|---|
 | One of eight replaced every 4 s | **No end in 4.6.** It loads, searches and trains, but slowly. | 2 |
 | The same, a dataset of 60 million taps at rank 64 | **6.2** | 2 |
-| The same, 150 million taps | **No end.** The dataset [is kept, narrowly](#what-really-limited-the-repair). | |
+| The same, 150 million taps | **No end in 50 s, twice.** Once it ended in 42 s, and was verified. The dataset [is kept, narrowly](#what-really-limited-the-repair). | |
 | Every 8 s: tidy files; 60 million raw taps; that smaller dataset | 2.06; 1.82; 1.58. The last two were verified. | |
 | A quarter stopped together, in the shuffle; the search; training | **1.35; 1.35;** 1.13 | 1.3 |
 | A zone of three lost with its ledger host, in the shuffle; the search; training, with the leader | 1.53; 1.53; 1.29. A finished result was exported. | 2 |
@@ -92,7 +92,7 @@ So the 110 was a mean over a repair that often stood still: once for 7 s, from a
 |---|---|---|
 | Before | 10 | A fifth was lost by the sixth |
 | The first three, but jobs waited only for the last copies | 18; 13 | Kept; **2 of 66 files lost**, with tests on the same cores |
-| All four | 13; 13 | Kept. Up to 150 and 260 MB were on one machine. |
+| All four | 13; 13; 10 | Kept. Up to 150, 260 and 80 MB had one copy. |
 
 They were not measured apart, but the first three have a test each. The margin is thin: a lone holder sends about 100 MB/s, and a leader's loss leaves 2 s of the 4. A job that has lost no machine works on, and the waiting one hardly advances.
 
