@@ -111,3 +111,24 @@ That was tested only in the simulator.
 
 Two of the 16 also took a third more copies than the mean, and two a third less. In the group of four, one of the four triples has gaps with a common factor, and [is avoided](zones.md). Evening the load would let every fifth machine take a file, so it stays.
 A slow machine's own range still holds up an add: it wrote for 56 s, where most took under 27.
+
+## A second reading
+
+A model that did not write these changes audited cold fits of its own generator, through the command: 17 to 39 million nonzeros, at ranks 8 to 16. These seven ended on estimates, or were killed in one.
+It found [one fault](bugs/a-busy-card-in-the-sample.md). The audits are from before that was mended.
+
+| Tensor | Overall, % (limit 1) | Worst 512th (25) | Fit against `6a687fa`, % |
+|---|---|---|---|
+| 6 patterns at rank 16 | 0.075 | 0.8 | +0.02 |
+| The same kind, with the coordinator killed at the second estimate | 0.071 | 0.6 | +0.03 |
+| The same kind at rank 12, with a quarter of station-hours masked | 0.148 | 1.4 | It has no masks |
+| 60 patterns at rank 8 | 0.050 | 0.3 | +0.01 |
+| Weak patterns | 0.095 | 0.3 | 0.00 |
+| Very uneven cards | 0.009 | 0.03 | 0.00 |
+| 45,000 long cards | 0.046 | 0.7 | -0.02 |
+
+- With the guard at 300 times the limit, 50 small fits ended on an estimate. The worst gained 0.14% overall and 2.3% on a 512th, and the lowest fit was 0.13% below that of whole passes.
+- 120 fits of 40 odd datasets had DuckDB's nonzeros and totals, and the loss that NumPy gave on its cells.
+- The kernel's counts were within 4 millionths of NumPy's at 4, 8 and 16 lanes, on 120 shapes at ranks up to 256.
+- Under 18 masks on the slices, searched fits were within 0.07% of fits begun from the truth.
+- `stored_support.py` and the change to `sampled_part` in `test_long_passes.py` weaken nothing. The new test of cold fits lets a masked one go back to whole passes, but still demands an estimate and the same fit.

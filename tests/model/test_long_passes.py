@@ -139,3 +139,11 @@ def test_a_cold_fit_estimates_passes_but_does_not_rest_on_the_first(long_passes,
     monkeypatch.setattr(controller, "MOST_ESTIMATES", 0)
     assert job.verdict is Verdict.CONVERGED
     assert job.fit() == pytest.approx(job_on(tensor, rank=4).run().fit(), rel=1e-4)
+
+
+def test_a_busy_slice_in_the_sample_does_not_stand_for_sixteen():
+    busy, others = np.full((3, 2), 1e6, np.float32), np.full((3, 2), 1e4, np.float32)
+    move = np.array([[1e4, -1e4], [-1e4, 1e4], [0, 0]], np.float32)
+    anchor = estimating.Anchor([busy + others], [busy + others / 16], 1 / 16)
+    (estimate,) = anchor.estimate([busy + move + others / 16])
+    assert estimate - (busy + others) == pytest.approx(move, abs=200)

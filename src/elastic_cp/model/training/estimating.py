@@ -40,9 +40,11 @@ class Anchor(NamedTuple):
 
     def estimate(self, sampled: list[Array]) -> list[Array]:
         """As in a real pass, each label keeps its total, and each component has one total in all modes."""
-        counts = []
+        # A busy slice has few entries for its counts. Scaled by entries, its change would overshoot.
+        held, total = (column_sums(min(each, key=len)).sum() for each in (self.sampled, self.whole))
+        counts, part = [], np.float32(max(self.part, held / (total + UNSEEN)))
         for whole, before, now in zip(self.whole, self.sampled, sampled, strict=True):
-            rows = np.maximum(whole + (now - before) / np.float32(self.part), LEAST_LEFT * whole)
+            rows = np.maximum(whole + (now - before) / part, LEAST_LEFT * whole)
             counts.append(rows * (whole.sum(axis=1) / (rows.sum(axis=1) + UNSEEN))[:, None])
         mass = column_sums(min(counts, key=len))
         return [mixed((rows, mass / (column_sums(rows) + UNSEEN))) for rows in counts]
