@@ -10,11 +10,13 @@ INLINE Vector either(Bits first, Vector a, Vector b) { return (Vector)(((Bits)a 
 #define GREATER(a, b) either((a) > (b), a, b)
 #endif
 
-/* To 2e-7, of x held between -40 and 35, so that sums of the result stay normal and finite. NaN stays. */
+enum { MOST_EXPONENT = 35 };
+
+/* To 2e-7, of x held between -40 and that, so that sums of the result stay normal and finite. NaN stays. */
 INLINE Vector exponential(Vector x) {
     const Vector zero = {0};
     x = GREATER(zero - 40, x);
-    x = LESSER(zero + 35, x);
+    x = LESSER(zero + (float)MOST_EXPONENT, x);
     /* Adding 1.5 * 2^23 rounds to a whole number, and leaves it in the low bits. */
     Vector rounded = x * 1.44269504f + (12582912.f + 127);
     Vector r = x - (rounded - (12582912.f + 127)) * 0.69314718f;
@@ -36,8 +38,10 @@ INLINE Vector cost_and_slope(int odds, Vector weights, Vector *model) {
     if (!odds) {
         return *model = weighed;
     }
+    /* The cost must go on rising, since a cell that is 1 takes the whole model off it again. */
+    const Vector zero = {0}, beyond = GREATER(zero, *model - (float)MOST_EXPONENT);
     *model = weighed / (1 + rates);
-    return weights * log_of_one_plus(rates);
+    return weights * (log_of_one_plus(rates) + beyond);
 }
 
 enum { HEIGHT = 4, WIDEST = LANES == 16 ? 4 : 3, TILE = 32 };
