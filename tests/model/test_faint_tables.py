@@ -2,11 +2,13 @@
 
 import numpy as np
 import pytest
+from scipy.optimize import nnls
 
-from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search import continuing, samples
-from tests.model.inprocess import sample, search
+from elastic_cp.model.solvers import faint
+from tests.model.inprocess import Job, sample, search
 from tests.model.planted import fitted, full, partitioned, planted
 from tests.model.test_magnitudes import faint_table, fit_of
 
@@ -81,3 +83,31 @@ def test_a_warm_start_counts_the_patterns_of_a_faint_table(rounding):
     counts, _, has_changed = continuing.judge(problem, earlier, [term])
     assert term.gain / term.counts.sum() == pytest.approx(gain, rel=0.01) and not has_changed
     assert np.allclose(counts, [*weights, 0], rtol=0.01)
+
+
+@pytest.mark.parametrize("refit", [False, True])
+@pytest.mark.parametrize(("seconds", "expected"), [(0.0, 4096), (None, 5000)])
+def test_newtons_steps_on_a_long_table_end_when_the_time_is_up(monkeypatch, refit, seconds, expected):
+    def counted(block, unit, rows, shared, steps, ridge, refitted=faint.refitted):
+        solved.append(len(rows))
+        return refitted(block, unit, rows, shared, steps, ridge)
+
+    data, solved = np.random.default_rng(0).poisson(1e6, (5000, 3, 2)).astype(float), []
+    job = Job(partitioned(data, (1, 1, 1)), Settings(rank=32), searchers=0)
+    monkeypatch.setattr("elastic_cp.model.training.budget.REFIT_GRACE_S", 0)
+    monkeypatch.setattr(faint, "refitted", counted)
+    plan = Plan(anew=True, refit=refit, gauge=False, seconds=seconds)
+    _, report = job.replicas[0].train(plan, job.read(0), bool)
+    assert sum(solved) == expected and report.finite
+
+
+@pytest.mark.parametrize("rank", [1, 3, 33, 256])
+@pytest.mark.parametrize("penalised", [False, True])
+def test_pivoting_agrees_with_scipys_nonnegative_least_squares(rank, penalised):
+    random = np.random.default_rng(0)
+    design, targets = random.normal(size=(50 * rank, rank)), random.normal(0, 50 * rank, (6, rank))
+    gram, penalties = design.T @ design, random.uniform(0, 50 * rank * penalised, (6, 1))
+    found = faint.nonnegative(gram, targets, np.ones((6, rank)), penalties if penalised else None)
+    for row, target, penalty in zip(found, targets, penalties, strict=True):
+        root = np.linalg.cholesky(gram + penalty * np.eye(rank))
+        assert row == pytest.approx(nnls(root.T, np.linalg.solve(root, target))[0], abs=1e-5)

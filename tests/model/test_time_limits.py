@@ -101,7 +101,7 @@ def test_the_starting_steps_on_a_replicated_long_mode_end_when_the_time_is_up(lo
 def test_a_log_links_refit_that_is_out_of_time_does_not_finish_its_first_round(monkeypatch, final):
     """A round draws 100 pools."""
     job = Job(tensor((12_800, 10_000, 24), 40_000), Settings(rank=2, loss="poisson-log"), searchers=0)
-    monkeypatch.setattr("elastic_cp.model.training.general.REFIT_GRACE_S", 0)
+    monkeypatch.setattr("elastic_cp.model.training.budget.REFIT_GRACE_S", 0)
     (rows, *shared), pools = job.read(0), counted(monkeypatch, Pool)
     plan = Plan(refit=True, final=final, gauge=False, seconds=0.0)
     proposals, report = job.replicas[0].train(plan, [rows * final, *shared], bool)

@@ -12,9 +12,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from elastic_cp import libraries
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import NonnegativeLoss
-from elastic_cp.model.solvers.arithmetic import column_sums, row_dots
+from elastic_cp.model.solvers.arithmetic import column_sums
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
 
@@ -23,7 +24,6 @@ FAINT = 5e-3
 LEAST_ENTRY = 1e-6
 """Of the mean in its row, since EM cannot bring back a zero."""
 DAMPING = 1e-9
-PIVOTS = 4
 CHUNK = 1 << 16
 TINY = 1e-300
 
@@ -134,38 +134,17 @@ def nonnegative(gram: Array, targets: Array, rows: Array, penalties: Array | Non
     damping = DAMPING * np.diag(gram) + TINY
     gram, targets = gram + np.diag(damping), targets + damping * rows
     least = LEAST_ENTRY * rows.mean(axis=1, keepdims=True, dtype=np.float64)
-    found, unsolved = np.zeros(rows.shape), np.arange(len(rows))
     if penalties is None:
-        found = np.linalg.solve(gram, targets.T).T
-        unsolved = np.flatnonzero((found < least).any(axis=1))
-    for some in np.array_split(unsolved, unsolved.size * gram.size // (1 << 22) + 1):
-        grams = gram[None]
-        if penalties is not None:
-            grams = grams + penalties[some, :, None] * np.eye(len(gram))
+        found, penalties = np.linalg.solve(gram, targets.T).T, np.zeros(1)
+    else:
+        found = np.zeros(rows.shape)
+        for some in np.array_split(np.arange(len(rows)), len(rows) * gram.size // (1 << 22) + 1):
+            grams = gram + penalties[some, :, None] * np.eye(len(gram))
             found[some] = np.linalg.solve(grams, targets[some, :, None])[..., 0]
-        if len(some) and (found[some] < least[some]).any():
-            found[some] = np.maximum(_pivoted(grams, targets[some], found[some], rows[some]), least[some])
+    unsolved, rank = np.flatnonzero((found < least).any(axis=1)), len(gram)
+    by_row = np.broadcast_to(penalties, rows.shape), targets, rows, found
+    *given, solved = (np.ascontiguousarray(each[unsolved], np.float64) for each in by_row)
+    arguments = len(solved), rank, gram.astype(np.float64), *given, solved, np.empty((rank, rank + 1))
+    libraries.call(libraries.load("model", "pivoting"), "make_nonnegative", *arguments)
+    found[unsolved] = np.maximum(solved, least[unsolved])
     return found
-
-
-def _pivoted(grams: Array, targets: Array, found: Array, rows: Array) -> Array:
-    """Holds negative entries at zero and solves for the others, as in Kim and Park's block principal pivoting
-    (2011). Where a few rounds of that do not settle, a row takes one of coordinate descent.
-
-    `grams` has a matrix for each row, or one for all.
-    """
-
-    def times(each: Array) -> Array:
-        return np.asarray(each @ grams[0] if len(grams) == 1 else (each[:, None] @ grams)[:, 0])
-
-    free, diagonals = found > 0, grams * np.eye(rows.shape[1])
-    for _ in range(PIVOTS):
-        systems = np.where(free[:, :, None] & free[:, None, :], grams, diagonals)
-        found = np.linalg.solve(systems, (targets * free)[..., None])[..., 0]
-        free = np.where(free, found > 0, targets > times(found))
-    found, descended = np.maximum(found, 0), rows.astype(np.float64)
-    for r in range(rows.shape[1]):
-        left = targets[:, r] - (descended * grams[:, r]).sum(axis=1)
-        descended[:, r] = np.maximum(descended[:, r] + left / grams[:, r, r], 0)
-    costs = [row_dots(each, times(each) - 2 * targets) for each in (found, descended)]
-    return np.where((costs[0] <= costs[1])[:, None], found, descended)

@@ -11,6 +11,8 @@ from elastic_cp.model.solvers.steps import are_listed
 
 REFIT_SHARE = 1 / 4
 """Of a time limit: what the search leaves for a refit of the slice mode, and the most that one may take."""
+REFIT_GRACE_S = 0.5
+"""Beyond its time. That lets a small block make its first round, which gains the most."""
 SLOW_REFIT_SHARE = 3 / 4
 """What it leaves under a log link on a sparse tensor, whose slices need many rounds."""
 SIGNED_SHARE = 1 / 2
@@ -80,6 +82,10 @@ class Budget:
     @property
     def passes(self) -> float:
         return self.done / self._entries if self._entries else self._plan.passes
+
+    @property
+    def is_overdue(self) -> bool:
+        return self._plan.seconds is not None and self.seconds > max(self._plan.seconds, 0) + REFIT_GRACE_S
 
     def spend(self, entries: int) -> None:
         self.done += entries

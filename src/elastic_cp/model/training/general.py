@@ -33,8 +33,6 @@ FINE_ENTRIES_PER_ROW = 2000
 """The same for a mini-batch of fine steps, which the noise of smaller ones would hold back."""
 LEAST_BATCH = 1 << 15
 """The end of a mini-batch costs about as much as this many entries. A small tensor can afford that."""
-REFIT_GRACE_S = 0.5
-"""Beyond its time. That lets a small block make its first round, which gains the most."""
 _TURNS = threading.Semaphore(2)
 """These replicas often take the interpreter lock, so many at once would starve each other and their node."""
 
@@ -229,9 +227,8 @@ class GeneralReplica:
             for run, chunk in self._chunker.chunks(len(rows)):
                 if stopped():
                     return [rows]
-                is_late = plan.seconds is not None and budget.seconds > max(plan.seconds, 0) + REFIT_GRACE_S
                 private = functools.partial(
-                    steps.refit_hurriedly if is_late else steps.refit_alone, effort=effort
+                    steps.refit_hurriedly if budget.is_overdue else steps.refit_alone, effort=effort
                 )
                 rows[run] = (private if self._private else replicated)(
                     chunk, rows[run].copy(), self._last_step

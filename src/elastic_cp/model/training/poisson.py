@@ -43,6 +43,8 @@ REFIT_INNER = Inner(30, 0.003, floor=0.01)
 REPLICATED_INNER = Inner(1, floor=1e-3)
 """Solved to its own block's optimum, a row that blocks share would stall the fit."""
 FAINT_STEPS, FAINT_SLICES = 3, 1 << 14
+FAINT_FLOATS = 1 << 22
+"""In the systems that are solved between looks at the clock."""
 MEMORY = 0.25
 """The time constant of a replica's running average, in passes, at a step of 1."""
 PRECISE = 0.3
@@ -155,7 +157,7 @@ class PoissonReplica:
             return [None] * len(factors), report
         if plan.refit:
             self._refit(center, own, budget, plan.final, stopped)
-            self._solve_faint(center, own)
+            self._solve_faint(center, own, budget)
             if not (self._private or plan.final) and self._is_faint:
                 # The mean of the blocks' own optima is near the tensor's, which EM then reaches.
                 own[:] = (
@@ -175,7 +177,7 @@ class PoissonReplica:
         if plan.share < 1:
             self._kernel.seek(first_slice)
         start = self._start(ahead)
-        self._solve_faint(start, own)
+        self._solve_faint(start, own, budget)
         anchors = plan.anchor and self._total > 0 and not self._is_below_float32
         observed = self._observed(start, start.own, [mode, *self._shared_modes])
         self._expose_private(observed[0])
@@ -387,11 +389,15 @@ class PoissonReplica:
             rows, losses = faint.refitted(whole, self._unit, rows, shared, step, ridge)
         return rows, losses
 
-    def _solve_faint(self, start: Start, own: Array) -> None:
+    def _solve_faint(self, start: Start, own: Array, budget: Budget) -> None:
+        """At a high rank this is far longer than a pass. Out of time, the rest keep their rows of EM."""
         if self._private and self._is_faint:
-            for first in range(0, len(own), FAINT_SLICES):
-                rows, _ = self._refitted_exactly(start, own[first : first + FAINT_SLICES], FAINT_STEPS, first)
-                own[first : first + FAINT_SLICES] = rows * np.float64(self._unit)
+            count = min(FAINT_SLICES, FAINT_FLOATS // self._settings.rank**2)
+            for first in range(0, len(own), count):
+                rows, _ = self._refitted_exactly(start, own[first : first + count], FAINT_STEPS, first)
+                own[first : first + count] = rows * np.float64(self._unit)
+                if budget.is_overdue:
+                    return
 
     def _chunk(self, batch: int) -> int:
         """Nonzeros between looks at `stopped`. The end of a mini-batch costs about a nonzero a row."""
