@@ -215,3 +215,30 @@ In every fit that met the limit, the search and training ended within 0.7 s of i
 | `three-large`, limit 1 s; one seed, before the search was trimmed | 3.0 (0.0052) | 3.1 (0.0025) | 31 (0.0060) |
 
 Half of SPLATT's time is met on `visits` alone. About a second of each command is start-up. Under a limit, the signed losses now leave half of it to training, in place of a quarter.
+
+## An independent test
+
+By a model that did not write the change. Fits of the command, one seed, with a limit of 25 s on busy cores. All converged but those marked as cut. NumPy's sum over every cell gave the same fit to five digits.
+The trips are by day, station and hour. The districts are six groups of slices whose rates differ up to 243 times, in 12 blocks by ranges under the log links.
+
+| Tensor, loss and rank | 6a687fa | Now |
+|---|---|---|
+| Bike trips, `huber:0.05`, 8 | 0.3829 | 0.3836, cut |
+| Bike trips, `huber`, 8 | 0.5248 | 0.5279 |
+| Hangzhou's metro, `huber:0.5`, 8 | 0.8723 | 0.8746 |
+| Districts, `huber:0.1`, 8 | 0.7977 | 0.8014 |
+| Districts, `poisson-log`, 8 | 0.9378 | 0.9393 |
+| Districts, `bernoulli-logit`, 8 | 0.7294 | 0.7327 |
+| Bike trips, `poisson-log`, 6 | 0.2104, cut | 0.2182 |
+| Bike trips, `gaussian`, 16 | 0.7886 | 0.7889 |
+| Bike trips, `bernoulli-odds`, 128 | 0.4035, cut | 0.4105, cut |
+
+`gamma`, `rayleigh`, `negative-binomial` and `beta` gave the same fits in the same exchanges. AddressSanitizer and UBSan reported nothing in 95 tests with `native/cells` and `native/sparing`. Running each build of the loops showed [one bug](bugs/large-log-odds-were-undercosted.md).
+
+| Changed test | Verdict |
+|---|---|
+| `test_huber_sizes.py` | Stricter on scattered counts, though at rank 2 for 4. The lone slice of outliers is now a stated limit, and not mended. |
+| `masked.py` | Follows the manual's new formula for `huber`, as `fit` and `verify` did on two other tensors |
+| `test_log_link_prior.py` | Sound, but the rule was [looser than it needed](bugs/a-log-link-does-not-rest-on-noise.md) |
+| `test_time_limits.py`, `test_limits.py`, `test_pooled.py`, `test_gaussian.py` | The assertions are as strict as before |
+| The suite's small `visits` | Weakened after it failed. The case with 80 patterns is back, as an expected failure. 6a687fa fails it too, with 29% and 46% on one slice. |

@@ -12,3 +12,7 @@ Status: fixed.
 There the stopping rule takes what is explained to be at least 1% of the deviance. A floor, unlike the shift above, moves the fault nowhere. It does loosen "converged" for a drawn log link that explains less than that, to 0.0001 of the fit, which is below the error of its score.
 
 **Test.** `test_rank_1_comes_to_rest_on_sparse_noise`, both ways.
+
+**A second reading,** by a model that did not write the change. The floor is needed. On drawn noise at rank 2 the fit converged at 0.0034631 after 160 exchanges; without the floor it had not after 362, and stood at 0.0034636.
+But the groups had a floor too, in every drawn fit, so a quiet group that still gained was overlooked however much the whole explained. Theirs is now only what the whole lacks of 1%.
+The test is `test_a_drawn_log_link_overlooks_a_quiet_group_only_if_it_explains_next_to_nothing`.

@@ -85,6 +85,16 @@ def test_one_quiet_group_that_gains_keeps_a_fit_going(growth, verdict):
     assert run(controller_for(), lambda step: report(quiet_group=growth**step))[0] is verdict
 
 
+@pytest.mark.parametrize(("explained", "verdict"), [(1.0, Verdict.CONTINUE), (1e-3, Verdict.CONVERGED)])
+def test_a_drawn_log_link_overlooks_a_quiet_group_only_if_it_explains_next_to_nothing(explained, verdict):
+    controller = controller_for(shape=(100_000, 50_000), loss="poisson-log")
+
+    def report_at(step):
+        return Report() if controller.plan.refit else report(explained, quiet_group=1e-3 * 1.01**step)
+
+    assert run(controller, report_at)[0] is verdict
+
+
 def test_silent_blocks_that_would_pin_the_center_prevent_convergence():
     def levelling(step):
         return report(1 + 0.01 * min(step, 10))

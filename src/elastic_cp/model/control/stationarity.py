@@ -168,7 +168,7 @@ class Stationarity:
         explained = max(self.explained, self._least_explained * self._deviance)
         overall = float(HORIZON * steepest / explained / OVERALL_GAIN)
         groups = groups.reshape(len(groups), -1)
-        least = self._least_explained * self._deviance / groups.shape[1] + 1e-300
+        least = (explained - self.explained) / groups.shape[1] + 1e-300
         # Groups follow the momentum's swings, also where the center gets no further.
         swung = travelled + [self._lateness.forgone[step] for step in steps]
         pace = float(np.max(_slopes(swung, groups)[0] / np.maximum(np.abs(groups[0]), least)))
