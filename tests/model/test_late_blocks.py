@@ -45,6 +45,14 @@ def test_a_center_that_it_holds_in_place_is_not_taken_to_rest():
     assert late.fit() > 0.997 * even.fit()
 
 
+def test_hubers_threshold_does_not_fall_past_it():
+    drawn = suite.table(np.random.default_rng(71), rank=3, contrast=1)
+    tensor = Partitioned(drawn.coords, drawn.values, drawn.shape, (8, 1, 1))
+    make = functools.partial(Job, tensor, Settings(rank=3, loss="huber", seed=71), entry_s=1e-3, searchers=1)
+    late, even = make(slowdowns={1: 4, 6: 25}).run(), make().run()
+    assert late.verdict is Verdict.CONVERGED and late.fit() > 0.995 * even.fit()
+
+
 class Hurried:
     """The slow block's replica, which is told at once to end a brief period."""
 

@@ -288,7 +288,9 @@ class Controller:
         if len(gauges.rounds) > 1:
             self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1), self._periods.cost))
         if not tally.precise:
-            if gauges.gain < PLATEAU and self._is_refined(tally.work):
+            # Huber's threshold falls with the step, and rows that skip a size cannot catch up.
+            heeded = range(self._problem.blocks) if self._loss.robust else tally.work
+            if gauges.gain < PLATEAU and self._is_refined(heeded):
                 memory.step, self._refined_in = memory.step / 2, self._lateness.steps
                 gauges.restart()
         elif self._shows_rest() and memory.whole > 1:  # A share can miss a few busy slices.
