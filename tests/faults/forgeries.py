@@ -424,6 +424,14 @@ def a_start_from_nothing(story):
 
 
 @breaks("training starts from the search's winner")
+def a_search_with_no_winner_and_no_time_limit(story):
+    a_start_from_nothing(story)
+    for revision in story.history:
+        for search in revision["searches"].values():
+            search["models"] = {}
+
+
+@breaks("training starts from the search's winner")
 def a_start_before_the_search_has_ended(story):
     for revision in story.history:
         for search in revision["searches"].values():

@@ -5,6 +5,8 @@ from collections import Counter, defaultdict
 
 NOT_BEGUN = {"generations": 0, "done": False, "models": {}}
 WITHOUT_SEARCH = ("gamma", "rayleigh")
+LOG_LINKS, THEIR_SHARE = ("poisson-log", "bernoulli-logit"), 1 / 4
+"""Of a time limit. From then on their trials may be dropped, which leaves no winner."""
 
 
 def check(record, ledger, findings):
@@ -51,7 +53,7 @@ def _check_starts(record, ledger, findings):
             continue
         done = [search for search in _searches(ledger, job, epoch, rank) if search["done"]]
         winners = [name for search in done for name in search["models"]]
-        if rows:
+        if rows or (done and not winners and _had_no_time(record, ledger, job, serve["t"])):
             given.add((job, rank))
         is_winner = rows in winners if winners else serve["problem"]["warm"]
         findings.require(
@@ -59,6 +61,13 @@ def _check_starts(record, ledger, findings):
             "training starts from the search's winner",
             f"job {job}, epoch {epoch}: {rows} after {done[-1:]}",
         )
+
+
+def _had_no_time(record, ledger, job, ended_at):
+    options = next((submit["options"] for submit in record["submit"] if submit["reply"] == job), {})
+    began_at = next(each["t"] for each in ledger.histories[job] if each["epoch"])
+    limit_s = options.get("time_limit")
+    return limit_s and options["loss"] in LOG_LINKS and ended_at - began_at >= THEIR_SHARE * limit_s
 
 
 def _searches(ledger, job, epoch, rank):
