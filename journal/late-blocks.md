@@ -85,3 +85,22 @@ So only the multiplicative steps take 2 or 4 passes, from where that breaks even
 
 Poisson adapts the other way. Shares, looks and estimates each spend an exchange to save part of a pass, so they end once an exchange is measured to outlast what they save.
 Both rules follow from counts of exchanges. Neither was timed on a cluster.
+
+## A second reading
+
+By a model that did not write the change.
+
+**More fits.** One block of eight was 30 times slower; or two, 4 and 25 times; or four, 2.6 to 40 times. That found [a wrong "converged" under `huber`](bugs/hubers-threshold-fell-without-a-late-block.md), and [an open one under two other losses](bugs/a-late-block-ends-a-dense-table-short.md).
+Otherwise, cold and warm, about 60 fits ended at most 0.17% lower, and a slow block's own gain at most 0.96%. With unknown cells, L-BFGS gained at most 0.14% more on 20 such fits.
+On real nodes in two zones, with a late block, six kills of relays under three losses broke no promise.
+
+| Changed check | Verdict |
+|---|---|
+| `a_doubled_exchange` in the simulator | As strict: the same exchange counts twice, and the same rule must name it. |
+| The replay in `faults/checker/center.py` | Sound, but no bug had been planted in a standing proposal. `faults/test_late_blocks.py` now doubles one, and drops one of its modes. An error in `combine` itself is left to `test_merging.py`. |
+| `averaging_starts...`, and the relays' paths in `test_steps.py` | They follow the changes, and are as strict. |
+| `hubers_loss_may_only_double...` | Rightly deleted with the excuse that it tested. The general test of divergence remains. |
+
+**The long fault test,** on 8 nodes with seed 90817 and `--stall-limit 5`, broke one rule: "training starts from the search's winner".
+A `poisson-log` job had spent the search's quarter of its 8 s on loading, so its trials were dropped, as the manual says. The rule was wrong. It now allows no winner only under a log link, once that quarter has passed by the record's own times.
+The same record was checked again for it; the run was not repeated. No other model has read that change. The run met no standing proposal and no relay, so only the short tests cover those.

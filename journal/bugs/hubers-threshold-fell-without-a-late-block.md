@@ -16,4 +16,4 @@ A barrier from the first halving on gave 0.37%, and took about a quarter longer.
 **Test.** `tests/model/test_late_blocks.py`: `hubers_threshold_does_not_fall_past_it`.
 
 **Cost and limits.** Such a fit takes 0.3 to 0.5 of the time of waiting in every step, where the wrong ones took 0.1 to 0.2.
-The stopping rule still books a late gauge to the past, so it would miss any other cause that kept only a late block's private rows gaining. None was found.
+The stopping rule still books a late gauge to the past, so it would miss any other cause that kept only a late block's private rows gaining. [Two other losses](a-late-block-ends-a-dense-table-short.md) may show that.

@@ -53,6 +53,15 @@ def test_hubers_threshold_does_not_fall_past_it():
     assert late.verdict is Verdict.CONVERGED and late.fit() > 0.995 * even.fit()
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/a-late-block-ends-a-dense-table-short.md")
+def test_a_dense_table_ends_as_high_under_a_log_link():
+    drawn = suite.table(np.random.default_rng(73), rank=3, contrast=1)
+    tensor = Partitioned(drawn.coords, drawn.values, drawn.shape, (8, 1, 1))
+    settings = Settings(rank=3, loss="poisson-log", seed=73)
+    make = functools.partial(Job, tensor, settings, entry_s=1e-3, searchers=1)
+    assert make(slowdowns={1: 4, 6: 25}).run().fit() > 0.99 * make().run().fit()
+
+
 class Hurried:
     """The slow block's replica, which is told at once to end a brief period."""
 
