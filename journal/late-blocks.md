@@ -103,4 +103,4 @@ On real nodes in two zones, with a late block, six kills of relays under three l
 
 **The long fault test,** on 8 nodes with seed 90817 and `--stall-limit 5`, broke one rule: "training starts from the search's winner".
 A `poisson-log` job had spent the search's quarter of its 8 s on loading, so its trials were dropped, as the manual says. The rule was wrong. It now allows no winner only under a log link, once that quarter has passed by the record's own times.
-The same record was checked again for it; the run was not repeated. No other model has read that change. The run met no standing proposal and no relay, so only the short tests cover those.
+The same record was checked again for it; the run was not repeated. Another model read that change, and found it as narrow as the manual. The run met no standing proposal and no relay, so only the short tests cover those.

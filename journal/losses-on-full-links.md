@@ -78,3 +78,5 @@ The 16 machines ran the third, before its test was understood. They have not run
 
 None stalled or repeated a call, and all sent 12.4 bytes a row, or 14.6 with the key. The fault was mild in the one run without the remedy, so this is weak evidence.
 The links now stand idle for 15 s, in listing, sorting, the search and training. The aim of 1.3 allows 14.
+
+With the fourth, [the job on one computer](full-links.md#the-result) took 26.4, 21.2 and 21.0 s under BBR with queues of 5 ms, 50 ms and 1 s, once each. That is 1.36, 1.20 and 1.19 times its bytes' need, with no stall and one epoch.

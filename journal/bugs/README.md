@@ -9,6 +9,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | Bug | Cases |
 |---|---|
 | [A change waited for ever, and a late machine passed for a second restore](a-datasets-operator-was-misled.md) |  |
+| [A moved folder lost its corrections, and an unloaded week was fitted](a-moved-folder-lost-its-corrections.md) |  |
+| [`huber` with a small threshold drifts where cells are unknown](huber-drifts-with-unknown-cells.md) |  |
 | [A dataset misread or refused files that were written otherwise than its first](later-adds-were-misread.md) |  |
 | [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
 
@@ -16,6 +18,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A busy card in the sample made estimates overshoot](a-busy-card-in-the-sample.md) |  |
 | [A damaged copy counts as a copy until it is read](a-damaged-copy-counts-until-it-is-read.md) |  |
 | [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
@@ -53,6 +56,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A dropped row no longer superseded its key](a-dropped-row-superseded-nothing.md) |  |
 | [A failed `assign --cluster` left its job and the uploaded cards](a-failed-assign-left-its-cards.md) | restore-13 |
 | [A machine whose share failed to mount can stall jobs that could go on](a-failed-share-can-stall-jobs.md) |  |
+| [A long faint table overran `--time-limit` by minutes](a-faint-table-overran-its-time.md) |  |
 | [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
 | [A fit converged two passes after a recovery, while its loss was rising](a-fit-converged-on-a-rising-loss-after-a-recovery.md) |  |
 | [A `fit --cluster` that began while the ledger had no majority ignored `--stall-timeout`](a-fit-that-began-without-the-ledger-ignored-its-timeout.md) |  |
@@ -67,8 +71,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A read that hung below a relay was waited for twice](a-hung-read-was-waited-for-twice.md) |  |
 | [A job failed as bad input while the machines that mount its folder were down](a-job-failed-while-its-folders-machines-were-down.md) |  |
 | [With a dead name in the roster, a job that could never fit stalled](a-job-that-could-never-fit-stalled.md) |  |
+| [A job that gave way to one with priority was called stalled](a-job-that-gave-way-was-called-stalled.md) |  |
 | [A job failed as bad input when only its own share of the machines lacked a file](a-jobs-share-was-taken-for-all-machines.md) |  |
 | [Kills for lack of memory failed a job that was not using the node](a-lack-of-memory-was-blamed-on-a-bystander.md) |  |
+| [A late block ends a dense table's fit short](a-late-block-ends-a-dense-table-short.md) |  |
 | [A late block made a creeping fit seem converged](a-late-block-made-a-creeping-fit-seem-converged.md) |  |
 | [A data disk that was mounted after the start left the nodes unable to read or write](a-late-data-disk-left-the-nodes-unable-to-write.md) |  |
 | [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
@@ -103,10 +109,12 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A refusal named the node's copy of an uploaded file](a-refusal-named-the-nodes-copy-of-an-upload.md) |  |
 | [A refusal for size could say that 2.1 GB does not fit in 2.1 GB](a-refusal-said-that-x-does-not-fit-in-x.md) |  |
 | [A hung share that is mounted anew keeps a job stalled for minutes](a-remount-is-noticed-late.md) |  |
+| [A dataset's repair stood still while its machines vanished](a-repair-stood-still-while-machines-vanished.md) |  |
 | [A replaced ledger host took its old member id, never served, and blocked every later replacement](a-replaced-host-took-its-old-id.md) |  |
 | [`report --out` to a prefix in object storage hung for ten minutes, and blamed the server](a-report-to-a-prefix-hung.md) |  |
 | [One row from a reset clock hid a week's dates](a-reset-clock-hid-a-weeks-dates.md) |  |
 | [A restarted job was held to all of its earlier epochs](a-restart-kept-its-fruitless-epochs.md) |  |
+| [After a restore, clients with an earlier cluster file never learned of a replaced host](a-restore-forgot-replaced-ledger-hosts.md) |  |
 | [A result in S3 failed under threads, and as an unnamed object](a-result-in-s3-failed-under-threads.md) | clients-18 |
 | [A `resume` in the middle of an upgrade of etcd left the ledger on one disk](a-resume-during-an-etcd-upgrade-left-one-member.md) |  |
 | [With a ridge, a log link on sparse data "converged" at several times a constant model's objective](a-ridge-collapsed-a-sparse-log-link.md) |  |
@@ -207,6 +215,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Hosts that were replaced "one at a time", as the manual said, lost converged jobs](hosts-replaced-in-turn-lost-jobs.md) |  |
 | [`huber` filled in sparse counts too low](huber-filled-in-counts-too-low.md) |  |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
+| [Huber's threshold fell without a late block](hubers-threshold-fell-without-a-late-block.md) |  |
 | [Hubs in two modes still hide patterns](hubs-in-two-modes.md) |  |
 | [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
 | [Ids that had been through floating point were merged or split](ids-rounded-by-floating-point.md) | input-4 |
@@ -215,6 +224,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Keys that were limited to a prefix could not write a result there](keys-limited-to-a-prefix-could-not-write.md) |  |
 | [Keys without the right to delete passed the check of `--out s3://`, and failed only after the fit](keys-that-could-not-delete-failed-after-the-fit.md) |  |
 | [`to_ktensor` shifted the indices of a FROSTT file in which one was unused](ktensor-shifts-indices.md) |  |
+| [`bernoulli-logit` undercosted large odds in training](large-log-odds-were-undercosted.md) |  |
 | [A link that lost only large packets held a job for minutes, with no stall shown](large-replies-were-lost-with-no-stall.md) |  |
 | [A loaded job failed because the holders of a block were late](late-holders-failed-a-loaded-job.md) | storage-17 |
 | [Machines that joined after a listing were taken to have its files, so their real holders could go](later-machines-were-taken-to-have-the-input.md) |  |

@@ -1,6 +1,6 @@
 # A moved folder lost its corrections, and an unloaded week was fitted
 
-Status: fixed. Found by independent testing (model-run), before datasets were released. The tests are in `tests/cli/test_dataset_rereading.py`.
+Status: fixed, but for what its limits say. Found by independent testing (model-run), before datasets were released. The tests are in `tests/cli/test_dataset_rereading.py`.
 
 | What happened | Cause | Fix |
 |---|---|---|

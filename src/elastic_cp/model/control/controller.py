@@ -382,6 +382,8 @@ class Controller:
         waits |= settings.method == "elastic" and not (
             self._loss.by_counts or self._problem.has_private_slices
         )
+        # These can come to rest 3% short beside a late block.
+        waits |= settings.method == "elastic" and (self._loss.log_link or settings.loss == "rayleigh")
         if gauge := self._is_gauge_due() or bool(self._quorum.behind):
             self._ungauged = 0
         anchor = memory.share == 1 and not memory.whole and self._may_estimate()
