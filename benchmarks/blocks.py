@@ -19,8 +19,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.tensor.blocks.builder import BlockBuilder
-from elastic_cp.tensor.dictionary import merge_offers
-from elastic_cp.tensor.grid import Grid, plan_shards
+from elastic_cp.tensor.labelling.dictionary import merge_offers
+from elastic_cp.tensor.layout.grid import Grid, plan_shards
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.scatter.row_format import RowFormat

@@ -14,8 +14,8 @@ import pyarrow as pa
 from elastic_cp.model.kernel import Inner, Kernel
 from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.tensor.blocks.builder import BlockBuilder
-from elastic_cp.tensor.dictionary import merge_offers
-from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.labelling.dictionary import merge_offers
+from elastic_cp.tensor.layout.grid import Grid, Sharding
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.scatter.row_format import RowFormat

@@ -18,10 +18,10 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.tensor.blocks.builder import BlockBuilder, content_hash
-from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.input import reading
 from elastic_cp.tensor.input.files import list_files
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import of_piece
 from elastic_cp.tensor.scatter.row_format import RowFormat

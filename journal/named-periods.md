@@ -4,7 +4,7 @@
 [Five rounds of rules](bugs/the-calendar-was-reported-as-a-change.md) chose between them by four shares of a day, and by whether whole weeks or months would result. Each round met a new calendar.
 And a week without Sunday's file fitted in silence, even with `--until` on that Sunday.
 
-**The choice.** `tensor/period.py` never chooses. Between named ends every date with rows is a day. At another end, a date with under half of its weekday's usual amount is partial, and the page asks for the period.
+**The choice.** `tensor/days/period.py` never chooses. Between named ends every date with rows is a day. At another end, a date with under half of its weekday's usual amount is partial, and the page asks for the period.
 With both ends named, a date without rows is refused until `--closed` names it.
 
 Periods from each day of 2014's bike trips, without names, as right / not compared / counted wrongly:

@@ -7,7 +7,7 @@ Found by independent testing of the readers (model-run). 1,000 cards became 11 (
 
 **Cause.** Any exponent form of up to 11 digits was taken for exact, because R writes 100000 as `1e+05`. Only `e+NN` and `.0` were known.
 
-**Fix.** `tensor/float_ids.py`. A spelling that shows all its digits is exact up to 2^53. One that does not is believed only if its writer does not round: Java's and decimal types' notations; R's, which is
+**Fix.** `tensor/labelling/float_ids.py`. A spelling that shows all its digits is exact up to 2^53. One that does not is believed only if its writer does not round: Java's and decimal types' notations; R's, which is
 shorter than the number and stands among ids written in full; or one beside a neighbour with the same exponent and all its digits. Long numbers with `.0` are refused if all of them are doubles. A list to leave out gets the same refusal.
 
 **What failed.** Refusing every short form would refuse R's files. Believing every `1e+09` would merge the first 5,000 ids above a billion under `%g`. The property test then found that one small file's `1.2345001E7`

@@ -7,7 +7,7 @@ Found by independent testing of the readers (model-run). `000007` beside `7.0` o
 
 **Causes.** The first rows were compared before floats were respelled; of a run of small files only the first MiB was looked at; and nothing looked further.
 
-**Fix.** The sample is spelled as the reader spells it, and covers a whole run. For the rest, `tensor/numerals.py`: each batch reports its shortest number, its longest padded one, and whether a fraction ends in 0.
+**Fix.** The sample is spelled as the reader spells it, and covers a whole run. For the rest, `tensor/labelling/numerals.py`: each batch reports its shortest number, its longest padded one, and whether a fraction ends in 0.
 Only if these allow a pair does the coordinator fetch the mode's distinct labels, a shard at a time, and search them exactly. Uniformly padded ids never cause that. `07` and `7` in one batch stay two labels, as documented.
 
 **Options.** Sending each piece's smallest labels with its receipts would name the files, but costs a `unique` for each batch and misses a rare pair. So the message names the column and both labels, and no file.

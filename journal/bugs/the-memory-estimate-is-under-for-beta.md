@@ -16,7 +16,7 @@ Under `poisson` both are below 10 MB. The gap was only 2% because the search's t
 
 The same reading found a third omission. A tensor with few entries is fitted afresh on one node, beside the job. Two new cases, `afresh` and `afresh-beta`, were both at 0.99 of their peaks.
 
-**Fix.** `tensor/needs.py` has a term for each, from the constants and the rule that the scoring and the prediction themselves use. `three-large-beta` is now at 1.17 times its peak, and the two new cases at 1.23 and 1.32.
+**Fix.** `tensor/layout/needs.py` has a term for each, from the constants and the rule that the scoring and the prediction themselves use. `three-large-beta` is now at 1.17 times its peak, and the two new cases at 1.23 and 1.32.
 `visits-poisson-log`, once at 1.75, is at 1.09. The 15 cases that were run are in `docs/performance.md`, from 1.09 to 1.47. The benchmark's other cases were not run.
 
 **Cost.** These jobs ask for up to three tenths more memory. A Poisson job of over 2 million nonzeros asks for what it did.

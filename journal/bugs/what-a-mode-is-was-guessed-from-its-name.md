@@ -12,7 +12,7 @@ Status: fixed. Cases: analyst-1, analyst-6, analyst-10, pages-1.
 | "None of these changed: stations" stood beside "not compared for stations". | `start_station` and `end_station` were both called by their last noun. |
 
 **Fix.** `time_of` in `client/results/modes.py` decides, and the pages, `anomalies` and the command's table ask it. It goes by `--modes` first, then by the labels, and by the name only for plain integers.
-`tensor/calendar.py` says which labels are dates, for nodes and clients alike. So dates that Parquet holds as text, or as GTFS's `20250303`, now work under any name; a warm start used to refuse them as renamed.
+`tensor/days/calendar.py` says which labels are dates, for nodes and clients alike. So dates that Parquet holds as text, or as GTFS's `20250303`, now work under any name; a warm start used to refuse them as renamed.
 Missing weekdays come from the result's `dates` where it has them. Without dates and under a log link an empty hour's row is far from zero, so the export records `unused_labels` from the load's own sums.
 Modes of one noun keep their other words. A report works out anew the similarities of a result with dates, since the stored ones may be wrong.
 

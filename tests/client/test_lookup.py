@@ -3,7 +3,7 @@ import pyarrow as pa
 import pytest
 
 from elastic_cp.client.results import lookup
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 
 
 @pytest.mark.parametrize("as_text", [False, True])

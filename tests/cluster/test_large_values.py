@@ -15,9 +15,9 @@ from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout, Manifest
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.epochs.allocation import block_count
-from elastic_cp.tensor.grid import Grid, Sharding
 from elastic_cp.tensor.input.unknown.declared import Unknown
-from elastic_cp.tensor.needs import Memory
+from elastic_cp.tensor.layout.grid import Grid, Sharding
+from elastic_cp.tensor.layout.needs import Memory
 from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema
 from tests.cluster.test_ledgers import config, with_ledger  # noqa: F401
 

@@ -10,7 +10,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.training.center import initial_rows
 from elastic_cp.model.training.replica import make_replica
 from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from tests.model.inprocess import Partitioned
 
 

@@ -7,7 +7,7 @@ from elastic_cp.model.sparse_rows import without_zeros
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.train.owner import Shard, StoredShard
 from elastic_cp.tensor import factor_files
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 
 RANKS = [1, 3, 31, 32, 33, 100, 256]
 

@@ -17,7 +17,7 @@ from elastic_cp.model.search import samples
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.dealing import deal, holdings
 from elastic_cp.protocol.epochs import allocation
-from elastic_cp.tensor import grid
+from elastic_cp.tensor.layout import grid
 from tests.simulation import counting
 from tests.simulation.checkers.center import MARKS, CenterChecker
 from tests.simulation.checkers.records import RecordChecker

@@ -12,7 +12,7 @@ from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.jobs import balancing, purging
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows.parts import Parts
-from elastic_cp.tensor.calendar import date_of
+from elastic_cp.tensor.days.calendar import date_of
 from tests.simulation import users
 from tests.simulation.__main__ import run_seed
 from tests.simulation.checkers import Violation

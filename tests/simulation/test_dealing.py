@@ -12,8 +12,8 @@ from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.search import stand_ins
 from elastic_cp.protocol.train import messages as train
 from elastic_cp.protocol.train import resuming
-from elastic_cp.tensor import ranges
-from elastic_cp.tensor.ranges import Range, size_of
+from elastic_cp.tensor.layout import ranges
+from elastic_cp.tensor.layout.ranges import Range, size_of
 from tests.simulation import inputs, users
 from tests.simulation.by_slice import SLICES, dealing
 from tests.simulation.checkers import Violation

@@ -10,7 +10,7 @@ from elastic_cp.model.block import Block
 from elastic_cp.protocol.dealing import joining
 from elastic_cp.protocol.dealing.messages import HeldRange, Sources
 from elastic_cp.protocol.epochs.session import HeldBlock
-from elastic_cp.tensor.ranges import Range
+from elastic_cp.tensor.layout.ranges import Range
 
 
 def whole(number):

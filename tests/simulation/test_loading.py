@@ -12,8 +12,8 @@ from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.nodes import membership
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.tensor import needs
 from elastic_cp.tensor.blocks.draft import Draft
+from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.scatter.receipts import Receipts
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import finished, followers, play, reply, request, training, written

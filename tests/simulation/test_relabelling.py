@@ -4,7 +4,7 @@ import pytest
 
 from elastic_cp.protocol.load import labeller
 from elastic_cp.protocol.train import lost_versions, restoring, resuming
-from elastic_cp.tensor.dictionary import Dictionary
+from elastic_cp.tensor.labelling.dictionary import Dictionary
 from tests.simulation import test_datasets, users
 from tests.simulation.checkers import Violation
 from tests.simulation.scenarios import (

@@ -6,7 +6,7 @@ import re
 import pytest
 
 from elastic_cp.protocol.load import room
-from elastic_cp.tensor import needs
+from elastic_cp.tensor.layout import needs
 from tests.simulation import users
 from tests.simulation.scenarios import followers, play
 from tests.simulation.world import World

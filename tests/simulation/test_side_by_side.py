@@ -12,7 +12,7 @@ from elastic_cp.protocol.jobs.coordinator import Coordinator
 from elastic_cp.protocol.jobs.messages import ListNodes
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.sweeping import Retentions
-from elastic_cp.tensor import needs
+from elastic_cp.tensor.layout import needs
 from tests.simulation import inputs, seeds, users
 from tests.simulation.checkers import Violation
 from tests.simulation.scenarios import finished, followers, play, request, training, written

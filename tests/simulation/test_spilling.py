@@ -6,7 +6,7 @@ import gc
 import pytest
 
 from elastic_cp.protocol.load import room
-from elastic_cp.tensor.needs import Memory
+from elastic_cp.tensor.layout.needs import Memory
 from tests.simulation import seeds, users
 from tests.simulation.scenarios import finished, followers, play, request, stalled, training
 from tests.simulation.spills import spilling

@@ -3,7 +3,7 @@
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import Batch, Mode, Schema
 
 

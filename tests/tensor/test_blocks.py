@@ -12,14 +12,14 @@ import pytest
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.blocks import builder as building
-from elastic_cp.tensor.dictionary import merge_offers
-from elastic_cp.tensor.grid import Grid, Sharding, choose_grid, plan_shards
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.dictionary import merge_offers
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.grid import Grid, Sharding, choose_grid, plan_shards
+from elastic_cp.tensor.layout.survey import merge_surveys, survey
 from elastic_cp.tensor.scatter import chunks as scattering
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import Batch
-from elastic_cp.tensor.survey import merge_surveys, survey
 from tests.model.inprocess import narrowest
 from tests.tensor.samples import batch_of, colliding_texts, schema_of
 

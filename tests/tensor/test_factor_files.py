@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp.tensor import factor_files
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 
 
 def sparse_rows(random, count, rank):

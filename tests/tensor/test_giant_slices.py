@@ -8,9 +8,9 @@ import pytest
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.resources import thread_pool
 from elastic_cp.tensor.blocks.builder import BlockBuilder, content_hash
-from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.input.files import list_files
 from elastic_cp.tensor.input.reading import read_piece, read_schemas
+from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import of_piece
 from elastic_cp.tensor.scatter.row_format import RowFormat

@@ -8,9 +8,9 @@ import pytest
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Settings
-from elastic_cp.tensor.grid import Grid, choose_grid, plan_shards, threads_for
-from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.survey import estimate_sizes, merge_surveys, survey
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.grid import Grid, choose_grid, plan_shards, threads_for
+from elastic_cp.tensor.layout.survey import estimate_sizes, merge_surveys, survey
 from tests.tensor.samples import batch_of, schema_of
 
 WEEKLY = (40_000_000, 12_000, 168, 9)

@@ -12,7 +12,7 @@ from msgspec.structs import astuple, replace
 from elastic_cp.cluster.processes.own_memory import resident_bytes
 from elastic_cp.protocol.load import lending
 from elastic_cp.protocol.load.messages import Parcel
-from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.scatter.arenas import Arena
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import Placed

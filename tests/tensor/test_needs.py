@@ -3,8 +3,8 @@
 import pytest
 
 from elastic_cp.model.problem import Settings
-from elastic_cp.tensor import needs
-from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.layout import needs
+from elastic_cp.tensor.layout.grid import Grid
 
 
 @pytest.mark.parametrize(

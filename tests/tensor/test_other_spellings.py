@@ -10,7 +10,7 @@ import elastic_cp
 from elastic_cp.client.lists import read_lists
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.factor_files import matched
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 
 from .reading_support import read, save, write
 

@@ -9,8 +9,8 @@ import pytest
 
 from elastic_cp import InputError
 from elastic_cp.client.options import checked
-from elastic_cp.tensor.calendar import Day, date_of, day_of
-from elastic_cp.tensor.period import checked_period, cut_weekdays
+from elastic_cp.tensor.days.calendar import Day, date_of, day_of
+from elastic_cp.tensor.days.period import checked_period, cut_weekdays
 from elastic_cp.tensor.source import InputOptions
 
 MONDAY = 4

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from elastic_cp.tensor.ranges import SLACK, Range, deal, place_in, size_of
+from elastic_cp.tensor.layout.ranges import SLACK, Range, deal, place_in, size_of
 
 
 def slices(ranges):

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.tensor.blocks import builder
-from elastic_cp.tensor.grid import Grid, plan_shards
+from elastic_cp.tensor.layout.grid import Grid, plan_shards
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import of_piece
 from elastic_cp.tensor.scatter.row_format import RowFormat

@@ -14,7 +14,7 @@ import pytest
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from tests.tensor.reading_support import read, write
 
 

@@ -12,7 +12,7 @@ import pytest
 from elastic_cp import InputError
 from elastic_cp.protocol.changes import rewriter
 from elastic_cp.protocol.load import opener
-from elastic_cp.tensor.calendar import day_of
+from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.scatter import row_format
 from elastic_cp.tensor.stored import batches, columns, rewriting, writing
 from elastic_cp.tensor.stored.file_format import HEADS, Index

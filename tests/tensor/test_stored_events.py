@@ -11,7 +11,7 @@ import pytest
 from elastic_cp.protocol.load import opener
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.blocks.builder import content_hash
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.stored import opening
 from elastic_cp.tensor.stored.rows import merged_labels
 from tests.tensor.stored_support import HeldDataset

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.survey import SAMPLE_LABELS, survey
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.survey import SAMPLE_LABELS, survey
 
 from .samples import batch_of, schema_of
 

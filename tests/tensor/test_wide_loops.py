@@ -7,9 +7,9 @@ import pyarrow as pa
 import pytest
 
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.grid import Grid
-from elastic_cp.tensor.hours import in_quarters
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.days.hours import in_quarters
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.scatter.ids import text_ids
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from tests.tensor.samples import batch_of, schema_of

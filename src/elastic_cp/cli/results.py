@@ -185,7 +185,7 @@ def anomalies(
 ) -> None:
     """List where INPUT departs from what a result expects, worst first."""
     from elastic_cp.client.results.modes import label_text, time_of
-    from elastic_cp.tensor.calendar import DAY_NAMES
+    from elastic_cp.tensor.days.calendar import DAY_NAMES
 
     result, names = elastic_cp.Result(result_dir), by.split(",")
     with progress_line() as show, warnings.catch_warnings(record=True) as notes:

@@ -89,7 +89,7 @@ def _times(name: str, part: str, text: str) -> Iterator[Any]:
 
 def _time(part: str, text: str) -> Any:
     """A number or a date, or None if the part has no such label."""
-    from elastic_cp.tensor.calendar import TIME_PARTS, WEEKDAYS  # It imports NumPy.
+    from elastic_cp.tensor.days.calendar import TIME_PARTS, WEEKDAYS  # It imports NumPy.
 
     if count := TIME_PARTS[part]:
         if part == "15min" and (clock := re.fullmatch(r"([0-9]{1,2}):(00|15|30|45)", text)):

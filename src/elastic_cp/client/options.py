@@ -118,7 +118,7 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
             if value is not None and name in ("where", "day_starts"):
                 plain = conditions(value) if name == "where" else time_of_day(value)
             if value is not None and name == "closed":
-                from elastic_cp.tensor.closed_dates import spelled_out  # It imports NumPy.
+                from elastic_cp.tensor.days.closed_dates import spelled_out  # It imports NumPy.
 
                 days = spelled_out(_listed(value), values.get("since"), values.get("until"))
                 plain = [_day(flag, day) for day in days]

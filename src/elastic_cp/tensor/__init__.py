@@ -1,1 +1,1 @@
-"""From files to blocks: readers, labels, the grid, and the generator."""
+"""A row goes through `input`, `scatter` and `tiles`, may be `stored`, and ends in `blocks`."""

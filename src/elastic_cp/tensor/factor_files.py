@@ -13,7 +13,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.sparse_rows import SparseRows
 from elastic_cp.tensor.arrays import as_numpy
-from elastic_cp.tensor.calendar import (
+from elastic_cp.tensor.days.calendar import (
     DAYS_A_WEEK,
     UNREAD_DATES,
     Rescaling,
@@ -23,8 +23,8 @@ from elastic_cp.tensor.calendar import (
     rescaled,
     weekdays_of,
 )
-from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.spellings import loosely
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.spellings import loosely
 
 LABEL = "label"
 GROUP_ROWS = 1 << 17

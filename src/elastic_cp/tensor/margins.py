@@ -12,7 +12,7 @@ import numpy as np
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.calendar import (
+from elastic_cp.tensor.days.calendar import (
     EPOCH,
     HOURS_A_DAY,
     HOURS_A_WEEK,
@@ -21,11 +21,11 @@ from elastic_cp.tensor.calendar import (
     hours_of,
     joined_hours,
 )
-from elastic_cp.tensor.hours import QUARTER_S, hours_of_batch, hours_of_quarters
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_batch, hours_of_quarters
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.survey import encode_column
 from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputOptions, Schema, Seen
-from elastic_cp.tensor.survey import encode_column
 
 if TYPE_CHECKING:
     from elastic_cp.tensor.stored.batches import Coded

@@ -10,13 +10,13 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import text_array
-from elastic_cp.tensor.calendar import TIME_PARTS, date_of
+from elastic_cp.tensor.days.calendar import TIME_PARTS, date_of
 from elastic_cp.tensor.input.columns import listed_dates
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.input.unknown.declared import Unknown
-from elastic_cp.tensor.spellings import fractions_in
+from elastic_cp.tensor.labelling import left_out
+from elastic_cp.tensor.labelling.spellings import fractions_in
 
 Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""

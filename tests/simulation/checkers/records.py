@@ -14,7 +14,7 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.protocol.train.predicting import GRACE_S
-from elastic_cp.tensor.dictionary import Dictionary
+from elastic_cp.tensor.labelling.dictionary import Dictionary
 from tests.simulation import counting, inputs
 from tests.simulation.checkers.center import ORIGIN
 from tests.simulation.checkers.numbers import kept_numbers

@@ -4,7 +4,7 @@ from collections import Counter
 
 import numpy as np
 
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from tests.simulation import counting, inputs
 
 

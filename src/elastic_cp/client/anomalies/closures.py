@@ -28,7 +28,7 @@ from elastic_cp.client.anomalies.scores import (
     scores,
 )
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import WORKDAYS
+from elastic_cp.tensor.days.calendar import WORKDAYS
 
 MOST_OPENINGS = 10
 """Of labels. With more, runs of hours come and go in any week, as where one rider makes a stop's morning."""

@@ -4,7 +4,7 @@ Rules:
 - A day is partial if it has a run of empty hours that should have had counts, at that day's own level.
 - Any such run counts where the input begins or ends. Elsewhere, and where the usual hours are only roughly
   known, it must be a fifth of the day.
-- So is a date at an end of the period that `tensor/period.py` calls partial.
+- So is a date at an end of the period that `tensor/days/period.py` calls partial.
 - A weekday is judged only if none of its dates is partial.
 """
 
@@ -16,10 +16,10 @@ import numpy as np
 
 from elastic_cp.client.anomalies.scores import LEAST_SCORE, plain_scores
 from elastic_cp.model.block import Array
-from elastic_cp.tensor import calendar
-from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, WORKDAYS
+from elastic_cp.tensor.days import calendar
+from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, WORKDAYS
+from elastic_cp.tensor.days.period import period_of
 from elastic_cp.tensor.margins import Margin
-from elastic_cp.tensor.period import period_of
 from elastic_cp.tensor.source import InputOptions, Seen
 
 LEAST_GAP = 0.2

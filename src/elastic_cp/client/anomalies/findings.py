@@ -20,7 +20,7 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
+from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions
 

@@ -8,9 +8,9 @@ from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.periods import dates_tell_length
 from elastic_cp.client.results.summary import stand_for_months
-from elastic_cp.tensor.calendar import weekday_bounds
+from elastic_cp.tensor.days.calendar import weekday_bounds
+from elastic_cp.tensor.days.period import period_of
 from elastic_cp.tensor.margins import Margin
-from elastic_cp.tensor.period import period_of
 from elastic_cp.tensor.source import InputOptions
 
 

@@ -10,7 +10,7 @@ from elastic_cp.client.anomalies.periods import Axis, Period
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import decoded
-from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.unknown.folding import Folding
 from elastic_cp.tensor.input.unknown.matching import matched, modes_of_time

@@ -16,7 +16,7 @@ from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import (
+from elastic_cp.tensor.days.calendar import (
     DAYS_A_WEEK,
     HOURS_A_DAY,
     HOURS_A_WEEK,

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import mode_of_days, time_of
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK
 from elastic_cp.tensor.margins import MOST_CELLS, Clock, check_size
 
 WEEKDAY = "weekday"

@@ -14,7 +14,7 @@ from typing import Literal
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import WORKDAYS
+from elastic_cp.tensor.days.calendar import WORKDAYS
 
 DAYS = 7
 LEAST_SCORE, LEAST_DAY_SCORE = 5.0, 4.0

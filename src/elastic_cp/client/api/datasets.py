@@ -21,7 +21,7 @@ from elastic_cp.protocol.access.datasets import dataset_record, dataset_state, d
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import PREFIX, Change, Changed, DatasetRecord, checked_name, named_by
 from elastic_cp.protocol.core.records import Spec
-from elastic_cp.tensor.calendar import date_of
+from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored.erasures import digests
 

@@ -9,7 +9,7 @@ from elastic_cp.client.options import Location
 from elastic_cp.client.results.erasing import Erasure
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.errors import InputError
-from elastic_cp.tensor import left_out
+from elastic_cp.tensor.labelling import left_out
 
 
 class Erased(msgspec.Struct, frozen=True):

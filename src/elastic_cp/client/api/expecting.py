@@ -25,7 +25,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, hours_of
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, hours_of
 from elastic_cp.tensor.margins import MOST_CELLS, Margin, check_size
 
 EXPECTED, OBSERVED = "expected", "observed"

@@ -40,7 +40,7 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord, Manifest
-from elastic_cp.tensor.calendar import EPOCH, weekday_bounds
+from elastic_cp.tensor.days.calendar import EPOCH, weekday_bounds
 from elastic_cp.version import __version__
 
 

@@ -12,7 +12,7 @@ from elastic_cp.client.input_names import cluster_of_dataset
 from elastic_cp.client.options import Location, Options, checked
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.model.losses import loss_named
-from elastic_cp.tensor.closed_dates import require_dates
+from elastic_cp.tensor.days.closed_dates import require_dates
 from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.reading import read_schemas

@@ -15,10 +15,11 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.fetching import warm_rows
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.records import JobRecord
-from elastic_cp.tensor import factor_files, left_out
+from elastic_cp.tensor import factor_files
 from elastic_cp.tensor.input.unknown.folding import Folding
 from elastic_cp.tensor.input.unknown.matching import places
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling import left_out
+from elastic_cp.tensor.labelling.labels import Labels
 
 
 async def keep_previous(

@@ -10,8 +10,8 @@ from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import every
-from elastic_cp.tensor.calendar import HOURS_A_WEEK
-from elastic_cp.tensor.dictionary import Dictionary, joined
+from elastic_cp.tensor.days.calendar import HOURS_A_WEEK
+from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 
 
 async def unused_labels(control: Control, record: JobRecord, patience: Patience) -> dict[str, list[int]]:

@@ -22,10 +22,10 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search.continuing import Earlier
 from elastic_cp.protocol.core.records import JobRecord, Spec
-from elastic_cp.tensor import left_out
-from elastic_cp.tensor.calendar import MOST_DATES
+from elastic_cp.tensor.days.calendar import MOST_DATES
 from elastic_cp.tensor.factor_files import EarlierRows
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling import left_out
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions
 
 _SPELLING = (

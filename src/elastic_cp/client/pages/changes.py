@@ -17,7 +17,7 @@ from elastic_cp.client.results.modes import mode_of_days, named, plural
 from elastic_cp.client.results.periods import Periods, extremes, periods
 from elastic_cp.client.results.summary import Origin, Summary
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
+from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
 
 MOST_OF_A_KIND = 4
 MOST_NAMES = 20

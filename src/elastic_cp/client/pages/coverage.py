@@ -11,7 +11,7 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import DAYS, has_the_dates, mode_of_days, time_of
 from elastic_cp.client.results.summary import stand_for_months
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import (
+from elastic_cp.tensor.days.calendar import (
     CLOCK_PARTS,
     DAY_NAMES,
     DAYS_A_WEEK,
@@ -23,7 +23,7 @@ from elastic_cp.tensor.calendar import (
     hours_of,
 )
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, time_labels
-from elastic_cp.tensor.left_out import among
+from elastic_cp.tensor.labelling.left_out import among
 
 MOST_NAMES = 14
 NEGLIGIBLE = 1e-6

@@ -12,7 +12,7 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.modes import DAYS
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.calendar import HOURS_A_DAY
+from elastic_cp.tensor.days.calendar import HOURS_A_DAY
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes

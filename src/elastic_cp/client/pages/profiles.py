@@ -10,7 +10,7 @@ from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import Kind, kind_of, label_text, time_of
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import HOURS_A_WEEK, named_weekdays
+from elastic_cp.tensor.days.calendar import HOURS_A_WEEK, named_weekdays
 
 TOP_LABELS = 6
 MOVERS = 3

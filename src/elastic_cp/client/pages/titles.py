@@ -6,7 +6,7 @@ import numpy as np
 
 from elastic_cp.client.pages.profiles import Profile
 from elastic_cp.client.results.modes import DAYS, named
-from elastic_cp.tensor.calendar import HOURS_A_DAY
+from elastic_cp.tensor.days.calendar import HOURS_A_DAY
 
 
 def names_of(components: Sequence[Sequence[Profile]], *, are_shares: bool) -> list[tuple[str, str]]:

@@ -9,7 +9,7 @@ from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.tables import as_table
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import decoded, plain_text
-from elastic_cp.tensor.calendar import CLOCK_PARTS
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS
 from elastic_cp.tensor.input.columns import timestamps
 from elastic_cp.tensor.input.columns.cells import BadCell
 

@@ -20,7 +20,7 @@ from elastic_cp.client.results.periods import Periods, extremes, periods
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import MOST_DATES, rescaled
+from elastic_cp.tensor.days.calendar import MOST_DATES, rescaled
 
 LEAST_CHANGE = 0.05
 LEAST_DEVIATIONS = 5.0

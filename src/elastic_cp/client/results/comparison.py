@@ -13,7 +13,7 @@ from elastic_cp.client.results.modes import is_of_dates, label_text, time_of
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
-from elastic_cp.tensor.calendar import Time, hours_of
+from elastic_cp.tensor.days.calendar import Time, hours_of
 from elastic_cp.tensor.factor_files import LABEL
 
 LEAST_SIMILARITY = 0.9

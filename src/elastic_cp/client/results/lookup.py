@@ -8,7 +8,7 @@ from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.factor_files import matched
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 
 ABSENT = -1
 _MOST_PLACES_A_LABEL = 3

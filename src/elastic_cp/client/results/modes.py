@@ -16,8 +16,8 @@ import pyarrow.compute as pc
 
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.names import is_among, subject, words_of
-from elastic_cp.tensor import calendar
-from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time
+from elastic_cp.tensor.days import calendar
+from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time
 from elastic_cp.tensor.factor_files import LABEL
 
 DAYS = tuple(name[:3] for name in DAY_NAMES)

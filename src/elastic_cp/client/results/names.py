@@ -4,7 +4,7 @@ import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from elastic_cp.tensor.calendar import TIMES, Time
+from elastic_cp.tensor.days.calendar import TIMES, Time
 
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[^\W\d_a-zA-Z]+")
 _QUALIFIERS = "id name code number no nr num key label index idx in out on off from to start end"

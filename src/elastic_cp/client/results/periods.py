@@ -17,9 +17,9 @@ from elastic_cp.client.results.summary import (
     stand_for_months,
 )
 from elastic_cp.model.block import Array
-from elastic_cp.tensor import calendar
-from elastic_cp.tensor.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
-from elastic_cp.tensor.period import cut_weekdays
+from elastic_cp.tensor.days import calendar
+from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
+from elastic_cp.tensor.days.period import cut_weekdays
 
 
 @dataclass(frozen=True)

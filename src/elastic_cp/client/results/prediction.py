@@ -28,8 +28,8 @@ from elastic_cp.tensor.arrays import (
 from elastic_cp.tensor.input.columns.cells import BadCell
 from elastic_cp.tensor.input.columns.timestamps import local_seconds, time_labels
 from elastic_cp.tensor.input.formats.parquet_types import of_extension
+from elastic_cp.tensor.labelling.spellings import as_read, without_idle_zeros
 from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.spellings import as_read, without_idle_zeros
 
 LARGE_BYTES = 1 << 28
 _TRUTHS = (("0", "false", "False", "FALSE"), ("1", "true", "True", "TRUE"))

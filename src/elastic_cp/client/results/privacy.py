@@ -15,7 +15,7 @@ from collections.abc import Callable, Collection, Iterable
 import pyarrow as pa
 
 from elastic_cp.client.results.names import ModeNames
-from elastic_cp.tensor.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
 
 PUBLIC = ("station", "stop", "route", "line", "fare")
 _CLOCKS = {"hour": HOURS_A_WEEK, "hour-of-week": HOURS_A_WEEK, "15min": 4 * HOURS_A_WEEK}

@@ -16,7 +16,7 @@ from elastic_cp.client.results.synced import write_synced
 from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
-from elastic_cp.tensor.calendar import EPOCH, Time, WeekdayBounds, WeekdayHours, are_months
+from elastic_cp.tensor.days.calendar import EPOCH, Time, WeekdayBounds, WeekdayHours, are_months
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.source import Filter, InputOptions, Schema
 

@@ -9,7 +9,7 @@ import numpy as np
 from elastic_cp import libraries
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.labels import offsets_of
+from elastic_cp.tensor.labelling.labels import offsets_of
 
 _ROWS_A_BUCKET = 2_000_000
 _MOST_RANGES = 2**15

@@ -35,7 +35,7 @@ from elastic_cp.model.scoring.anchors import Anchors
 from elastic_cp.model.scoring.baseline import null_needs_only_margins
 from elastic_cp.model.scoring.recompute import EntrySums, Recomputation, Terms
 from elastic_cp.tensor.input.dataset_inspection import Stored
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import Batch, Mode
 from elastic_cp.tensor.stored.batches import ALL_HASHES
 

@@ -17,7 +17,7 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.scoring.recompute import Terms
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.epochs.view import some
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 
 FORMAT = 3
 

@@ -11,8 +11,8 @@ import pyarrow as pa
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.model.block import Array
 from elastic_cp.model.mask import Mask
-from elastic_cp.tensor.calendar import day_of
-from elastic_cp.tensor.hours import QUARTER_S
+from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.unknown.declared import WHOLE
 from elastic_cp.tensor.input.unknown.folding import Folding

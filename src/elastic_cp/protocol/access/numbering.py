@@ -15,8 +15,8 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.records import JobRecord, Manifest
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.train.owner import Shard
-from elastic_cp.tensor.dictionary import Dictionary, joined
 from elastic_cp.tensor.factor_files import earlier_rows
+from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 
 
 async def kept_order(

@@ -15,7 +15,7 @@ from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import both, first
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
-from elastic_cp.tensor.calendar import MOST_DATES
+from elastic_cp.tensor.days.calendar import MOST_DATES
 from elastic_cp.tensor.factor_files import mode_folder
 
 Files = dict[str, Array | None]

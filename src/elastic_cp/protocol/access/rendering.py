@@ -19,8 +19,8 @@ from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train.owner import StoredShard
 from elastic_cp.tensor import factor_files
-from elastic_cp.tensor.dictionary import Dictionary
 from elastic_cp.tensor.input.access import check_allowed
+from elastic_cp.tensor.labelling.dictionary import Dictionary
 
 UNFINISHED = "unfinished"
 RESULT = "result"

@@ -38,7 +38,7 @@ from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
 from elastic_cp.protocol.windows.local import local_codes
 from elastic_cp.tensor import margins
-from elastic_cp.tensor.calendar import day_of
+from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.input.reading import merge_schemas
 from elastic_cp.tensor.input.search import Manifest
 from elastic_cp.tensor.margins import Clock, Margin

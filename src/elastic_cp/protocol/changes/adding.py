@@ -18,15 +18,15 @@ from elastic_cp.protocol.epochs.view import Superseded, View, some
 from elastic_cp.protocol.listing import inputs as listing
 from elastic_cp.protocol.load import gridding, judging, shuffling
 from elastic_cp.protocol.windows.versions import existing
-from elastic_cp.tensor.grid import Grid
 from elastic_cp.tensor.input.reading import merge_schemas
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.grid import Grid
+from elastic_cp.tensor.layout.survey import VOCABULARY_BYTES, VOCABULARY_LABELS, Survey, estimate_sizes
 from elastic_cp.tensor.repeats.verdict import DEVIATIONS, SUSPECT_SHARE
 from elastic_cp.tensor.scatter.row_format import Settling
 from elastic_cp.tensor.stored import schemas
 from elastic_cp.tensor.stored.columns import stored_form
 from elastic_cp.tensor.stored.rewriting import Counts
-from elastic_cp.tensor.survey import VOCABULARY_BYTES, VOCABULARY_LABELS, Survey, estimate_sizes
 
 RECENT_FILES = 1000
 SHORT_LABELS = 20_000

@@ -23,8 +23,8 @@ from elastic_cp.protocol.load import gridding, judging, shuffling
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import complete_options, current, existing
-from elastic_cp.tensor.calendar import day_of
-from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.source import Numerals, Schema, Seen
 from elastic_cp.tensor.stored import erasures, schemas

@@ -9,7 +9,7 @@ from elastic_cp.protocol.load.admission import refuse_pairs_among
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.parts import Parts
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored.columns import columns_of, stored_form
 from elastic_cp.tensor.stored.reading import OpenFile

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.stored import Named, Stored
-from elastic_cp.tensor.calendar import date_of
+from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Schema, Seen
 
 PREFIX = "dataset:"

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.zones import Topology, name_order
-from elastic_cp.tensor.grid import Sharding
+from elastic_cp.tensor.layout.grid import Sharding
 
 STAND_IN_KEEPERS = 3
 

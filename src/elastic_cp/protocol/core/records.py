@@ -13,9 +13,9 @@ from elastic_cp.model.search.tournament import Standings
 from elastic_cp.protocol.core.datasets import Change, Changed, Pin, TileFile, VersionRead
 from elastic_cp.protocol.core.ports import Member, Party
 from elastic_cp.protocol.core.stored import Folder, Stored
-from elastic_cp.tensor.calendar import Rescaling, Time, weekday_bounds
-from elastic_cp.tensor.grid import Grid, Sharding
-from elastic_cp.tensor.needs import Memory
+from elastic_cp.tensor.days.calendar import Rescaling, Time, weekday_bounds
+from elastic_cp.tensor.layout.grid import Grid, Sharding
+from elastic_cp.tensor.layout.needs import Memory
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 from elastic_cp.tensor.stored.columns import Holding
 

@@ -26,8 +26,8 @@ from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
 from elastic_cp.protocol.epochs.view import View, by_node
 from elastic_cp.protocol.load import copies, room
 from elastic_cp.protocol.load.messages import SaveBlock
-from elastic_cp.tensor import needs, ranges
-from elastic_cp.tensor.ranges import Range, size_of
+from elastic_cp.tensor.layout import needs, ranges
+from elastic_cp.tensor.layout.ranges import Range, size_of
 
 LEAST_ENTRIES = ROWS_A_NODE // 2
 """Of a block that is worth cutting up, and of one that is made for a new node."""

@@ -16,7 +16,7 @@ from elastic_cp.protocol.listing.readers import is_at_hand
 from elastic_cp.protocol.load import copies
 from elastic_cp.protocol.nodes.speeds import PLAINLY_SLOW
 from elastic_cp.protocol.windows.versions import job_inputs
-from elastic_cp.tensor.ranges import Range, Stock
+from elastic_cp.tensor.layout.ranges import Range, Stock
 
 HANDING_S_AN_ENTRY = 50e-9
 """Of a starved node's processor."""

@@ -20,8 +20,8 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.dealing import messages as m
 from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.load.keeping import StoredBlock, save_runs
-from elastic_cp.tensor.labels import offsets_of
-from elastic_cp.tensor.ranges import Range, place_in
+from elastic_cp.tensor.labelling.labels import offsets_of
+from elastic_cp.tensor.layout.ranges import Range, place_in
 from elastic_cp.tensor.values import VALUE_TYPES, value_bytes
 
 ASKED_AT_ONCE = 2

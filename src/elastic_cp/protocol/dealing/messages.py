@@ -7,7 +7,7 @@ from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.load.keeping import StoredBlock
 from elastic_cp.protocol.load.messages import SaveBlock
 from elastic_cp.protocol.nodes.messages import EndWork as EndWork
-from elastic_cp.tensor.ranges import Range
+from elastic_cp.tensor.layout.ranges import Range
 
 
 class ListRanges(Request[tuple[tuple[Range, ...], ...]], frozen=True):

@@ -9,8 +9,8 @@ from elastic_cp.model.block import Block
 from elastic_cp.model.paging.paged import is_paged
 from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Problem
-from elastic_cp.tensor import needs
-from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.layout import needs
+from elastic_cp.tensor.layout.grid import Grid
 
 OBSERVED_COPIES = 2
 """Of the size of the private rows, where each has its own observed shares. They cannot be spilled."""

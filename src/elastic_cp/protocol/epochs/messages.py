@@ -5,8 +5,8 @@ import msgspec
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.ports import Epoch, Party, Request
 from elastic_cp.protocol.storage.messages import Keeper, ListFolders
-from elastic_cp.tensor.grid import Grid
-from elastic_cp.tensor.ranges import Range
+from elastic_cp.tensor.layout.grid import Grid
+from elastic_cp.tensor.layout.ranges import Range
 from elastic_cp.tensor.scatter.receipts import Receipts
 
 

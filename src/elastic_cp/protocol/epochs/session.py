@@ -25,8 +25,8 @@ from elastic_cp.protocol.core.timeline import note_size
 from elastic_cp.protocol.epochs import budgeting
 from elastic_cp.protocol.epochs.messages import AsOf, Open
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.tensor.grid import Grid
-from elastic_cp.tensor.ranges import Range
+from elastic_cp.tensor.layout.grid import Grid
+from elastic_cp.tensor.layout.ranges import Range
 
 T = TypeVar("T")
 

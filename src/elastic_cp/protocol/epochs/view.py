@@ -33,7 +33,7 @@ from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
 from elastic_cp.protocol.storage.last_copies import LastCopies
 from elastic_cp.protocol.storage.messages import Keeper, ListFolders
-from elastic_cp.tensor.grid import Sharding
+from elastic_cp.tensor.layout.grid import Sharding
 
 T = TypeVar("T")
 

@@ -7,8 +7,8 @@ from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.tensor.input.folder_stamps import Stamp
 from elastic_cp.tensor.input.search import Manifest
+from elastic_cp.tensor.layout.survey import Survey
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
-from elastic_cp.tensor.survey import Survey
 
 
 class Trouble(msgspec.Struct, frozen=True):

@@ -12,9 +12,9 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.messages import Get
-from elastic_cp.tensor.dictionary import Dictionary
-from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.numerals import PairSearch
+from elastic_cp.tensor.labelling.dictionary import Dictionary
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.numerals import PairSearch
 from elastic_cp.tensor.source import Schema, Seen
 
 

@@ -14,7 +14,7 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.notes import Notes
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.draft import Draft
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.receipts import Stretch
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Settings
-from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.source import Schema
 
 

@@ -22,13 +22,13 @@ from elastic_cp.protocol.load.fixed_modes import fixed_modes, grid_beside
 from elastic_cp.protocol.load.newcomers import KEPT_GRID_SHARE
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import tile_files
-from elastic_cp.tensor import needs
-from elastic_cp.tensor.grid import Grid, choose_grid, threads_for
 from elastic_cp.tensor.input.unknown.matching import masked_modes
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout import needs
+from elastic_cp.tensor.layout.grid import Grid, choose_grid, threads_for
+from elastic_cp.tensor.layout.survey import Survey, estimate_sizes, merge_surveys
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored.columns import range_grid
-from elastic_cp.tensor.survey import Survey, estimate_sizes, merge_surveys
 
 SURVEYED_PIECES = 32
 FINE_BLOCKS_A_NODE, FINE_BLOCK_ROWS, MOST_FINE_BLOCKS = 4, 1_000_000, 512

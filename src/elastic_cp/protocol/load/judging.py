@@ -12,7 +12,7 @@ from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import rewrites, shuffling
 from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
-from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.receipts import Receipts

@@ -18,7 +18,7 @@ from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.blocks.squeezing import expand_block, squeeze_block
-from elastic_cp.tensor.labels import offsets_of
+from elastic_cp.tensor.labelling.labels import offsets_of
 
 
 class StoredBlock(msgspec.Struct, frozen=True):

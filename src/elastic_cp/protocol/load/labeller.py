@@ -26,8 +26,8 @@ from elastic_cp.protocol.load.post import Post, grouped
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.tensor.blocks.builder import Built, content_hash
 from elastic_cp.tensor.blocks.draft import Draft
-from elastic_cp.tensor.dictionary import Dictionary, Offer, merge_offers
-from elastic_cp.tensor.grid import Sharding
+from elastic_cp.tensor.labelling.dictionary import Dictionary, Offer, merge_offers
+from elastic_cp.tensor.layout.grid import Sharding
 
 
 class Labeller:

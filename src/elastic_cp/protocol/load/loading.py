@@ -22,11 +22,11 @@ from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.protocol.load.fixed_modes import fixed_modes
 from elastic_cp.protocol.load.masking import Loaded, masking
 from elastic_cp.protocol.windows.versions import tile_files
-from elastic_cp.tensor import needs
-from elastic_cp.tensor.calendar import joined_hours
-from elastic_cp.tensor.grid import Grid, Sharding, plan_shards
-from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.period import checked_period
+from elastic_cp.tensor.days.calendar import joined_hours
+from elastic_cp.tensor.days.period import checked_period
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout import needs
+from elastic_cp.tensor.layout.grid import Grid, Sharding, plan_shards
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.source import Schema

@@ -17,9 +17,9 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load.messages import Unobserved
 from elastic_cp.protocol.storage.fetching import Fetch
 from elastic_cp.protocol.storage.messages import Get
-from elastic_cp.tensor.dictionary import Dictionary, joined
-from elastic_cp.tensor.grid import Sharding
 from elastic_cp.tensor.input.unknown.folding import Folded, Folding
+from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
+from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.source import InputOptions, Schema
 
 MOST_LABELS = 4_000_000

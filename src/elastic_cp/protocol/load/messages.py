@@ -18,10 +18,10 @@ from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.listing.messages import SurveyPiece as SurveyPiece
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.blocks.opening import Tally
-from elastic_cp.tensor.dictionary import Dictionary, Offer
-from elastic_cp.tensor.grid import Sharding
-from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.needs import Extent
+from elastic_cp.tensor.labelling.dictionary import Dictionary, Offer
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.grid import Sharding
+from elastic_cp.tensor.layout.needs import Extent
 from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.arenas import Loan
 from elastic_cp.tensor.scatter.chunks import Chunk

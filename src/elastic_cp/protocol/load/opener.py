@@ -13,7 +13,7 @@ from elastic_cp.protocol.windows.parts import PORTION_ROWS, LocatedTiles, Parts,
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.blocks.opening import Opened
-from elastic_cp.tensor.needs import portion_rows
+from elastic_cp.tensor.layout.needs import portion_rows
 from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.stored.opening import WindowOpener

@@ -16,7 +16,7 @@ from elastic_cp.protocol.load.messages import Prepare
 from elastic_cp.protocol.load.opener import OpenWindow
 from elastic_cp.protocol.windows import progress, ranges
 from elastic_cp.protocol.windows.versions import tile_files
-from elastic_cp.tensor.grid import MOST_WANTED_BLOCKS, Grid
+from elastic_cp.tensor.layout.grid import MOST_WANTED_BLOCKS, Grid
 from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
 from elastic_cp.tensor.stored.window import Question
 

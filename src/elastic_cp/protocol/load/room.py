@@ -12,8 +12,8 @@ from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.records import KEPT_VERSIONS, Layout, Manifest
 from elastic_cp.protocol.epochs.messages import Opened
 from elastic_cp.protocol.epochs.view import Hindrance, View
-from elastic_cp.tensor import needs
-from elastic_cp.tensor.grid import Grid, Sharding
+from elastic_cp.tensor.layout import needs
+from elastic_cp.tensor.layout.grid import Grid, Sharding
 
 VERSIONS_AT_ONCE = KEPT_VERSIONS + 2
 """With the best, and the one that is being written."""

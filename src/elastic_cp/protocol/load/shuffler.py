@@ -24,14 +24,14 @@ from elastic_cp.protocol.load.post import Post
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.input.reading import Joined
-from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.needs import Extent, split_rows
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.needs import Extent, split_rows
+from elastic_cp.tensor.layout.survey import Survey, survey
 from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.arenas import Arena
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.receipts import Stretch, stamp_hashes
 from elastic_cp.tensor.source import Batch
-from elastic_cp.tensor.survey import Survey, survey
 
 SPLIT_ROWS = 6_000_000
 """A whole bundle makes one message for each peer if there is room. Each costs as much as 10,000 rows."""

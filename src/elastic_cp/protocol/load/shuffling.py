@@ -19,9 +19,9 @@ from elastic_cp.protocol.load.late_pieces import UnderWay
 from elastic_cp.protocol.load.newcomers import leave_for_newcomers
 from elastic_cp.protocol.load.resending import Resending
 from elastic_cp.protocol.load.room import bundles_at_once, memory_shortage
-from elastic_cp.tensor import needs
-from elastic_cp.tensor.grid import Grid
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout import needs
+from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.scatter.receipts import Owed, Receipts, owed
 from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
 

@@ -10,7 +10,7 @@ from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.storage.messages import Located
-from elastic_cp.tensor.calendar import Rescaling
+from elastic_cp.tensor.days.calendar import Rescaling
 from elastic_cp.tensor.source import Schema
 
 

@@ -16,7 +16,7 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.storage.messages import Located
-from elastic_cp.tensor.grid import Sharding
+from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.source import Schema
 
 Relays: TypeAlias = tuple[dict[str, list[int]], ...]

@@ -23,7 +23,7 @@ from elastic_cp.protocol.dealing.deal import Deal
 from elastic_cp.protocol.epochs.messages import AsOf
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.tensor.ranges import Range, Stock, place_in
+from elastic_cp.tensor.layout.ranges import Range, Stock, place_in
 
 
 class Holder(NamedTuple):

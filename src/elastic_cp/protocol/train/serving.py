@@ -33,9 +33,9 @@ from elastic_cp.protocol.train.owner import (
 )
 from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.protocol.train.terms import Terms
-from elastic_cp.tensor.dictionary import Dictionary, joined
 from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows, is_respelled
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
+from elastic_cp.tensor.labelling.labels import Labels
 
 PAGED_SHARDS_AT_ONCE = 2
 """That are in memory while they are restored or saved."""

@@ -12,7 +12,7 @@ from elastic_cp.protocol.epochs.view import Hindrance, View, some
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.windows.parts import LocatedTiles, rows_between
-from elastic_cp.tensor.calendar import date_of
+from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.stored.rows import HASHES, bounds
 
 

@@ -12,7 +12,7 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.messages import SurveyPiece
 from elastic_cp.protocol.listing.readers import in_turns
-from elastic_cp.tensor.calendar import day_of
+from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.stored.batches import BATCH_ROWS
 
 LEAST_SHARE = 1 / 32

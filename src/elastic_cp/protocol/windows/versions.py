@@ -13,7 +13,7 @@ from elastic_cp.protocol.epochs.view import Superseded, View
 from elastic_cp.protocol.listing.inputs import fix, fixed_inputs
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.windows import ranges, sizing
-from elastic_cp.tensor.calendar import date_of, day_of
+from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 from elastic_cp.tensor.stored import schemas
 from elastic_cp.tensor.stored.batches import count_pieces

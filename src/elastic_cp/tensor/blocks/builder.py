@@ -15,10 +15,10 @@ from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Totals
 from elastic_cp.tensor.blocks.opening import BlockOpener, KeyOpener, Opened, Tally
 from elastic_cp.tensor.blocks.renumbering import renumbered
-from elastic_cp.tensor.dictionary import Dictionary, Offer
-from elastic_cp.tensor.grid import Sharding
-from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.needs import LANE_BYTES, SHARE_FOR_LANES, Extent
+from elastic_cp.tensor.labelling.dictionary import Dictionary, Offer
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.grid import Sharding
+from elastic_cp.tensor.layout.needs import LANE_BYTES, SHARE_FOR_LANES, Extent
 from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import RowFormat

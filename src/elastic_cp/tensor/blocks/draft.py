@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 
 from elastic_cp.model.paging.pool import SpillError
 from elastic_cp.tensor.blocks.builder import BlockBuilder
-from elastic_cp.tensor.needs import Extent
+from elastic_cp.tensor.layout.needs import Extent
 from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.receipts import Receipts, Stretch

@@ -17,10 +17,10 @@ from elastic_cp.model.problem import Totals
 from elastic_cp.tensor.bindings import MOST_FIELDS, call
 from elastic_cp.tensor.blocks.entries import Entries
 from elastic_cp.tensor.blocks.renumbering import index_type, renumbered
-from elastic_cp.tensor.calendar import DayHours
-from elastic_cp.tensor.hours import QUARTER_S, hours_of_quarters
+from elastic_cp.tensor.days.calendar import DayHours
+from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.input.columns.timestamps import time_labels
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.repeats.superseded import NONE, Superseded
 from elastic_cp.tensor.scatter.row_format import NO_TEXTS, RowFormat, Settling

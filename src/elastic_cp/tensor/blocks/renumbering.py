@@ -6,7 +6,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.paging.paged import mapped
-from elastic_cp.tensor.labels import offsets_of
+from elastic_cp.tensor.labelling.labels import offsets_of
 
 _ENTRIES_AT_ONCE = 1 << 18
 

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from elastic_cp import resources
 from elastic_cp.model.problem import Settings
-from elastic_cp.tensor.calendar import day_of
-from elastic_cp.tensor.closed_dates import missing_days
+from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.days.closed_dates import missing_days
 from elastic_cp.tensor.input.inspection import Census, FileFacts, Inspection, ModeFacts
 from elastic_cp.tensor.input.reading import Piece
 from elastic_cp.tensor.source import Batch, InputOptions, Schema

@@ -17,12 +17,10 @@ from elastic_cp import resources
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.tensor import needs
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
-from elastic_cp.tensor.calendar import DayHours, date_of, joined_hours
-from elastic_cp.tensor.closed_dates import missing_days, require_dates
-from elastic_cp.tensor.grid import choose_grid, threads_for
-from elastic_cp.tensor.hours import hours_of_batch
+from elastic_cp.tensor.days.calendar import DayHours, date_of, joined_hours
+from elastic_cp.tensor.days.closed_dates import missing_days, require_dates
+from elastic_cp.tensor.days.hours import hours_of_batch
 from elastic_cp.tensor.input import files as input_files
 from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.reading import (
@@ -30,17 +28,19 @@ from elastic_cp.tensor.input.reading import (
     Piece,
     read_schemas,
 )
-from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.local_input import LocalInput
-from elastic_cp.tensor.numerals import refuse_pairs
-from elastic_cp.tensor.repeats.counts import CellSample
-from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputFile, InputOptions, Mode, Schema
-from elastic_cp.tensor.survey import (
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.numerals import refuse_pairs
+from elastic_cp.tensor.layout import needs
+from elastic_cp.tensor.layout.grid import choose_grid, threads_for
+from elastic_cp.tensor.layout.survey import (
     Survey,
     heaviest_shares,
     merge_surveys,
     survey,
 )
+from elastic_cp.tensor.local_input import LocalInput
+from elastic_cp.tensor.repeats.counts import CellSample
+from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputFile, InputOptions, Mode, Schema
 
 ROWS_READ = 100_000_000
 """A larger input is sampled, by whole pieces. Only the columns of its long modes are read to the end."""

@@ -15,7 +15,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_hex, as_numpy, decoded, is_bytes, text_array
 from elastic_cp.tensor.input.columns import timestamps
 from elastic_cp.tensor.input.columns.cells import BadCell
-from elastic_cp.tensor.labels import Labels, row_hashes
+from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.source import InputOptions
 
 _AS_WRITTEN = InputOptions.for_new_job({"timezone": "UTC"})

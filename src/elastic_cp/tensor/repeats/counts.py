@@ -10,7 +10,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.labels import row_hashes
+from elastic_cp.tensor.labelling.labels import row_hashes
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.source import Batch, Schema
 

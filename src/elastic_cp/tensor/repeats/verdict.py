@@ -20,7 +20,7 @@ import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.labels import offsets_of
+from elastic_cp.tensor.labelling.labels import offsets_of
 from elastic_cp.tensor.repeats.counts import Equals, count_distinct, share_of
 from elastic_cp.tensor.repeats.whole_rows import NEARLY_UNIQUE, Order, RowSample, Spread
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema

@@ -15,7 +15,7 @@ import pyarrow as pa
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded
-from elastic_cp.tensor.labels import Labels, row_hashes
+from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.repeats.cells import cell_hashes
 from elastic_cp.tensor.repeats.counts import count_distinct, fitted_hashes, is_crowded, sampled
 from elastic_cp.tensor.source import Batch, Schema

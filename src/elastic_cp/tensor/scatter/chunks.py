@@ -12,8 +12,8 @@ from elastic_cp.libraries import plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, plain_text, text_array
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.hours import in_quarters
-from elastic_cp.tensor.labels import Labels, row_hashes
+from elastic_cp.tensor.days.hours import in_quarters
+from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.scatter.arenas import Arena
 from elastic_cp.tensor.scatter.ids import integer_ids, listed, text_ids
 from elastic_cp.tensor.scatter.placed import Placed

@@ -9,10 +9,10 @@ from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.labels import Labels, coded_if_repeated
+from elastic_cp.tensor.labelling.labels import Labels, coded_if_repeated
+from elastic_cp.tensor.labelling.spellings import length_range, text_bytes
 from elastic_cp.tensor.scatter.row_format import ID_WORDS, NO_TEXTS, RowFormat
 from elastic_cp.tensor.scatter.segments import Column
-from elastic_cp.tensor.spellings import length_range, text_bytes
 
 _LONG_FORM = 255
 _EVEN_LENGTHS = range(8, 16 * ID_WORDS + 1)

@@ -12,8 +12,8 @@ from typing import Literal, NamedTuple
 import msgspec
 import xxhash
 
-from elastic_cp.tensor.grid import Grid
-from elastic_cp.tensor.labels import Labels, TextIndex
+from elastic_cp.tensor.labelling.labels import Labels, TextIndex
+from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.source import Mode, Schema
 
 ID_WORDS = 5

@@ -9,7 +9,7 @@ import numpy as np
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import RANGES_WORDS, call
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter.arenas import Arena
 from elastic_cp.tensor.scatter.row_format import HEAD, RowFormat
 

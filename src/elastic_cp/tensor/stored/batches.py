@@ -8,9 +8,9 @@ import pyarrow as pa
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.hours import QUARTER_S
+from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.timestamps import time_labels
-from elastic_cp.tensor.labels import Labels, offsets_of
+from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import Coding
 from elastic_cp.tensor.source import Batch, Mode
 from elastic_cp.tensor.stored.columns import VALUE, as_values, each

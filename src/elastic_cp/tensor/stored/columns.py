@@ -8,8 +8,8 @@ import numpy as np
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import PADDING_BYTES, call
-from elastic_cp.tensor.grid import Grid
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.scatter.row_format import NO_TEXTS, Coding, RowFormat
 from elastic_cp.tensor.source import Schema
 

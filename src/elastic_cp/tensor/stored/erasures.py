@@ -13,9 +13,9 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import text_array
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.spellings import as_read, without_comma_and_zeros, without_idle_zeros
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
-from elastic_cp.tensor.spellings import as_read, without_comma_and_zeros, without_idle_zeros
 
 SALT_BYTES = 16
 DIGEST = np.dtype([("sieve", "<u4"), ("hash", "V16")])

@@ -17,7 +17,7 @@ import xxhash
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.labels import Labels, offsets_of
+from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored.columns import Column
 
 FORMAT = 1

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding
 from elastic_cp.tensor.stored.columns import FILE, Column, at, each, looked_up

@@ -10,7 +10,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.paging.pool import Pool
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.blocks.opening import BlockOpener, Opened
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.stored.reading import Cut
 from elastic_cp.tensor.stored.rows import merged_labels

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.labels import Labels, offsets_of
+from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import Coding
 from elastic_cp.tensor.stored.columns import Column, Numbers, described, unpack
 from elastic_cp.tensor.stored.file_format import HEADS, Heads, Index

@@ -12,7 +12,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding, RowFormat
 from elastic_cp.tensor.stored import matching

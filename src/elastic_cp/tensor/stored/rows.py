@@ -9,7 +9,7 @@ import numpy as np
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import MOST_FIELDS, call
-from elastic_cp.tensor.labels import Labels, offsets_of
+from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored.columns import VALUE, Numbers, at, widened
 from elastic_cp.tensor.tiles.tile import Tile
 

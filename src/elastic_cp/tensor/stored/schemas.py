@@ -8,7 +8,7 @@ from msgspec.structs import asdict, replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, text_array
-from elastic_cp.tensor.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS
 from elastic_cp.tensor.input.columns.agreement import Found, merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.formats.table import Chunk, Table

@@ -14,11 +14,11 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.bindings import PADDING_BYTES, RANGES_WORDS, call
-from elastic_cp.tensor.hours import QUARTER_S
+from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
-from elastic_cp.tensor.labels import Labels, offsets_of
+from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.stored.columns import (

@@ -9,7 +9,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call, fresh_bytes
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.stored.columns import FILE, Column, Numbers, each, pack
 from elastic_cp.tensor.stored.file_format import FORMAT, HEADER, PART, TILE, Heads, Index, checksum
 from elastic_cp.tensor.stored.rows import Rows, prefixes

@@ -8,7 +8,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Pool, Writer
 from elastic_cp.tensor.bindings import PADDING_BYTES, call
-from elastic_cp.tensor.labels import offsets_of
+from elastic_cp.tensor.labelling.labels import offsets_of
 from elastic_cp.tensor.tiles.tile import Tile
 from elastic_cp.tensor.tiles.waiting import Bucket, packed
 

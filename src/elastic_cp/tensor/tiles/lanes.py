@@ -10,7 +10,7 @@ import numpy as np
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call, fresh_bytes
-from elastic_cp.tensor.labels import Labels, NativeLabels
+from elastic_cp.tensor.labelling.labels import Labels, NativeLabels
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import HEAD, RowFormat
 from elastic_cp.tensor.tiles.tile import Tile

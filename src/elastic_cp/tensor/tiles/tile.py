@@ -7,7 +7,7 @@ its own dictionary of those labels, so it can be made, moved and dropped without
 import msgspec
 import numpy as np
 
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 
 
 class Tile(msgspec.Struct, frozen=True, eq=False):

@@ -7,7 +7,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Claim, Page, Pool, Writer
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.tiles.lanes import Lanes
 from elastic_cp.tensor.tiles.tile import Tile
 

@@ -12,8 +12,8 @@ from elastic_cp.tensor.input.columns.doubts import advice, of_price
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
 from elastic_cp.tensor.input.formats.delimited import NAME_THE_COLUMNS
+from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS, same_number
 from elastic_cp.tensor.source import INSTANT, Evidence, InputFile, InputOptions, Mode, Schema
-from elastic_cp.tensor.spellings import TWO_SPELLINGS, same_number
 
 Found = Sequence[tuple[InputFile, Schema]]
 _Views = list[tuple[InputFile, Mode]]

@@ -10,10 +10,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text, text_array
-from elastic_cp.tensor.float_ids import DIGITS_OF_C, ROUNDED, SPOILT, WITH_EXPONENT
-from elastic_cp.tensor.labels import recoded, used_codes
-from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.spellings import (
+from elastic_cp.tensor.labelling.float_ids import DIGITS_OF_C, ROUNDED, SPOILT, WITH_EXPONENT
+from elastic_cp.tensor.labelling.labels import recoded, used_codes
+from elastic_cp.tensor.labelling.spellings import (
     TWO_SPELLINGS,
     among,
     fractions_in,
@@ -26,6 +25,7 @@ from elastic_cp.tensor.spellings import (
     without_idle_zeros,
     words_of,
 )
+from elastic_cp.tensor.source import InputOptions
 
 _LARGEST_EXACT = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): 2**53}
 _SHOWN_CHARACTERS = 60

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_bytes, is_text
-from elastic_cp.tensor.calendar import CLOCK_PARTS, TIME_PARTS
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, TIME_PARTS
 from elastic_cp.tensor.input.columns import counts, doubts, samples
 from elastic_cp.tensor.input.columns.cells import unusable
 from elastic_cp.tensor.input.columns.meanings import meanings_of
@@ -28,8 +28,8 @@ from elastic_cp.tensor.input.columns.timestamps import (
 )
 from elastic_cp.tensor.input.formats.delimited import is_unnamed
 from elastic_cp.tensor.input.formats.table import Table
+from elastic_cp.tensor.labelling.spellings import fractions_in
 from elastic_cp.tensor.source import INSTANT, MOST_MODES, Evidence, InputOptions, Mode, Schema
-from elastic_cp.tensor.spellings import fractions_in
 
 _VALUE_NAMES = ("value", "count")
 _LARGEST_SIZE = 2**31 - 1

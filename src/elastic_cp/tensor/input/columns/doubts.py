@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import is_text, text_array
-from elastic_cp.tensor.calendar import TIME_PARTS
+from elastic_cp.tensor.days.calendar import TIME_PARTS
 from elastic_cp.tensor.input.columns import samples
 from elastic_cp.tensor.input.columns.timestamps import holds_dates, holds_timestamps
 from elastic_cp.tensor.input.formats.delimited import NAME_THE_COLUMNS, is_unnamed

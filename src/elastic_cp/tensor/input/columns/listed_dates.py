@@ -13,9 +13,9 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import as_numpy, text_array
 from elastic_cp.tensor.input.columns.time_spellings import EPOCH_DAY, MIDNIGHT, ORDERS, DateOrder, day_number
+from elastic_cp.tensor.labelling import left_out
 
 _MAY_BE_A_DAY = re.compile(r"(.*[-/. ]){2}.*|(19|20)[0-9]{6}")
 _COMMENT = re.compile(r"#(?![0-9].*#$)")

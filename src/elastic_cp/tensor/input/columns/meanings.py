@@ -11,7 +11,7 @@ import xxhash
 
 from elastic_cp.tensor.arrays import is_text
 from elastic_cp.tensor.input.columns.time_spellings import ORDERS, DateOrder, day_number
-from elastic_cp.tensor.spellings import holds_byte
+from elastic_cp.tensor.labelling.spellings import holds_byte
 
 _HASH = r"[0-9a-f]{16,}|\{?[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}\}?"
 _TIME = (

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, is_bytes, is_text
-from elastic_cp.tensor.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
 from elastic_cp.tensor.input.columns import cells, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
@@ -24,10 +24,10 @@ from elastic_cp.tensor.input.columns.timestamps import (
 )
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
-from elastic_cp.tensor.labels import TRIAL_LABELS, coded_if_repeated
-from elastic_cp.tensor.numerals import signs_in
+from elastic_cp.tensor.labelling.labels import TRIAL_LABELS, coded_if_repeated
+from elastic_cp.tensor.labelling.numerals import signs_in
+from elastic_cp.tensor.labelling.spellings import is_bare, tidied, without_idle_zeros, words_of
 from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Schema, Seen
-from elastic_cp.tensor.spellings import is_bare, tidied, without_idle_zeros, words_of
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
 """A loss's data check: the position of the first value that it does not allow, and why."""

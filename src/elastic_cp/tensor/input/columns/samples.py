@@ -11,8 +11,8 @@ import pyarrow.compute as pc
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text
 from elastic_cp.tensor.input.columns.cells import missing_cells
 from elastic_cp.tensor.input.formats.table import Table
+from elastic_cp.tensor.labelling.spellings import as_read, without_idle_zeros
 from elastic_cp.tensor.source import Digits, InputOptions, Unrepeated
-from elastic_cp.tensor.spellings import as_read, without_idle_zeros
 
 REPEAT_SHARE = 0.05
 """A column is nearly unique if fewer of its rows than this repeat a label."""

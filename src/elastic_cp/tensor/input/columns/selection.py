@@ -10,13 +10,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text, text_array
-from elastic_cp.tensor.calendar import MORNING, day_of
+from elastic_cp.tensor.days.calendar import MORNING, day_of
 from elastic_cp.tensor.input.columns import cells, listed_dates
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, time_labels
+from elastic_cp.tensor.labelling import left_out
+from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS, fractions_in
 from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema, Seen
-from elastic_cp.tensor.spellings import TWO_SPELLINGS, fractions_in
 
 _FIRST_ROWS = 4096
 _OF_WHOLE_DAYS = ("date", "weekday", "week", "month")

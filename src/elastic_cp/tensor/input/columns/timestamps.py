@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS, weekdays_of
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS, weekdays_of
 from elastic_cp.tensor.input.columns import time_spellings as spellings
 from elastic_cp.tensor.input.columns.cells import BadCell, bad_cell, refuse, values
 from elastic_cp.tensor.input.columns.time_spellings import (

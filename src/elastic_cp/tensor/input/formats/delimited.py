@@ -20,8 +20,8 @@ from elastic_cp.tensor.input.formats import quotes, unquoted
 from elastic_cp.tensor.input.formats.headers import HeaderFinder
 from elastic_cp.tensor.input.formats.lines import BOM, LONGEST_RECORD_BYTES, TextFile, parse_block
 from elastic_cp.tensor.input.formats.table import Chunk, Table
+from elastic_cp.tensor.labelling.spellings import trimmed
 from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.spellings import trimmed
 
 _UNNAMED = "(unnamed {})"
 NAME_THE_COLUMNS = "add a row of column names, or give the names with --columns"

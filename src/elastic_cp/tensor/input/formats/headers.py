@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
-from elastic_cp.tensor.spellings import first_bytes
+from elastic_cp.tensor.labelling.spellings import first_bytes
 
 _IDLE = r"[\s_.\-\x{feff}\"]*"
 

@@ -11,8 +11,8 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import CLOCK_PARTS
-from elastic_cp.tensor.hours import QUARTER_S
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS
+from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S
 from elastic_cp.tensor.input.unknown.declared import WHOLE
 from elastic_cp.tensor.input.unknown.folding import MOST_CELLS, runs

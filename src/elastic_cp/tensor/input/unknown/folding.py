@@ -16,8 +16,8 @@ import pyarrow as pa
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.calendar import date_of, day_of
-from elastic_cp.tensor.hours import QUARTER_S
+from elastic_cp.tensor.days.calendar import date_of, day_of
+from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
 from elastic_cp.tensor.input.unknown.declared import WHOLE

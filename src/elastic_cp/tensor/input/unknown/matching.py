@@ -17,13 +17,13 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor import left_out
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, text_array
-from elastic_cp.tensor.calendar import TIME_PARTS
+from elastic_cp.tensor.days.calendar import TIME_PARTS
 from elastic_cp.tensor.input.columns import cells, timestamps
 from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, WHOLE, Rows
+from elastic_cp.tensor.labelling import left_out
+from elastic_cp.tensor.labelling.spellings import as_read, without_comma_and_zeros, without_idle_zeros
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
-from elastic_cp.tensor.spellings import as_read, without_comma_and_zeros, without_idle_zeros
 
 
 class Matched(NamedTuple):

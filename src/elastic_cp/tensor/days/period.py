@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.tensor.calendar import (
+from elastic_cp.tensor.days.calendar import (
     DAYS_A_WEEK,
     DAYTIME,
     THIN,
@@ -30,7 +30,7 @@ from elastic_cp.tensor.calendar import (
     joined_hours,
     weekday_of,
 )
-from elastic_cp.tensor.closed_dates import absent_days, require_dates
+from elastic_cp.tensor.days.closed_dates import absent_days, require_dates
 from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Seen
 
 QUIET = 0.05

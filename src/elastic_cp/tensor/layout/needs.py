@@ -11,9 +11,9 @@ from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.scoring import zeros
 from elastic_cp.model.search import grouping, samples
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
-from elastic_cp.tensor.grid import Grid
+from elastic_cp.tensor.layout.grid import Grid
+from elastic_cp.tensor.layout.survey import Survey
 from elastic_cp.tensor.source import Mode
-from elastic_cp.tensor.survey import Survey
 
 NODE_BYTES = 25e6
 """A process with the libraries' own buffers."""

@@ -10,7 +10,7 @@ import pyarrow as pa
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.labels import Labels, ranges_of
+from elastic_cp.tensor.labelling.labels import Labels, ranges_of
 from elastic_cp.tensor.source import Batch, Schema
 from elastic_cp.tensor.values import value_bytes
 

@@ -11,9 +11,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.libraries import address
-from elastic_cp.tensor import float_ids
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.labelling import float_ids
 
 TWO_SPELLINGS = "may be the same ids; write them alike, or say --exact-labels to keep them apart"
 _WITH_FRACTION = r"^-?[0-9]+\.[0-9]*[1-9]0*$"

@@ -4,8 +4,8 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.calendar import HOURS_A_DAY, Day, DayHours
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.days.calendar import HOURS_A_DAY, Day, DayHours
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import Batch
 
 QUARTER_S = 900

@@ -11,9 +11,14 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_numpy, is_text, text_array
-from elastic_cp.tensor.float_ids import ROUNDED, SPOILT
-from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.spellings import as_read, text_bytes, without_comma_and_zeros, without_idle_zeros
+from elastic_cp.tensor.labelling.float_ids import ROUNDED, SPOILT
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.spellings import (
+    as_read,
+    text_bytes,
+    without_comma_and_zeros,
+    without_idle_zeros,
+)
 
 _MOST_BYTES = 640_000
 """Of hashes, which are part of a job's record in the ledger. A label takes 8 to 32."""

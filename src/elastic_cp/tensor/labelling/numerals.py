@@ -11,9 +11,8 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
-from elastic_cp.tensor.labels import Labels
-from elastic_cp.tensor.source import Mode, Numerals, Seen
-from elastic_cp.tensor.spellings import (
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.spellings import (
     COMMA_AND_ZEROS,
     TWO_SPELLINGS,
     fractions_in,
@@ -21,6 +20,7 @@ from elastic_cp.tensor.spellings import (
     numeral_lengths,
     words_of,
 )
+from elastic_cp.tensor.source import Mode, Numerals, Seen
 
 _DIGITS = "^[0-9]+$"
 _IDLE_FRACTION = rf"^(-?[0-9]+\.[0-9]*[1-9])0+$|{COMMA_AND_ZEROS}"

@@ -8,7 +8,7 @@ import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.calendar import (
+from elastic_cp.tensor.days.calendar import (
     DAY_NAMES,
     DAYTIME,
     MORNING,

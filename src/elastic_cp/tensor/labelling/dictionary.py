@@ -5,8 +5,8 @@ from collections.abc import Iterator, Sequence
 import msgspec
 import numpy as np
 
-from elastic_cp.tensor.grid import Grid, Sharding
-from elastic_cp.tensor.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.grid import Grid, Sharding
 from elastic_cp.tensor.source import Mode, Schema
 
 _DECLARED_AT_ONCE = 1 << 18

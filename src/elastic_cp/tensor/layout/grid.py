@@ -16,9 +16,9 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.problem import Settings
 from elastic_cp.tensor.bindings import call
-from elastic_cp.tensor.labels import Labels, ranges_of
+from elastic_cp.tensor.labelling.labels import Labels, ranges_of
+from elastic_cp.tensor.layout.survey import ModeSurvey, Survey, estimate_sizes, heaviest_shares
 from elastic_cp.tensor.source import Schema
-from elastic_cp.tensor.survey import ModeSurvey, Survey, estimate_sizes, heaviest_shares
 
 MOST_WANTED_BLOCKS = 2048
 """Unless there are more nodes. At 10,000, a few nodes were too busy with them to keep a leader."""

@@ -1,0 +1,1 @@
+"""The days and hours that an input covers."""

@@ -1,0 +1,1 @@
+"""The labels of a mode's rows, and their spellings."""

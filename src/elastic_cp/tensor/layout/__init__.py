@@ -1,0 +1,1 @@
+"""How a tensor is cut into blocks and ranges, and what those need."""
