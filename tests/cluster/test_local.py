@@ -72,7 +72,7 @@ def test_a_single_node_gets_a_spare_that_stays(folder):
 
 def test_folders_are_private(folder):
     local.up(folder, 1, entry=ENTRY)
-    assert "listens on 127.0.0.1" in (folder / "nodes/node-0/node.log").read_text()
+    eventually(lambda: "listens on 127.0.0.1" in (folder / "nodes/node-0/node.log").read_text())
     assert [path for path in (folder, *folder.rglob("*")) if path.stat().st_mode & 0o077] == []
 
 

@@ -1,0 +1,4 @@
+# Raw taps on 512 machines
+
+**The question.** Do 5.4 billion raw taps load, and refresh, on 512 one-core machines, and what bounds them there?
+One machine cannot tell: 512 nodes on it share 32 cores, one file system and no TLS, and its disk holds half of the rows. Sixty-four machines have an eighth of the files and of the holders.
