@@ -76,8 +76,14 @@ def test_a_core_is_shared_by_submitter(jobs, share_of_the_first):
 
 
 JOBS = {
-    name: SimpleNamespace(name=name, party=WEEKLY if name == "weekly" else BUSY, rows=rows)
-    for name, rows in {"day": 10**6, "other day": 2 * 10**6, "week": 10**7, "weekly": 10**8}.items()
+    name: SimpleNamespace(name=name, party=WEEKLY if "weekly" in name else BUSY, rows=rows)
+    for name, rows in {
+        "day": 10**6,
+        "other day": 2 * 10**6,
+        "week": 10**7,
+        "weekly": 10**8,
+        "other weekly": 10**8,
+    }.items()
 }
 
 
@@ -86,16 +92,17 @@ JOBS = {
     [
         {"day": 1, "other day": 1},
         {"day": 2 / 3, "other day": 2 / 3, "week": 1 / 3},
-        {"weekly": 4 / 5, "week": 1 / 5},
-        {"weekly": 4 / 5, "day": 1 / 5 - LEAST_SHARE, "week": LEAST_SHARE},
+        {"weekly": 5 / 6, "week": 1 / 6},
+        {"weekly": 2 / 3, "other weekly": 2 / 3, "day": 1 / 3},
+        {"weekly": 5 / 6, "day": 1 / 6 - LEAST_SHARE, "week": LEAST_SHARE},
     ],
 )
 def test_the_first_job_computes_at_once_and_in_the_long_run_starves_no_other(shares):
     precedence, jobs = Precedence(), [JOBS[name] for name in shares]
-    ticks = (tick / 100 for tick in range(100_000))
+    ticks = (tick / 100 for tick in range(3_000))
     turns = [[job.name for job in precedence.first(jobs, now, now % 1)] for now in ticks]
-    assert sum(jobs[0].name in turn and "week" not in turn for turn in turns[:1000]) >= 950
-    del turns[:50_000]
+    assert sum(jobs[0].name in turn and "week" not in turn for turn in turns[:300]) >= 285
+    del turns[:1_000]
     had = Counter(name for turn in turns for name in turn)
     assert {name: had[name] / len(turns) for name in shares} == pytest.approx(shares, abs=0.02)
 

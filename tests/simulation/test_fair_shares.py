@@ -69,6 +69,23 @@ async def test_a_slow_save_beside_a_job_with_priority_blames_no_machine(world):
     await cancel_all(world)
 
 
+@shared(4)
+async def test_beside_a_job_with_priority_a_job_says_so_and_a_hung_write_shows_as_soon(world):
+    urgent = await training(world, submitter="timer", priority=True, exchanges=ENDLESS)
+    job = await training(world, exchanges=ENDLESS)
+    said = [await status(world, each) for each in (urgent, job)]
+    assert [(each.state, each.reason) for each in said] == [
+        ("running", None),
+        ("running", f"giving way to job {urgent} of timer, which has priority"),
+    ]
+    world.wires.delays.append(lambda flight: flight.kind == "SaveShards" and 120.0)
+    await stalled(world, urgent, "taking too long")
+    await asyncio.sleep(10)
+    assert "taking too long" in world.records[job].reason
+    world.wires.delays.clear()
+    await cancel_all(world)
+
+
 def middling_if_named(claim, rows=allocation.Claim.rows.fget):
     return rows(claim) + 10**6 * bool(claim.record.spec and claim.record.spec.name)
 

@@ -344,7 +344,7 @@ async def status_of(
             abandon(asking)
         reason = progress.failure if progress else _NO_COORDINATOR if insists else None
         if progress:
-            why = status.reason or progress.why_queued
+            why = status.reason or progress.why_waiting
             status = replace(status, queue_place=progress.queue_place, reason=why)
         return replace(status, state="stalled", reason=reason) if reason else status
     due_at = now() + timeout_s
@@ -355,6 +355,7 @@ async def status_of(
             return await status_of(control, newer)  # The coordinator vouches only for its own epoch.
         return replace(
             status,
+            reason=status.reason or progress.why_waiting,
             phase=progress.phase,
             phase_done=progress.done,
             exchanges=max(progress.exchanges, status.exchanges),

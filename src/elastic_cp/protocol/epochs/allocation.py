@@ -176,8 +176,14 @@ class Allocation:
         self._parked[record.id] = claim.memory or self._parked.get(record.id, +memory)
         self.leave(claim)
 
-    def runs_priority(self) -> bool:
-        return any(each.share and each.ticket.party.priority for each in self._line.values())
+    def why_slowed(self, job: str) -> str | None:
+        """If it shares a worker with a job that has priority, and has none itself."""
+        claim = self._line.get(job)
+        if claim is None or claim.ticket.party.priority:
+            return None
+        urgent = (each for each in self._line.values() if each.share and each.ticket.party.priority)
+        ahead = next((each for each in urgent if each.workers & claim.workers), None)
+        return f"giving way to {_title(ahead)}, which has priority" if ahead else None
 
     def forget_memory(self, job: str) -> None:
         if self._parked.get(job) != {}:

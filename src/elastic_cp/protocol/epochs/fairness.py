@@ -14,8 +14,8 @@ from elastic_cp.protocol.core.ports import Party
 
 PLACES_A_NODE = 6
 """For small jobs of about one size. One submitter gets half of them at most."""
-LEAST_SHARE = 0.03
-"""Of a node's time, for the jobs that stand still for others."""
+SHARE_BESIDE_PRIORITY = 1 / 6
+"""Of a node's time, for the other jobs, once one with priority has run for some seconds."""
 MOST_PASSES = 3
 FAR_SMALLER = 4
 FIXED_ROWS = 100_000

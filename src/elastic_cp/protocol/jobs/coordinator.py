@@ -112,7 +112,8 @@ class Coordinator:
         progress = m.Progress(epoch=writer.record.epoch, phase=writer.phase, done=writer.done)
         if writer.phase == QUEUE_PHASE:
             place = self._cluster.allocation.place(self._claim)
-            return replace(progress, queue_place=place, why_queued=self._claim.why_queued)
+            return replace(progress, queue_place=place, why_waiting=self._claim.why_queued)
+        progress = replace(progress, why_waiting=self._cluster.allocation.why_slowed(writer.record.id))
         if attempt is None or attempt.training is None:
             holdup = self._watch.holdup(attempt) if attempt else None
             return replace(progress, failure=(self._failure if writer.phase == "recover" else None) or holdup)

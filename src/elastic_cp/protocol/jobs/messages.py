@@ -63,7 +63,8 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     failure: str | None = None
     """What holds the job up. The record that the client has read may not show it yet."""
     queue_place: int | None = None
-    why_queued: str | None = None
+    why_waiting: str | None = None
+    """In the queue, or for its nodes' cores."""
 
 
 class AwaitChange(Request[bool], frozen=True):

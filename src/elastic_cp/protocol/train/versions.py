@@ -27,7 +27,7 @@ from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest,
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.dealing.deal import Deal, is_scored_whole
 from elastic_cp.protocol.epochs import thin_links
-from elastic_cp.protocol.epochs.fairness import LEAST_SHARE
+from elastic_cp.protocol.epochs.fairness import SHARE_BESIDE_PRIORITY
 from elastic_cp.protocol.epochs.messages import Confirm
 from elastic_cp.protocol.epochs.view import REPEATED_ANSWER_S, View, some
 from elastic_cp.protocol.load import room
@@ -59,6 +59,8 @@ NOISE_IN_STANDARD_ERRORS = 2.0
 MOST_SECOND_TRIES = 2
 """Counted with the setbacks. After so many, a fit that rests clearly below its best is stopped."""
 
+WRITING = (m.SaveShards, Confirm)
+SCORING = (m.ScoreBlock, m.CrossValidate, m.FitAfresh, rank_scores.ScoreFolds)
 FINAL_STATES: dict[Verdict, State] = {Verdict.CONVERGED: "converged", Verdict.STOPPED: "stopped"}
 
 
@@ -104,25 +106,23 @@ class Versions:
         return self._overdue
 
     async def _name_what_is_slow(self, pin: Pin) -> Never:
-        await self._until_it_has_had(SLOWEST_SAVE_BASE_S + self._bytes_a_host() / SLOWEST_SAVE_BYTES_PER_S)
-        while True:
-            late = await self._view.laggards(
-                (m.SaveShards, m.ScoreBlock, m.CrossValidate, m.FitAfresh, rank_scores.ScoreFolds, Confirm)
-            )
-            slow = sorted(set(await every(self._holding_up(machine, pin) for machine in late)))
-            if slow or not self._overdue:
-                self._overdue = "saving a version is taking too long" + f": waiting for {some(slow)}" * bool(
-                    slow
-                )
-            await asyncio.sleep(SLOWEST_SAVE_BASE_S)
-
-    async def _until_it_has_had(self, own_s: float) -> None:
-        """Beside a job with priority, this one may have only a little of each second."""
+        """Beside a job with priority, scoring has only a part of each second. Writing needs little of it."""
         view = self._view
-        while own_s > 0:
+        allowed_s = SLOWEST_SAVE_BASE_S + self._bytes_a_host() / SLOWEST_SAVE_BYTES_PER_S
+        spent_s = own_s = 0.0
+        look_at_s = allowed_s
+        while True:
             await asyncio.sleep(1.0)
-            is_passed = view.cluster.allocation.runs_priority() and not view.spec.priority
-            own_s -= LEAST_SHARE if is_passed else 1.0
+            spent_s += 1.0
+            own_s += SHARE_BESIDE_PRIORITY if view.cluster.allocation.why_slowed(view.epoch.job) else 1.0
+            if spent_s < look_at_s:
+                continue
+            look_at_s, has_had_time = spent_s + SLOWEST_SAVE_BASE_S, own_s >= allowed_s
+            late = await view.laggards(WRITING + SCORING if has_had_time else WRITING)
+            slow = sorted(set(await every(self._holding_up(machine, pin) for machine in late)))
+            if slow or (has_had_time and not self._overdue):
+                whom = f": waiting for {some(slow)}" if slow else ""
+                self._overdue = f"saving a version is taking too long{whom}"
 
     async def _holding_up(self, machine: str, pin: Pin) -> str:
         """The late machine itself, unless it only waits for its copies in another zone."""
