@@ -44,14 +44,13 @@ class Weekly:
         days = sorted({path.stem.rpartition("-")[0] for path in week.glob("*.parquet")})
         inputs = [week / f"{day}-*.parquet" for day in days] if args.nightly else [week]
         options = ["--modes", COLUMNS, *["--key", "card,transaction"] * args.key]
-        seconds = sum(self._dataset("add", files, *options) for files in inputs)
+        if len(self.taps) > args.weeks and not args.keep:
+            options += ["--drop-before", self._first_day() + timedelta(7)]
+        seconds = sum(self._add_files(files, *options) for files in inputs)
         shutil.rmtree(week)
         self.show_spans()
         self._counted.write_text(json.dumps(self.taps))
         return seconds
-
-    def drop(self) -> float:
-        return 0.0 if self._args.keep else self._dataset("drop", "--before", self._first_day())
 
     def fit(self, name: str, *options: object) -> dict:
         out, since = self._folder / name, ["--since", str(self._first_day())] * self._args.keep
@@ -96,8 +95,8 @@ class Weekly:
     def _first_day(self) -> date:
         return date.fromisoformat(self.show()["dates"][1]) - timedelta(7 * self._args.weeks - 1)
 
-    def _dataset(self, verb: str, *words: object) -> float:
-        return round(watched([*COMMAND, "dataset", verb, NAME, *words, *self.cluster], 60)[0], 2)
+    def _add_files(self, *words: object) -> float:
+        return round(watched([*COMMAND, "dataset", "add", NAME, *words, *self.cluster], 60)[0], 2)
 
 
 def show(name: str, figures: object) -> None:
@@ -109,15 +108,14 @@ def measure(weekly: Weekly, args: argparse.Namespace) -> None:
         show("adds", [weekly.add() for _ in range(args.weeks)])
         show("cold", weekly.fit("last", "--modes", MODES))
     for _ in range(args.refreshes):
-        add, phases, drop = weekly.add(), weekly.phases_of_last_job(), weekly.drop()
+        add, phases = weekly.add(), weekly.phases_of_last_job()
         fit = weekly.fit("next", "--warm-start", args.folder / "last")
         shutil.rmtree(args.folder / "last")
         (args.folder / "next").rename(args.folder / "last")
         shown = weekly.show()
         figures = {
-            "seconds": round(add + drop + fit["seconds"], 2),
+            "seconds": round(add + fit["seconds"], 2),
             "add": [add, phases],
-            "drop": drop,
             "fit": fit,
         }
         show("refresh", figures | {"bytes a row": round(shown["bytes"] / shown["rows"], 2)})
