@@ -2,11 +2,12 @@
 
 import functools
 
+import msgspec
 import numpy as np
 import pytest
 
 from benchmarks import suite
-from elastic_cp.model.control.controller import barriers_in
+from elastic_cp.model.control.controller import Memory
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.baseline import baseline
@@ -16,9 +17,16 @@ from tests.model.inprocess import Job, Partitioned
 SLOW, SLOWDOWN = 3, 10
 
 
+class CountingJob(Job):
+    def step(self):
+        super().step()
+        if not (memory := msgspec.msgpack.decode(self.controller.memory(), type=Memory)).confirming:
+            self.barriers_before_rest = memory.barriers
+
+
 def with_and_without(drawn, settings):
     tensor = Partitioned(drawn.coords, drawn.values, drawn.shape, (8, 1, 1))
-    make = functools.partial(Job, tensor, settings, entry_s=1e-3, searchers=1)
+    make = functools.partial(CountingJob, tensor, settings, entry_s=1e-3, searchers=1)
     jobs = make(slowdowns={SLOW: SLOWDOWN}).run(), make().run()
     assert all(job.verdict is Verdict.CONVERGED and not job.setbacks for job in jobs)
     return jobs
@@ -29,11 +37,13 @@ def gain_of_slow_block(job):
     return null - job.replicas[SLOW].score(job.read(SLOW)).loss
 
 
-@pytest.mark.parametrize("loss", ["gaussian", "huber", "gamma", "bernoulli-odds"])
-def test_a_loss_goes_on_without_it_and_fits_its_slices_as_well(loss):
-    drawn = suite.of_loss(np.random.default_rng(0), loss, (200, 20, 12), 3)
+@pytest.mark.parametrize("loss", ["gaussian", "huber", "gamma", "bernoulli-odds", "poisson-log"])
+def test_every_loss_goes_on_without_it_and_fits_its_slices_as_well(loss):
+    """On a dense table, Huber's threshold falls for most of the fit."""
+    rng = np.random.default_rng(0)
+    drawn = suite.visits(rng, loss, 400, 3) if loss == "huber" else suite.of_loss(rng, loss, (200, 20, 12), 3)
     late, even = with_and_without(drawn, Settings(rank=3, loss=loss))
-    assert barriers_in(late.controller.memory()) <= 4 and late.now < 0.8 * SLOWDOWN * even.now
+    assert late.barriers_before_rest <= 4 and late.now < 0.8 * SLOWDOWN * even.now
     assert late.fit() > 0.997 * even.fit()
     assert gain_of_slow_block(late) > 0.99 * gain_of_slow_block(even)
 
@@ -53,7 +63,7 @@ def test_hubers_threshold_does_not_fall_past_it():
     assert late.verdict is Verdict.CONVERGED and late.fit() > 0.995 * even.fit()
 
 
-@pytest.mark.parametrize("loss", ["poisson-log", "rayleigh"])
+@pytest.mark.parametrize("loss", ["poisson-log", "rayleigh", "gamma"])
 def test_a_dense_table_ends_as_high(loss):
     drawn = suite.table(np.random.default_rng(73), rank=3, contrast=1)
     tensor = Partitioned(drawn.coords, drawn.values, drawn.shape, (8, 1, 1))

@@ -12,6 +12,7 @@ In TRAIN, each round of gauges leads to one of these:
 
     the loss rose markedly       drop the momentum; if there was none, halve the caution
     a plateau, and not precise   halve the step
+    at rest beside a late block  if its private rows may lag, wait for it from now on
     at rest, and precise         finish
     the next is expected to be   let the last refit gauge it; if it is not, train on
     the next may be              where passes are long, look: gauge without a pass
@@ -111,6 +112,8 @@ class Memory(msgspec.Struct):
     trend: Trend = Trend()
     guessed: bool = False
     """Whether a last refit was begun before the fit was known to rest, and has not ended."""
+    confirming: bool = False
+    """Whether the fit has seemed to rest beside a late block, so that every step now waits."""
 
 
 class Controller:
@@ -139,7 +142,7 @@ class Controller:
         self._estimated = 0
         """The latest passes in a row that were."""
         self._doubt: str | None = None
-        self._stopping = False
+        self._stopping = self._is_precise = False
         self._limit_s = self._deadline = math.inf
         self._refit_s = 0.0
         """Kept back for the last refit: half of what the first took, since its early rounds gain the most."""
@@ -261,6 +264,7 @@ class Controller:
         memory.passes += min(passes, 1)
         self._ungauged += passes
         memory.accelerated += 1
+        self._is_precise = tally.precise
         memory.whole = memory.whole + 1 if done.share == 1 else 0
         if done.share < 1 or (done.brief and any(seen < whole for seen, whole in tally.work.values())):
             self._refined_in = self._lateness.steps
@@ -288,13 +292,16 @@ class Controller:
         if len(gauges.rounds) > 1:
             self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1), self._periods.cost))
         if not tally.precise:
-            # Huber's threshold falls with the step, and rows that skip a size cannot catch up.
-            heeded = range(self._problem.blocks) if self._loss.robust else tally.work
-            if gauges.gain < PLATEAU and self._is_refined(heeded):
+            if gauges.gain < PLATEAU and self._is_refined(tally.work):
                 memory.step, self._refined_in = memory.step / 2, self._lateness.steps
                 gauges.restart()
         elif self._shows_rest() and memory.whole > 1:  # A share can miss a few busy slices.
-            memory.stage, memory.converged = Stage.FINISH, not self._doubt
+            if self._loss.closed_form or gauges.had_every_block(gauges.window):
+                memory.stage, memory.converged = Stage.FINISH, not self._doubt
+            elif not memory.confirming:
+                # A late block's private rows take one step a visit, and so hold back a fit that creeps.
+                memory.confirming = True
+                gauges.start_afresh()
         elif math.isfinite(gauges.residual):
             self._status["residual"] = gauges.residual
 
@@ -376,14 +383,14 @@ class Controller:
         memory, settings = self._memory, self._settings
         if self.stage is not Stage.TRAIN:
             return self._refit_plan(final=self.stage is Stage.FINISH)
-        waits = first or settings.method in ("sync", "average")
+        waits = first or memory.confirming or settings.method in ("sync", "average")
         waits |= settings.method == "tied" and self._loss.log_link
         # Few blocks touch a shared slice, and one that is late would hold it fast.
         waits |= settings.method == "elastic" and not (
             self._loss.by_counts or self._problem.has_private_slices
         )
-        # These can come to rest 3% short beside a late block.
-        waits |= settings.method == "elastic" and (self._loss.log_link or settings.loss == "rayleigh")
+        # Huber's threshold falls at each plateau, and a held center is always on one.
+        waits |= self._loss.robust and not self._is_precise
         if gauge := self._is_gauge_due() or bool(self._quorum.behind):
             self._ungauged = 0
         anchor = memory.share == 1 and not memory.whole and self._may_estimate()

@@ -65,6 +65,8 @@ class Stationarity:
         self._lateness = lateness
         self._first_loss = self._least_loss = np.inf
         self._count = 0
+        self._blocks, self._complete_rounds = problem.blocks, np.inf
+        """The rounds since a step lacked a block."""
         self._least_explained = LEAST_DRAWN_GAIN * (loss_of(problem).log_link and samples_zeros(problem))
         self._least_window = 1 if loss_of(problem).closed_form else LEAST_NOISY_WINDOW
         self._has_small_groups = (
@@ -87,6 +89,7 @@ class Stationarity:
             ]
         self._lateness.record(tally)
         self._total = add_gauges([self._total, tally.change]) or self._total
+        self._complete_rounds = self._complete_rounds + gauged if len(tally.work) == self._blocks else 0
         if gauged:
             loss = self._total.loss
             latest = Round(self._lateness.steps, travelled, loss, np.asarray(self._total.groups))
@@ -124,6 +127,15 @@ class Stationarity:
     def window(self) -> int:
         return min(max(self._least_window, (self._count - SHORT_FIT) // 3), LONGEST_WINDOW)
 
+    def had_every_block(self, rounds: int) -> bool:
+        """Over so many of the latest. The round in which a late block returns still has its old gauge."""
+        return self._complete_rounds > rounds + 1
+
+    def start_afresh(self) -> None:
+        """Forgets the rounds so far, and how many they were."""
+        self.restart()
+        self._count = 1
+
     def restart(self) -> None:
         """Forgets the rounds so far, when those to come will take steps of another size."""
         del self.rounds[:-1]
@@ -134,6 +146,7 @@ class Stationarity:
         if not self.rounds:
             return self._earlier
         count = self._least_window if self._least_window > 1 else 0
+        count *= self.had_every_block(count)
         flat = np.array(
             [[each.travelled, each.loss, *each.groups.flat] for each in self.rounds[-1 - count :]]
         )
