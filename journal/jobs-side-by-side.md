@@ -12,7 +12,7 @@ The first sections are of the first design. [Where the time went](#where-the-tim
 ## What was built
 
 Nodes already kept a session for each job, and each job had a coordinator. So only the choice of an epoch's nodes changed: `allocation.py` replaces
-the turn. [The rules](../docs/promises.md#the-queue-and-retention) have these reasons. Their numbers are reasoned, and none was tuned.
+the turn. [The rules](../docs/operating.md#the-queue) have these reasons. Their numbers are reasoned, and none was tuned.
 
 | Choice | Why | What it costs |
 |---|---|---|

@@ -40,4 +40,4 @@ At `b34adea` the history showed promises that had gained a limit, and tests that
 | No third copy is asked of a local cluster | Right: it is promised two. |
 | The upgrade tests patch the old releases | Right. The patches only hold jobs running or queued, and have blocks stored; the releases' own code writes every file and record. |
 | No expected failures; some skips | Open bugs now have strict expected failures. Each skip names a missing means: the history, `ip`, root, Linux, or a second core; one is an example that another test runs. |
-| Much was never checked under faults | Still so in the suite, as [the list](../docs/checked-promises.md) says. One run on a local cluster with kills: a `poisson-log` fit of 1.8 billion cells verified to 1.3e-7 after three; `predictive_fit` was 0.173 after two and 0.172 without; `assign` had the same fit after one. A thousand nodes, large blocks and a real dead mount were not tried. |
+| Much was never checked under faults | Still so in the suite, as [the list](checked-promises.md) says. One run on a local cluster with kills: a `poisson-log` fit of 1.8 billion cells verified to 1.3e-7 after three; `predictive_fit` was 0.173 after two and 0.172 without; `assign` had the same fit after one. A thousand nodes, large blocks and a real dead mount were not tried. |

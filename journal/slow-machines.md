@@ -55,7 +55,7 @@ Now, when only doubted machines still read, a new epoch fences them off, and oth
 
 ## SIGTERM
 
-The machine's nodes enter their incarnations in the roster as leaving, which is a [drain](../docs/promises.md#draining) that ends with the process. A drain by name would outlive a plain restart.
+The machine's nodes enter their incarnations in the roster as leaving, which is a [drain](../docs/operating.md#replacing-a-machine) that ends with the process. A drain by name would outlive a plain restart.
 
 - It waits for two copies elsewhere, not three, so a restart at rest need move nothing.
 - A load that is under three quarters read leaves it at once, since it might outlast the grace.

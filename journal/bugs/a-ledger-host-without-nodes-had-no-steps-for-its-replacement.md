@@ -9,6 +9,6 @@ Cases: a later find
 
 **Cause.** Drains are of nodes, and the manual did not say so.
 
-**Fix.** [The manual](../../docs/machines.md#replacing-machines) has both steps. Such a host holds no job's files, and `status` has a note for each member that does not serve, so that is all there is to wait for.
+**Fix.** [The manual](../../docs/operating.md#replacing-a-machine) has both steps. Such a host holds no job's files, and `status` has a note for each member that does not serve, so that is all there is to wait for.
 
 **Test.** None of its own, since no program changed.

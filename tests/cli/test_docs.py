@@ -65,12 +65,11 @@ def test_the_tutorial_on_generated_weeks(desk):
     shutil.rmtree("taps")
     making = re.findall(r"^    (elastic-cp generate .*\n)", (DOCS / "tutorial.md").read_text(), re.MULTILINE)
     commands = [block for block in blocks("tutorial.md", "sh") if "cluster" not in block]
-    answers = follow(re.sub(r"--modes \S+", "", "".join(making + commands)))
-    closed, _, observed, *_ = answers["anomalies"].splitlines()[1].split()
-    assert observed == "0"
-    assert (
-        f"<bdi>station {closed}</bdi> has <b>no</b> taps" in (desk / "results/week-2/report.html").read_text()
-    )
+    answers = follow("".join(making + commands))
+    outages = pyarrow.csv.read_csv("taps/week-2/_outages.csv").to_pylist()
+    listed = set(re.findall(r"^(Station \d+) +(\w+)", answers["anomalies"], re.MULTILINE))
+    assert listed and listed <= {(outage["station"], f"{outage['start']:%a}") for outage in outages}
+    assert "Mon 2025-03-17 to Sun 2025-03-23" in (desk / "results/week-2/report.html").read_text()
 
 
 def follow_the_weekly_script(desk, page):
@@ -103,7 +102,12 @@ def test_the_reference_names_every_command_option_and_field():
         for name, subcommand in getattr(command, "commands", {}).items():
             yield from (name, *names(subcommand))
 
-    commands, results = (DOCS / "cli.md").read_text(), (DOCS / "results.md").read_text()
+    def section(page, heading):
+        return (DOCS / page).read_text().split(f"\n## {heading}\n")[1].split("\n#")[0]
+
+    commands = (DOCS / "cli.md").read_text()
+    commands += section("input.md", "Options") + section("machines.md", "Options of `node`")
+    results = section("formats.md", "`result.json`")
     assert [name for name in names(typer.main.get_command(app)) if name not in commands] == []
     assert [field for field in Summary.__struct_fields__ if f"`{field}`" not in results] == []
 

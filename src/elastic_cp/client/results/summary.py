@@ -146,7 +146,7 @@ class Change(msgspec.Struct, frozen=True):
 
 
 class Summary(msgspec.Struct, frozen=True, kw_only=True):
-    """docs/results.md describes each field."""
+    """docs/formats.md describes each field."""
 
     format: int
     software_version: str

@@ -1,4 +1,4 @@
-"""A file of tiles. docs/design.md describes the format.
+"""A file of tiles. docs/formats.md describes the format.
 
 It begins with `ECPT` and the format's number. Then come sections, and last the index. The first section has
 each tile's heads: its labels in the order of their hashes, and the number of rows of each. Each column then

@@ -2,10 +2,10 @@
 
 | In the tables | Means |
 |---|---|
-| A quoted name | A rule of the [fault tests'](testing.md#fault-tests) checker, which holds every record against all of them |
+| A quoted name | A rule of the [fault tests'](../docs/testing.md#fault-tests) checker, which holds every record against all of them |
 | Any other name | A test, without `test_`, in `tests/faults/` unless a folder is given |
 | Simulated | `tests/simulation/` alone, and not real processes |
-| Separate machines | [Single runs](testing.md#results). Clocks two days apart and full disks under all of etcd were tried only on an earlier release. |
+| Separate machines | [Single runs](../docs/testing.md#results). Clocks two days apart and full disks under all of etcd were tried only on an earlier release. |
 
 File formats and options are checked by `tests/tensor/` and `tests/cli/`. Figures for speed and fit stand beside their benchmarks.
 
@@ -108,7 +108,7 @@ Datasets in zones, on really full disks and after `resume --lose-history` met re
 | An old disk on a ledger host never takes the ledger back; only the operator gives up an absent host | `an_old_disk_and_a_lagging_one...`, `after_a_power_cut_the_operator...`; the long form; `tests/cluster/test_resuming.py`; every order in a model of 3 hosts, and a bounded one of 5, with planted bugs: `test_restart_rules.py` |
 | A kill for lack of memory is named, and fails a job that keeps causing it | Simulated: `test_memory.py`; cluster `a_node_that_is_killed_for_memory...`, with an imitated count of kills |
 | A damaged, copied, forked or foreign ledger disk does not vote, and costs no sound log | `tests/cluster/test_ledger_disks.py`; seeded stories of 3 and 5 hosts in `test_restart_stories.py`. A ledger that goes back stalls the jobs: `test_rollback.py`, and simulated in `test_going_back.py`. |
-| The steps for [backup and restore](backup.md) work as printed; a copy of a local cluster is its own | `tests/cluster/test_backups.py`. Jobs that run during the backup are **not checked**. |
+| The steps for [backup and restore](../docs/backup.md) work as printed; a copy of a local cluster is its own | `tests/cluster/test_backups.py`. Jobs that run during the backup are **not checked**. |
 | Under a bare mount point, a ledger host founds and joins no ledger, and nodes save no files | `tests/cluster/test_unmounted_ledger.py`, `test_unmounted_nodes.py` and `test_disk_ids.py` |
 | A member that is damaged as it runs gives no wrong answer, and confirms no write alone | `tests/cluster/test_damage_while_running.py` |
 | A ledger may have five members, or one | cluster `one_of_five_is_replaced...`, `nodes_answer_are_restarted...`. **Not checked** with a job under faults. |
@@ -118,7 +118,7 @@ Datasets in zones, on really full disks and after `resume --lose-history` met re
 | A member whose disk is full keeps its log, and resumes when there is room | cluster `a_full_disk_never_leaves_a_founder_without_its_log` |
 | A node starts again on a full disk | cluster `starting_again_neither_takes_room...` |
 | Without a majority of the ledger, nothing is saved, `status` shows a stall and then fails, and jobs go on when it returns | `without_a_majority_of_the_ledger...`; simulation `a_job_outlasts_an_outage_of_the_ledger`; separate machines. The 5 s and the 30 s are simulated: `test_stalls_in_time.py`, `an_attempt_does_not_outlast_the_patience`. |
-| A silent node is waited for [as stated](promises.md#how-long-a-silent-node-is-waited-for); a busy leader causes no stall; joining costs the ledger a few reads a node | Simulated: `the_promised_waits_for_a_silent_node`, `test_suspicion.py` |
+| A silent node is waited for [as stated](../docs/promises.md#how-long-a-silent-node-is-waited-for); a busy leader causes no stall; joining costs the ledger a few reads a node | Simulated: `the_promised_waits_for_a_silent_node`, `test_suspicion.py` |
 | Lost blocks go to spare nodes | Simulated: `lost_blocks_go_to_spare_nodes...`. The long form has epochs with spares under every rule. |
 | An inner node of the tree that fails is gone around, and takes nobody with it | The long form with `--rows` kills, pauses and cuts off inner nodes under every rule; simulation `an_inner_node_that_fails...`, with planted bugs |
 | The leader talks to few nodes, however large the cluster | Simulated: `the_busiest_idle_node...`, `in_a_whole_job_the_leader...` |
@@ -141,7 +141,7 @@ Datasets in zones, on really full disks and after `resume --lose-history` met re
 | Of two nodes that cannot reach each other, the worse placed is set aside, even if it leads | `a_worker_cannot_reach_an_owner`; simulation `a_leader_that_hears_all_and_reaches_none...` |
 | Each slice's exchanges count once when ranges move, also beside the node that had them | Simulated, with planted bugs: `test_dealing.py`. Real fits: faults `test_deals.py`, cli `test_dealt_fits.py`. |
 | A node that joins gets work; one that keeps failing is set aside; failures together cost one epoch | Simulated |
-| The times in [promises](promises.md#what-happens-when-a-node-fails), other than the 5 s and the waits for a silent node | **Not checked** |
+| The times in [promises](../docs/promises.md#when-something-fails), other than the 5 s and the waits for a silent node | **Not checked** |
 
 ## Jobs and results
 
