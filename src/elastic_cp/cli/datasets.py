@@ -11,7 +11,7 @@ from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import answer, answer_json, answer_table, say
 from elastic_cp.cli.watching import change_line, showing_stalls, watching
 from elastic_cp.client.wording import size
-from elastic_cp.errors import STALL_TIMEOUT_S
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError
 
 if TYPE_CHECKING:
     from elastic_cp.client.api.datasets import DatasetFacts
@@ -20,6 +20,14 @@ if TYPE_CHECKING:
 app = typer.Typer(no_args_is_help=True, help="Keep rows on a cluster, and fit them as dataset:NAME.")
 
 _Name = Annotated[str, Argument(metavar="NAME")]
+
+
+def _move(text: str) -> tuple[str, str]:
+    """The slash tells the two apart where a folder's own name has an equals sign."""
+    old, _, new = text.partition("/=" if "/=" in text else "=")
+    if not (old and new):
+        raise InputError(f"--moved takes two folders, as OLD/=NEW/, and not {text!r}")
+    return old, new
 
 
 @app.command()
@@ -31,6 +39,10 @@ def add(
     flags: p.ReadingFlags,
     drop_before: Annotated[
         str | None, Option(metavar="DATE", help="Also drop the days before this, in the same version.")
+    ] = None,
+    moved: Annotated[
+        list[str] | None,
+        Option(metavar="OLD/=NEW/", help="With a key: a folder from which files were added has moved."),
     ] = None,
     upload: p.Upload = None,
     submitter: p.Submitter = None,
@@ -44,6 +56,7 @@ def add(
         changed = connected.dataset(name).add(
             inputs,
             drop_before=drop_before,
+            moved=dict(map(_move, moved or ())),
             upload=upload,
             stall_timeout=stall_timeout,
             on_status=on_status,

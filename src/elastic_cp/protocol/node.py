@@ -233,6 +233,7 @@ class Node:
             storage.PutPiece: Pieces(self._store, host.me).put,
             listing.ListInputs: self._lister.list_inputs,
             listing.ListShare: self._lister.list_share,
+            listing.FindFiles: self._lister.find_files,
             listing.Describe: self._reader.describe,
             SampleRows: self._reader.sample_rows,
             SumBy: Summer(host, self._peers, self._reader, of_sums).sum_by,

@@ -7,6 +7,7 @@ from typing import Any, Unpack
 import msgspec
 from msgspec.structs import replace
 
+from elastic_cp import objects
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.erasing import labels_to_erase
 from elastic_cp.client.api.job import Job
@@ -67,22 +68,28 @@ class Dataset:
         data: Any,
         *,
         drop_before: date | str | None = None,
+        moved: Mapping[str, Location] | None = None,
         upload: bool | None = None,
         stall_timeout: float = STALL_TIMEOUT_S,
         on_status: OnStatus | None = None,
         **options: Unpack[Options],
     ) -> Changed:
-        """Stores the rows of `data`, in any form that `fit` takes. The first add fixes the options."""
+        """Stores the rows of `data`, in any form that `fit` takes. The first add fixes the options.
+
+        `moved` has folders from which files were added, each with where it is now.
+        """
         values = {name: value for name, value in checked(1, options).items() if value is not None}
         party = {name: values.pop(name) for name in ("submitter", "priority") if name in values}
         for name in values.keys() - {"rank"} - ({*InputOptions.__struct_fields__} - _OF_FITS):
             raise InputError(f"--{name.replace('_', '-')} is for a fit of the dataset, and not for an add")
         before = None if drop_before is None else checked_date("--drop-before", drop_before)
+        moves = tuple((_folder(old), _folder(new)) for old, new in (moved or {}).items())
+        change = Change(dataset=self.name, before=before, moved=moves)
         is_table = paths_in(data) is None
         with as_paths(data) as paths:
             if named_by(tuple(paths)):
                 raise InputError("a dataset is made from files or tables, and not from another dataset")
-            spec = self._spec(Change(dataset=self.name, before=before), InputOptions.for_new_job(values))
+            spec = self._spec(change, InputOptions.for_new_job(values))
             spec = replace(spec, inputs=tuple(paths), notes={"from_memory": "yes"} if is_table else {})
             job = self._submit(replace(spec, **party), is_table or upload, stall_timeout)
         return _outcome(job, stall_timeout, on_status)
@@ -152,6 +159,10 @@ class Dataset:
     def _change(self, change: Change, stall_timeout: float, on_status: OnStatus | None) -> Changed:
         job = self._submit(self._spec(change, InputOptions.for_new_job({})), False, stall_timeout)
         return _outcome(job, stall_timeout, on_status)
+
+
+def _folder(path: Location) -> str:
+    return objects.absolute(path).rstrip("/")
 
 
 def _outcome(job: Job, stall_timeout: float, on_status: OnStatus | None) -> Changed:

@@ -43,14 +43,17 @@ async def fixed_files(view: View, dataset: DatasetRecord, notes: Notes) -> tuple
             raise InputError(
                 f"dataset {dataset.name} was deleted or changed under this add; add the files again"
             )
-        return inputs, notes
+        return inputs, ordering.with_paths(notes, dict(inputs.moved))
     sources, claimed = await listing.listed(view)
     new, old, notes = await notes_of.new_among(view, dataset.name, notes, sources)
     named = [] if "from_memory" in view.spec.notes else [source.file.path for source in new]
     allow_overlap = view.spec.options.allow_overlap
-    if view.spec.options.key:
+    present, moved = dict[int, str](), dict[int, str]()
+    if view.spec.options.key and view.spec.change and "from_memory" not in view.spec.notes:
         present = {number: source.file.path for number, source in old.items()}
-        places = ordering.places(notes.added, present, named, allow_overlap=allow_overlap)
+        moved = ordering.new_paths(notes.added, present, view.spec.change.moved)
+        notes = ordering.with_paths(notes, moved)
+        places = ordering.places(notes.added, named)
         new = [replace(source, place=places.get(source.file.path)) for source in new]
         named = [places.get(path, path) for path in named]
     again = rereading.to_read(dataset, notes, named, old, allow_overlap=allow_overlap)
@@ -78,7 +81,7 @@ async def fixed_files(view: View, dataset: DatasetRecord, notes: Notes) -> tuple
         schema = schemas.for_adding(schema, read.schema, read.long_mode)
     else:
         schemas.refuse_unused_format(schema, view.spec.options)
-    return await listing.fix(view, new, schema, read), notes
+    return await listing.fix(view, new, schema, read, tuple(present), tuple(moved.items())), notes
 
 
 async def place(view: View, dataset: DatasetRecord, inputs: Inputs) -> tuple[Grid, dict[int, Labels]]:

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes import adding, claims, rereading, writing
+from elastic_cp.protocol.changes import adding, claims, moves, rereading, writing
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes import notes as notes_of
 from elastic_cp.protocol.changes.notes import Added, Notes
@@ -60,7 +60,8 @@ class Changing:
         if not (changed := claims.committed(dataset, view.epoch.job)):
             changed = view.writer.record.changed or Changed(job=view.epoch.job, version=0)
             changed = replace(changed, version=dataset.version, rows=dataset.rows)
-            if self.inputs or change.erases or drops or self._kept() is not dataset or self._options_differ():
+            declares = self._options_differ() or (change.moved and self._notes != self._stored_notes)
+            if self.inputs or change.erases or drops or self._kept() is not dataset or declares:
                 changed = await self._make_version(changed)
 
         def ended(record: JobRecord) -> JobRecord:
@@ -139,6 +140,9 @@ class Changing:
             await judging.refuse_repeats(view, inputs, Equals.total([own.equals for own in counts]))
         if inputs and matches:  # Files that are merged meet the new rows in any case.
             adding.refuse_stored_rows(dataset.name, inputs, counts)
+        if inputs and not view.spec.options.allow_overlap:
+            contests = {pair for own in counts for pair in own.contests}
+            await moves.refuse_doubts(view, inputs, [*notes.added, *added], contests)
 
         view.writer.enter("save")
         notes = _sifted(replace(notes, added=(*notes.added, *added)), plan, counts)

@@ -33,6 +33,11 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """A table from memory has no name. It comes after this one, which was the last when it was added."""
     place: str | None = None
     """From `ordering.places`."""
+    moved_to: str | None = None
+
+    @property
+    def last_path(self) -> str:
+        return self.moved_to or self.file.path
 
     @property
     def sorts_as(self) -> str:

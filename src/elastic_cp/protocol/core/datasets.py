@@ -97,6 +97,8 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     """Columns, each with `erasures.digests` of labels."""
     salt: bytes = b""
     """The dataset's, with which those were made."""
+    moved: tuple[tuple[str, str], ...] = ()
+    """Folders from which files were added, each with where it is now."""
 
 
 class Changed(msgspec.Struct, frozen=True, kw_only=True):

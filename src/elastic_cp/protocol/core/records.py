@@ -108,6 +108,9 @@ class Inputs(msgspec.Struct, frozen=True):
     seen_on: tuple[str, ...] = ()
     """What "all" were, for files that are recorded as being on all. Later machines may lack them."""
     dataset: VersionRead | None = None
+    named_again: tuple[int, ...] = ()
+    moved: tuple[tuple[int, str], ...] = ()
+    """In an add with a key, by the numbers of stored files: those that it names, and their new paths."""
 
     def by_holders(self) -> dict[frozenset[str], list[str]]:
         """The paths that lay on machines, by the machines that are known to have had them."""

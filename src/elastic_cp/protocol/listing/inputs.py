@@ -67,7 +67,12 @@ async def described(
 
 
 async def fix(
-    view: View, sources: Sequence[Source], schema: Schema, dataset: VersionRead | None = None
+    view: View,
+    sources: Sequence[Source],
+    schema: Schema,
+    dataset: VersionRead | None = None,
+    named_again: tuple[int, ...] = (),
+    moved: tuple[tuple[int, str], ...] = (),
 ) -> Inputs:
     record, names = view.writer.record, tuple(mode.name for mode in schema.modes)
     if record.warm_start and sorted(record.warm_start.modes) != sorted(names):
@@ -77,7 +82,8 @@ async def fix(
         )
     without = {name for s in sources if not s.machines for name in view.blind.machines.get(s.name, ())}
     seen_on = tuple(sorted(view.live_machines - without))
-    return await view.cluster.registry.fix_inputs(record, Inputs(tuple(sources), schema, seen_on, dataset))
+    inputs = Inputs(tuple(sources), schema, seen_on, dataset, named_again, moved)
+    return await view.cluster.registry.fix_inputs(record, inputs)
 
 
 async def _describe(view: View, sources: list[Source]) -> list[tuple[InputFile, Schema]]:

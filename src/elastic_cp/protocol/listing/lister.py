@@ -1,6 +1,7 @@
 """A node's answer to which input files its machine has."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Never, TypeVar
 
@@ -78,6 +79,16 @@ class Lister:
             on_manifest=manifests.append,
         )
         return *await self._listed(request.patterns, listing), manifests
+
+    async def find_files(self, request: m.FindFiles) -> list[InputFile]:
+        def find(on_step: OnStep) -> list[InputFile]:
+            found = []
+            for path in request.paths:
+                with suppress(InputError):
+                    found += files.list_files([path], self._host.data_folders, on_step)
+            return found
+
+        return await self._listed(request.paths, find)
 
     async def _listed(self, patterns: Sequence[str], listing: Callable[[OnStep], T]) -> T:
         """Refuses as soon as another read hangs there, or a request that is sent again would wait twice."""

@@ -77,6 +77,12 @@ class ListShare(Request[tuple[int, list[InputFile], list[Manifest]]], frozen=Tru
     step: int
 
 
+class FindFiles(Request[list[InputFile]], frozen=True):
+    """Answered with those that exist, and may be read."""
+
+    paths: tuple[str, ...]
+
+
 class Describe(Request[list[Schema | None]], frozen=True):
     sources: tuple[Source, ...]
     options: InputOptions

@@ -41,6 +41,8 @@ class Matcher:
         self.superseded = self.equal_rows = 0
         self.equal_to_stored = np.zeros(len(file_of_piece), np.int64)
         """By each file's first piece."""
+        self.contests: set[tuple[int, int]] = set()
+        """The numbers of two files, of which the first has lost a key to the second."""
         self._columns, self._file_of_piece, self._ranks = columns, file_of_piece, ranks
         self._with_equals = np.zeros(len(file_of_piece), np.int64)
         self._shares = np.zeros(len(file_of_piece), np.bool_)
@@ -109,7 +111,12 @@ class Matcher:
         files, origins = (each(at(rows.columns[index], rivals), len(rivals)) for index in (FILE, ORIGIN))
         order = np.lexsort((origins, self._ranks[files], groups))
         self.superseded += len(later)
-        return np.asarray(rivals[order[:-1][np.diff(groups[order]) == 0]])
+        groups, files = groups[order], files[order].astype(np.int64)
+        lost = np.flatnonzero(np.diff(groups) == 0)
+        won = np.searchsorted(groups, groups[lost], side="right") - 1
+        pairs = np.unique((files[lost] << 32 | files[won])[files[lost] != files[won]])
+        self.contests.update(divmod(pair, 1 << 32) for pair in pairs.tolist())
+        return np.asarray(rivals[order[lost]])
 
 
 def without(rows: Rows, origins: Array) -> Rows:

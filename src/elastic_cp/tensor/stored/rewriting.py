@@ -99,6 +99,8 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     """Rows of files that were read again."""
     dropped_from: int
     """As in the dataset's record."""
+    contests: list[tuple[int, int]]
+    """As in the matcher."""
 
 
 class NewRows(NamedTuple):
@@ -216,6 +218,7 @@ class Rewriter:
             np.unique(self._days[self._is_of_last_file]).tolist(),
             self._passed_over,
             self._dropped_from,
+            sorted(matcher.contests),
         )
 
     def _end(self, week: int, high: int) -> Ended:

@@ -1,0 +1,64 @@
+"""Files of a dataset with a key correct each other by name, wherever their folder moves."""
+
+import random
+import re
+import shutil
+from collections import Counter
+
+import pytest
+
+from elastic_cp import InputError
+from tests.cli.test_dataset_rereading import MODES, taps_on
+
+KEYED = {"modes": MODES, "key": ["card", "id"]}
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_any_history_of_moves_is_exact_or_refused_until_they_are_declared(cluster, tmp_path, seed):
+    rng, dataset, files = random.Random(seed), cluster.dataset(f"moves-{seed}"), {}
+    layout, folder = ["{}.parquet", "{}/taps.parquet"][seed % 2], tmp_path / "m"
+    deletes, uploads, earlier = seed % 3 == 1, seed % 3 == 2, []
+    for name in rng.sample(range(6), 6):
+        (path := folder / layout.format(name)).parent.mkdir(parents=True, exist_ok=True)
+        files[name] = {tap: rng.randrange(8, 20) for tap in rng.sample(range(60), 30)}
+        taps_on(path, files[name])
+        try:
+            dataset.add(rng.choice([path, path, folder]), upload=uploads, **KEYED)
+        except InputError as error:
+            if "--moved" not in str(error):
+                raise
+            dataset.add(path, upload=uploads, moved=dict.fromkeys(earlier, folder))
+        earlier.append(str(folder))
+        days = {tap: day for own in sorted(files) for tap, day in files[own].items()}.values()
+        assert dataset.show().rows_by_day == Counter(f"2025-03-{day:02}" for day in days)
+        if deletes and rng.random() < 0.5:
+            path.unlink()
+        (target := tmp_path / rng.choice(["a", "m", "z", "b/deep", "y/deep"])).parent.mkdir(exist_ok=True)
+        folder = folder.rename(target)
+    dataset.delete()
+
+
+def test_a_move_is_declared_once(cluster, tmp_path):
+    dataset, old, new = cluster.dataset("declared"), tmp_path / "m", tmp_path / "a"
+    old.mkdir()
+    dataset.add(taps_on(old / "1.parquet", {1: 10, 2: 10}), **KEYED)
+    old.rename(new)
+    with pytest.raises(InputError, match=re.escape(f"--moved {old}/={new}/ once")):
+        dataset.add(taps_on(new / "2.parquet", {1: 11}))
+    dataset.add(new / "2.parquet", moved={str(old): new})
+    dataset.add(taps_on(new / "3.parquet", {2: 12}))
+    assert dataset.show().rows_by_day == {"2025-03-11": 1, "2025-03-12": 1}
+    dataset.delete()
+
+
+@pytest.mark.parametrize("folders", [("2025-03-10", "2025-03-11"), ("bus", "tram")])
+def test_folders_that_have_not_moved_need_no_word(cluster, tmp_path, folders):
+    dataset, (first, second) = cluster.dataset(f"unmoved-{folders[0]}"), (tmp_path / own for own in folders)
+    first.mkdir()
+    second.mkdir()
+    dataset.add(taps_on(first / "part-1.parquet", {1: 10}), **KEYED)
+    if first.name != "bus":
+        shutil.rmtree(first)
+    dataset.add(taps_on(second / "part-0.parquet", {1: 11}))
+    assert dataset.show().rows_by_day == {"2025-03-11": 1}
+    dataset.delete()
