@@ -1,6 +1,6 @@
 # Where the documents contradicted each other
 
-A reading of the documents at `b34adea` (model-run) listed 17 places where they disagreed, or said less than the brief. Where the product could keep the stronger promise, it now does. Elsewhere the limit stands where the promise is made.
+A reading of the documents at `b34adea` (model-run) listed 17 places where they disagreed, or said less than the requirements. Where the product could keep the stronger promise, it now does. Elsewhere the limit stands where the promise is made.
 
 | | The contradiction | Outcome |
 |---|---|---|
