@@ -37,3 +37,7 @@ The year's fit has 35,199,078,892 nonzeros, and converged at 0.2498 after 7 exch
 | A year opens at 110 ns a row, and eight weeks at 56 | A card has 900 rows to sort, and each read is of a fiftieth of a portion | Nothing yet |
 | The first shuffle among 256 nodes is slow | 30 s for eight weeks, where the year's rate would give 16. Single sends took up to 15 s, with under half of the cores busy. | Nothing yet. The likely cause is 65,000 TLS handshakes. One message for each machine would need a quarter of them. |
 | The export is a third of a fit | 2 to 7 GB go through the client's link and disk | Nothing yet |
+
+## Again, with work that moves
+
+**The question.** Do those times still hold, is a window now found as quickly in a year as in eight weeks, and does `verify` agree with the year's fit?

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import time
 
 import pytest
@@ -72,3 +73,26 @@ def test_nothing_is_sent_to_a_server_with_other_keys(tmp_path):
             await poster.post(address, "/", b"ping")
 
     run(tmp_path, scenario, keys_of="other.json")
+
+
+def test_a_post_goes_on_with_the_handshake_of_one_that_was_given_up(tmp_path):
+    config = init(tmp_path / "cluster.json", ["127.0.0.1"], [])
+
+    async def main(listener):
+        loop, address = asyncio.get_running_loop(), sockets.join_address(*listener.getsockname())
+        with contextlib.closing(Poster(config.caller_tls)) as poster:
+            first = asyncio.create_task(poster.post(address, "/", b"ping"))
+            accepted, _ = await loop.sock_accept(listener)
+            while not poster._opening[address]:
+                await asyncio.sleep(0)
+            first.cancel()
+            second = asyncio.create_task(poster.post(address, "/", b"pong"))
+            echo = asyncio.StreamReaderProtocol(asyncio.StreamReader(), echo_once)
+            await loop.connect_accepted_socket(lambda: echo, accepted, ssl=config.server_tls)
+            assert await second == (200, b"pong")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setblocking(False)
+        asyncio.run(main(listener))
+        with pytest.raises(BlockingIOError):
+            listener.accept()

@@ -18,9 +18,11 @@ import msgspec
 
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.ledger.gateway import rest_s
 from elastic_cp.cluster.storage import files, json_files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import LedgerUnavailable
+from elastic_cp.protocol.core.tasks import now
 
 FORMAT = 1
 NOTE = "nodes/0/owner.json"
@@ -69,19 +71,20 @@ async def note_ledger(config: ClusterConfig, data_dir: Path) -> None:
         if (noted := _noted(data_dir)) and noted == _owner(config, noted.ledger) and noted.ledger != ledger:
             _write(data_dir, _owner(config, ledger))
 
-    await asyncio.to_thread(amend, await _ledger_id(config))
+    await asyncio.to_thread(amend, await _ledger_id(config, is_chore=True))
 
 
-async def _ledger_id(config: ClusterConfig) -> int:
+async def _ledger_id(config: ClusterConfig, *, is_chore: bool = False) -> int:
     assert config.caller_tls is not None
     async with contextlib.AsyncExitStack() as stack:
         ledger = EtcdLedger(config.ledger_hosts, config.caller_tls)
         stack.push_async_callback(ledger.close)
         while True:
+            began = now()
             with contextlib.suppress(LedgerUnavailable):
-                answer, _ = await ledger.gateway.post("kv/range", {"key": b"unused"})
+                answer = await ledger.gateway.post_patiently("kv/range", {"key": b"unused"})
                 return int(answer["header"]["cluster_id"])
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(RETRY_S + (rest_s(now() - began) if is_chore else 0))
 
 
 def _with_other_keys(config: ClusterConfig, data_dir: Path) -> Owner | None:

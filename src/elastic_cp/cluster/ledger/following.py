@@ -10,6 +10,7 @@ import ssl
 from typing import Protocol
 
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.ledger.gateway import rest_s
 from elastic_cp.cluster.ledger.replacements import Replacement, decode
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.tasks import abandon, every
@@ -37,21 +38,22 @@ class FollowingLedger(EtcdLedger):
         self._looking: asyncio.Future[None] | None = None
 
     async def close(self) -> None:
-        self.gateway.on_silence = lambda: None
+        self.gateway.on_silence = lambda _: None
         if self._looking:
             abandon(self._looking)
         await super().close()
 
-    def _start_looking(self) -> None:
+    def _start_looking(self, waited_s: float) -> None:
         if self._looking is None or self._looking.done():
-            self._looking = asyncio.ensure_future(self._look())
+            self._looking = asyncio.ensure_future(self._look(waited_s))
 
-    async def _look(self) -> None:
+    async def _look(self, waited_s: float) -> None:
         async def ask(member: int) -> None:
             with contextlib.suppress(LedgerUnavailable):
                 self._config.learn(decode(await self.peek_at(member, self._config.replacements_key())))
 
         for replacements in await asyncio.to_thread(self._config.recorded):
             self._config.learn(replacements)
+        await asyncio.sleep(rest_s(waited_s))
         await every(map(ask, range(len(self.gateway))))
         await asyncio.sleep(ASK_EVERY_S)

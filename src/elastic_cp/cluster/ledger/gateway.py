@@ -21,6 +21,7 @@ ATTEMPT_S = 10.0
 ROUNDS = 3
 HEDGE_AFTER_S, LATEST_HEDGE_S = 0.4, 1.5
 """Between them it is twice what the last answer took, so that a slow ledger is not given more work."""
+MOST_RESTS = 12
 _FAILURES = (OSError, ValueError)
 
 
@@ -50,8 +51,8 @@ class Gateway:
         self._preferred = random.randrange(len(addresses))
         self._witness = self._preferred
         self._took_s = 0.0
-        self.on_silence: Callable[[], None] = lambda: None
-        """Called when a member fails, or is late."""
+        self.on_silence: Callable[[float], None] = lambda _: None
+        """Called when a member fails, or is late, with the seconds that a patient caller has waited."""
 
     def __len__(self) -> int:
         return len(self._addresses)
@@ -95,13 +96,13 @@ class Gateway:
                 wait_s = min(max(HEDGE_AFTER_S, 2 * self._took_s), LATEST_HEDGE_S) if turns else None
                 done, _ = await asyncio.wait(attempts, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 if not done:
-                    self.on_silence()
+                    self.on_silence(0.0)
                 for attempt in [each for each in attempts if each in done]:
                     member, began = attempts.pop(attempt)
                     try:
                         answer = attempt.result()
                     except _FAILURES as error:
-                        self.on_silence()
+                        self.on_silence(0.0)
                         in_doubt |= not isinstance(error, NotSent)
                         failures[member] = f"{self._addresses[member]}: {_cause(error)}"
                     else:
@@ -120,11 +121,11 @@ class Gateway:
             raise
 
     async def post_to(self, member: int, path: str, request: dict[str, Any]) -> Any:
-        address = self._addresses[member]
+        address, began = self._addresses[member], now()
         try:
             return await self._post_once(address, path, msgspec.json.encode(request))
         except _FAILURES as error:
-            self.on_silence()
+            self.on_silence(now() - began)
             raise LedgerUnavailable(f"the ledger is unavailable ({address}: {_cause(error)})") from None
 
     async def close(self) -> None:
@@ -138,6 +139,11 @@ class Gateway:
                 raise AnswerTooLarge(text[:200].decode(errors="replace"))
             raise ValueError(text[:200].decode(errors="replace"))
         return msgspec.json.decode(text)
+
+
+def rest_s(took_s: float) -> float:
+    """How long a chore leaves the ledger alone, after a call that took so long. Every machine has chores."""
+    return random.uniform(0, MOST_RESTS * max(0.0, took_s - LATEST_HEDGE_S))
 
 
 def _cause(error: Exception) -> str:

@@ -8,9 +8,11 @@ import msgspec
 
 from elastic_cp.cluster.config import FORMAT, ClusterConfig
 from elastic_cp.cluster.ledger.following import ASK_EVERY_S
+from elastic_cp.cluster.ledger.gateway import rest_s
 from elastic_cp.cluster.ledger.replacements import Replacement, decode, encode
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import LedgerUnavailable
+from elastic_cp.protocol.core.tasks import now
 
 log = logging.getLogger(__name__)
 
@@ -21,14 +23,16 @@ async def keep_file_current(config: ClusterConfig) -> None:
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback((ledger := config.open_ledger()).close)
         while True:
+            began = now()
             with contextlib.suppress(LedgerUnavailable):
                 config.learn(decode(await ledger.peek(config.replacements_key())))
+            pause_s = ASK_EVERY_S + rest_s(now() - began)
             try:
                 await record(config)
             except InputError as error:
                 if complaint != str(error):
                     log.warning("%s", complaint := str(error))
-            await asyncio.sleep(ASK_EVERY_S)
+            await asyncio.sleep(pause_s)
 
 
 async def keep_ledger_current(config: ClusterConfig) -> None:

@@ -1,6 +1,11 @@
-"""Posts over kept TLS connections. aiohttp's client would add a quarter of a second to every command."""
+"""Posts over kept TLS connections. aiohttp's client would add a quarter of a second to every command.
+
+A handshake outlives the post that began it, and later posts wait for it. If each began its own, hundreds of
+machines would keep a member busy for ever with handshakes that their callers have given up.
+"""
 
 import asyncio
+import socket
 import ssl
 from collections import defaultdict
 from typing import cast
@@ -9,8 +14,12 @@ import h11
 
 from elastic_cp.cluster.network.sockets import split_address
 from elastic_cp.cluster.network.tls import Tls
+from elastic_cp.protocol.core.tasks import now
 
 READ_BYTES = 1 << 20
+HANDSHAKE_S = 60.0
+SILENT_HOST_S = 10
+"""A handshake ends sooner if the member's kernel does not answer either."""
 
 
 class NotSent(OSError):
@@ -26,6 +35,7 @@ class _Line(asyncio.Protocol):
         self.reader = asyncio.StreamReader()
         self.opened = asyncio.Event()
         """Also set if it has failed to."""
+        self.began = now()
         self._tls = tls
 
     def write(self, data: bytes) -> None:
@@ -34,6 +44,7 @@ class _Line(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.stream = cast(asyncio.Transport, transport)
+        self._watch_host(True)
         self.data_received(b"")
 
     def data_received(self, data: bytes) -> None:
@@ -45,7 +56,8 @@ class _Line(asyncio.Protocol):
             self.stream.abort()
         elif not self.stream.is_closing():
             self.stream.write(self._tls.output())
-        if self._tls.is_established:
+        if self._tls.is_established and not self.opened.is_set():
+            self._watch_host(False)
             self.opened.set()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -54,11 +66,20 @@ class _Line(asyncio.Protocol):
         self.reader.feed_eof()
         self.opened.set()
 
+    def _watch_host(self, is_on: bool) -> None:
+        if not self.stream.is_closing():
+            sock = self.stream.get_extra_info("socket")
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, is_on)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, SILENT_HOST_S // 3)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * SILENT_HOST_S * is_on)
+
 
 class Poster:
     def __init__(self, tls: ssl.SSLContext) -> None:
         self._tls = tls
         self._idle: dict[str, list[_Line]] = defaultdict(list)
+        self._opening: dict[str, list[_Line]] = defaultdict(list)
 
     async def post(self, address: str, target: str, body: bytes) -> tuple[int, bytes]:
         """The answer's status and body. Raises OSError. A cancelled post ends its connection."""
@@ -85,27 +106,34 @@ class Poster:
         return status, b"".join(parts)
 
     def close(self) -> None:
-        for lines in self._idle.values():
+        for lines in (*self._idle.values(), *self._opening.values()):
             while lines:
                 lines.pop().stream.abort()
 
     async def _line(self, address: str) -> _Line:
-        while self._idle[address]:
-            if not (line := self._idle[address].pop()).stream.is_closing():
-                return line
-        try:
-            return await self._open(*split_address(address))
-        except OSError as error:
-            raise NotSent(f"cannot connect: {error}") from error
+        while True:
+            while self._idle[address]:
+                if not (line := self._idle[address].pop()).stream.is_closing():
+                    return line
+            try:
+                if opened := await self._open(address):
+                    return opened
+            except OSError as error:
+                raise NotSent(f"cannot connect: {error}") from error
 
-    async def _open(self, host: str, port: int) -> _Line:
-        line = _Line(Tls(self._tls, is_caller=True, host=host))
-        await asyncio.get_running_loop().create_connection(lambda: line, host, port)
-        try:
-            await line.opened.wait()
-        except asyncio.CancelledError:
-            line.stream.abort()
-            raise
+    async def _open(self, address: str) -> _Line | None:
+        """None if another post has taken it."""
+        opening = self._opening[address]
+        while opening and (opening[0].stream.is_closing() or now() - opening[0].began > HANDSHAKE_S):
+            opening.pop(0).stream.abort()
+        if opening:
+            line = opening[0]
+        else:
+            host, port = split_address(address)
+            line = _Line(Tls(self._tls, is_caller=True, host=host))
+            await asyncio.get_running_loop().create_connection(lambda: line, host, port)
+            opening.append(line)
+        await line.opened.wait()
         if line.stream.is_closing():
             raise line.reader.exception() or ConnectionResetError("the connection ended as it opened")
-        return line
+        return opening.pop(opening.index(line)) if line in opening else None
