@@ -31,10 +31,12 @@ class Giants(NamedTuple):
 
 def giants_in(problem: Problem, block: Block, margins: Sequence[Array], heavy: Array) -> Giants | None:
     """The block's `heavy` slices, if they would drown the others. `margins` are by mode, for its rows."""
+    if not heavy.any():
+        return None
     own, total = margins[problem.slice_mode], problem.totals.absolute
     copies = problem.shape[problem.slice_mode] / len(own)
     others = copies * float(own[~heavy].sum())
-    if not (heavy.any() and others):
+    if not others:
         return None
     if DROWNING * others >= total:
         rest = others * _rest_beside_hubs(block, heavy) if problem.has_private_slices else others
