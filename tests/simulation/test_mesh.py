@@ -3,13 +3,17 @@
 import asyncio
 import itertools
 import random
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.placement import keepers
-from tests.simulation.scenarios import finished, followers, scenario, training
+from elastic_cp.protocol.load import loading
+from elastic_cp.protocol.search import searching
+from tests.simulation import users
+from tests.simulation.scenarios import finished, followers, request, scenario, training
 from tests.simulation.test_placement import cluster
 from tests.simulation.test_tree import A_ROUND_OF_GREETINGS_S, watch_connections
 
@@ -77,3 +81,21 @@ async def test_an_idle_cluster_keeps_using_the_connections_of_its_mesh(world):
     mesh = arrange(members, members)
     used = {(caller.member.address, callee.member.address) for caller, callee, urgent in seen if not urgent}
     assert {(node, peer) for node in mesh.places for peer in mesh.peers(node)} <= used
+
+
+@scenario(machines=9, width=3)
+async def test_searchers_gather_from_many_unlike_blocks_by_way_of_the_mesh(world):
+    members, pairs = [place.member for place in world.places], set()
+    mesh = arrange(members, members)
+
+    def note(seen):
+        if request("GetPackedExcerpt")(seen):
+            pairs.add((seen.detail.caller.place.member.address, seen.place.member.address))
+
+    world.watchers.append(note)
+    with (
+        mock.patch.object(searching, "MOST_DIRECT_NODES", 4),
+        mock.patch.object(loading, "are_alike", return_value=False),
+    ):
+        await finished(world, await users.submit(world, grid=(8, 1, 1), exchanges=2))
+    assert pairs and all(callee in mesh.peers(caller) for caller, callee in pairs)

@@ -14,6 +14,8 @@ import msgspec
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tree import group_size
 
+MOST_DIRECT_NODES = 256
+"""Among more, a node that called all the others would spend seconds on handshakes."""
 MOST_GAPS = 0.25
 """The share of the places. Past it, too many pairs have no peer in common, and the gaps are closed."""
 

@@ -8,6 +8,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.core.mesh import MOST_DIRECT_NODES
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import both, every, first
@@ -32,7 +33,6 @@ BUNDLES_IN_FLIGHT = 2
 """A node reads one bundle while it sends another."""
 ROWS_FOR_A_CONNECTION = 2000
 """Between two nodes. Fewer go by way of the mesh, whose connections are open already."""
-MOST_DIRECT_NODES = 256
 FAILURES_EXPECTED_AFTER = 1
 KEPT_ROW_BYTES = 20
 """Of a raw tap in a chunk."""

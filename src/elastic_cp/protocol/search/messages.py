@@ -31,7 +31,7 @@ class SearchSetting(msgspec.Struct, frozen=True, kw_only=True):
     distant: frozenset[int]
     """The blocks on other hosts."""
     relays: dict[int, str] = {}
-    """By block in another zone, the node in this one through which its excerpts for all searchers come."""
+    """By block, any node through which its excerpts for all searchers come."""
 
 
 class RunTrial(Request[float], frozen=True):

@@ -20,6 +20,7 @@ from elastic_cp.model.search import continuing, samples, tournament
 from elastic_cp.model.search.tournament import Standings, Trial, Winner
 from elastic_cp.model.training.budget import share_after_search
 from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.mesh import MOST_DIRECT_NODES
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout
 from elastic_cp.protocol.core.stored import Folder
@@ -244,11 +245,7 @@ def _setting(
     validation: tuple[samples.Cut, ...],
 ) -> m.SearchSetting:
     sources = {cut.block: view.blocks[cut.block] for cut in (*training, *validation)}
-    zone = view.blocks[block].zone
-    far = sorted(
-        {cut.block for cut in (*training, *validation) if cut.for_all and sources[cut.block].zone != zone}
-    )
-    near = (node.address for node in view.blocks if node.zone == zone)
+    common = sorted({cut.block for cut in (*training, *validation) if cut.for_all})
     return m.SearchSetting(
         problem=layout.problem,
         schema=layout.schema,
@@ -259,8 +256,18 @@ def _setting(
         validation=validation,
         addresses={source: node.address for source, node in sources.items()},
         distant=frozenset(source for source, node in sources.items() if node.host != view.blocks[block].host),
-        relays=dict(zip(far, itertools.cycle(near))),
+        relays=_relays(view, view.blocks[block], common),
     )
+
+
+def _relays(view: View, searcher: Member, blocks: list[int]) -> dict[int, str]:
+    """An excerpt enters a zone once. Without zones, those of many blocks take the mesh's open connections."""
+    if not searcher.zone and len(blocks) > MOST_DIRECT_NODES:
+        hops = {block: view.mesh.next_hop(searcher.address, view.blocks[block].address) for block in blocks}
+        return {block: hop for block, hop in hops.items() if hop != view.blocks[block].address}
+    far = (block for block in blocks if view.blocks[block].zone != searcher.zone)
+    near = (node.address for node in view.blocks if node.zone == searcher.zone)
+    return dict(zip(far, itertools.cycle(near)))
 
 
 async def _most_of(work: Sequence[Awaitable[T]], quorum: Quorum) -> dict[int, T]:
