@@ -11,9 +11,30 @@ Status: fixed, but for what its limits say. Found by independent testing (model-
 
 Giving moved files their new paths was rejected: it would reorder them against files that are no longer in the folder, and after a mere copy.
 
-**Limits.** Only the moved files that an add names show the move, so each add after one must name the folder. A file that is named alone may sort by its path, as one from another folder does. That made 5 of 52 histories with moves differ from DuckDB. A file that was compressed since its add does not bring its week back until it is decompressed.
+## A file that is named alone
 
-## Second reading
+At first only the moved files that an add named showed a move. A file that was named alone sorted by its new path, which made 5 of 52 histories with moves differ from DuckDB.
+
+| Option | Outcome |
+|---|---|
+| Sort by the last part of the name, or by the order of the adds | Rejected. A fit of the files does neither. |
+| Refuse each folder that is new to the dataset | Rejected. A folder a day is ordinary. |
+| List the folders around each new file | Rejected. Nothing bounds how far out, and every add would pay. |
+| Note which files took keys from which, and check only those pairs | Chosen. An add that corrects nothing, or only files of its own folder, looks at no other file. |
+
+The stored file of such a pair is looked for wherever a move would reverse the two. The add is refused if it is there, or if it is not at its old path either, which is also all that the nodes know of an upload.
+`--moved OLD/=NEW/` declares the move. Declared and seen moves are recorded, and take the folder's other files along.
+
+`tests/cli/test_dataset_moves.py` has seeded histories with moves, deleted files and uploads. The ordering and the check alone also ran on 3,000 histories of eight files in random order, in three layouts, with a move after two adds in five.
+None was wrong: 783 needed no word, 1,986 were exact once their moves were declared, and 231 came to a refusal that `--moved` does not lift.
+
+**Limits.**
+
+- Stored files keep their order. So a file that was added after an unseen move, and shared no key, keeps the place of its path. A later one that would need it elsewhere is refused until it is renamed. That accounts for the samples of those 231 that were read.
+- Folders that differ only in numbers or in their partitions' values sort by path, unless the moved file is found. Otherwise daily folders that are uploaded, or deleted after their add, would be refused. So a move from `v1/` to `v2/` of such files must be declared unasked, as must one to another depth than the new file's.
+- A file that was compressed since its add does not bring its week back until it is decompressed.
+
+## Second reading of the first four fixes
 
 By a model that did not write these changes. None was weakened.
 
