@@ -87,6 +87,7 @@ def test_no_stored_file_spells_out_an_erased_rider(cluster, tmp_path):
 
     assert ids[0] in notes(dataset, tmp_path)
     assert dataset.erase({"card": ids[:1]}).erased == 1
+    assert dataset.erase({"card": ids[:1]}).version == dataset.show().erased_in == 2
     assert ids[0] not in notes(dataset, tmp_path)
     assert dataset.add(save(tmp_path / "b.parquet", {"card": ids, "station": ["T"] * 20})).erased == 1
     assert ids[0] not in notes(dataset, tmp_path)

@@ -61,7 +61,7 @@ class Changing:
             changed = view.writer.record.changed or Changed(job=view.epoch.job, version=0)
             changed = replace(changed, version=dataset.version, rows=dataset.rows)
             declares = self._options_differ() or (change.moved and self._notes != self._stored_notes)
-            if self.inputs or change.erases or drops or self._kept() is not dataset or declares:
+            if self.inputs or self._erases() or drops or self._kept() is not dataset or declares:
                 changed = await self._make_version(changed)
 
         def ended(record: JobRecord) -> JobRecord:
@@ -88,6 +88,10 @@ class Changing:
         if (day := self._change.unloads) is None:
             return self._dataset
         return rereading.without_week(self._dataset, int(week_of(day_of(day))), len(self._notes.added))
+
+    def _erases(self) -> bool:
+        has_new_labels = self._notes.erased != self._stored_notes.erased
+        return bool(self._change.erases) and (has_new_labels or self._dataset.may_lack_erasures)
 
     def _options_differ(self) -> bool:
         return bool(self._view.spec.inputs) and schemas.adds_facts(

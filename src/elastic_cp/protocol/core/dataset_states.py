@@ -98,7 +98,6 @@ def state_of(
         return bool(job.layout and job.layout.dataset and job.layout.dataset.version < record.erased_in)
 
     earlier = filter(has_read_earlier, pinning(record.name, record.erased_in, jobs))
-    is_restored = record.restored_in >= max(1, record.erased_in)
     return DatasetState(
         name=record.name,
         version=record.version,
@@ -107,6 +106,6 @@ def state_of(
         moving=moving,
         erasure=pending(record, jobs, known, alive) if record.erased_in else None,
         jobs_before_erasure=tuple(job.id for job in earlier),
-        restored_in=record.restored_in if is_restored else None,
+        restored_in=record.restored_in if record.may_lack_erasures else None,
         keeps_files=record.keeps_files,
     )

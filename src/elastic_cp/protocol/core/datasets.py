@@ -189,6 +189,11 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         return DatasetRecord(name=name, id=ID_PREFIX + secrets.token_hex(6))
 
     @property
+    def may_lack_erasures(self) -> bool:
+        """Whether it has been restored, with no erasure since."""
+        return self.restored_in >= max(1, self.erased_in)
+
+    @property
     def exists(self) -> bool:
         return self.schema is not None
 
