@@ -20,7 +20,7 @@ from elastic_cp.model.search.agglomeration import COMPARED_ROWS, merged_down
 from elastic_cp.model.search.alternating import AlternatingSearcher
 from elastic_cp.model.search.gaps import GapFillingKernel
 from elastic_cp.model.search.grouping import Grouping
-from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample
+from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample, scale_of_trials
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.model.solvers.drowning import hubs_hide_patterns
 from elastic_cp.model.solvers.faint import FAINT, most_are_faint
@@ -144,12 +144,13 @@ class _Oven:
         # A mode with few rows has many counts for each, and softening it only blurs what it tells apart.
         self._softness = np.sqrt(sizes / sizes.max())
         self._rank, self.effort = min(settings.rank, MOST_SPLITS), 1.0
+        self._least_memory = LEAST_MEMORY * min(scale_of_trials(problem) / contrast, 1.0)
 
     @property
     def memory(self) -> float:
         entries, slices = len(self._sample.values), max(1, len(self._sample.starts) - 1)
         by_slices = self.effort * SLICES_PER_COMPONENT * self._rank * entries / slices
-        wanted = max(MEMORY_PER_ROW * int(self._sizes.sum()), by_slices, LEAST_MEMORY)
+        wanted = max(MEMORY_PER_ROW * int(self._sizes.sum()), by_slices, self._least_memory)
         return max(1.0, min(wanted, MOST_MEMORY, entries))
 
     def kernel(self, sample: Block, counts: list[Array], heat: float, memory: float) -> Kernel:

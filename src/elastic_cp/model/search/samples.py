@@ -18,7 +18,7 @@ from elastic_cp.model.mask import Mask
 from elastic_cp.model.paging import paged
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search.giants import giants_in
-from elastic_cp.model.search.tournament import MOST_SEARCHERS
+from elastic_cp.model.search.tournament import MOST_SEARCHERS, USUAL_RANK
 from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
 from elastic_cp.model.training.masked_samples import for_a_trial
 
@@ -29,6 +29,8 @@ VALIDATION = (4, 400_000, 6_000_000)
 common one before it is scored there. With a third as many, the trial that learns them by heart would win."""
 SIGNED_VALIDATION = (4, 1_500_000, 6_000_000)
 """Squares are far more uneven than counts, and it is on the common sample that a trial prunes."""
+LEAST_SCALE, LONG_SLICE, SMALL_TENSOR = 1 / 4, 12, VALIDATION[1]
+"""See `scale_of_trials`. The last two are in nonzeros."""
 SLICES_PER_COMPONENT = 16
 """The least that a step of a trial rests on."""
 COUNTED = 64_000_000
@@ -58,6 +60,8 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     """Whether every searcher asks for the same, so that it is worth keeping."""
     leading: bool = False
     """Whether the first slices will do, which cost nothing to cut."""
+    may_lead: bool = False
+    """Whether they will do for all but the heavy slices."""
 
 
 class Sample(msgspec.Struct, frozen=True, eq=False):
@@ -123,7 +127,8 @@ def training_cuts(problem: Problem, alike: bool, block: int, far: Iterable[int] 
     own, avoided = _layer(problem, block, mode), {_layer(problem, each, mode) for each in far}
     chosen = sorted(range(layers), key=lambda layer: (layer in avoided, (layer - own) % layers))[:count]
     part *= layers / count
-    return _cuts(problem, chosen, part if part < 0.75 else 1.0, 1 + block * alike, for_all=not alike)
+    part, may_lead = part if part < 0.75 else 1.0, _may_lead(problem, alike)
+    return _cuts(problem, chosen, part, 1 + block * alike, for_all=not alike, may_lead=may_lead)
 
 
 def validation_sizes(settings: Settings) -> tuple[int, int, int]:
@@ -140,7 +145,13 @@ def validation_cuts(problem: Problem, alike: bool) -> tuple[Cut, ...]:
         part * layers / count,
         0,
         for_all=True,
+        may_lead=_may_lead(problem, alike),
     )
+
+
+def _may_lead(problem: Problem, alike: bool) -> bool:
+    """Drawing by weight sorts all of a block's slices. With short ones, that costs more than the trials."""
+    return alike and scale_of_trials(problem) < 1
 
 
 def counting_cuts(problem: Problem, alike: bool, blocks: Sequence[int]) -> list[tuple[Cut, ...]]:
@@ -162,18 +173,21 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     if cut.leading:
         count = math.ceil(cut.part * len(margins))
         return Sample(_leading(block, count), np.ones(count), _middles(margins[:count]))
-    loss, totals, lengths = loss_of(problem), problem.totals, np.diff(block.starts)
+    loss, totals = loss_of(problem), problem.totals
     random = np.random.default_rng([cut.seed, _layer(problem, cut.block, problem.slice_mode)])
     mean, usual = totals.nnz / problem.shape[problem.slice_mode], margins * (totals.nnz / totals.absolute)
     # Pieces are as noisy as single events, which would drown the faint patterns of a dense table.
     may_cut = loss.nonnegative and not cut.whole and 2 * totals.nnz < math.prod(problem.shape)
-    heavy, budgets = (usual > HEAVY * mean) & may_cut, cut.part * usual
+    heavy = (usual > HEAVY * mean) & may_cut
     if cut.part >= 1 and not heavy.any():
-        return Sample(run_of_slices(block, 0, len(lengths)), np.ones(len(lengths)), _middles(usual))
+        return Sample(run_of_slices(block, 0, len(usual)), np.ones(len(usual)), _middles(usual))
+    giants, (pool, part) = giants_in(problem, block, all_margins, heavy), _pool(cut, heavy)
+    margins, usual, heavy, starts = margins[pool], usual[pool], heavy[pool], block.starts[:-1][pool]
+    lengths, budgets = block.starts[1:][pool] - starts, part * usual
     pieces = np.maximum(PIECE * mean, budgets / VISITS)
     # Only a loss that scales with its values lets a slice count for others.
-    rates = np.clip(budgets / pieces, cut.part, np.where(heavy, VISITS, cut.part if loss.log_link else 1))
-    giants, lighter, is_cut = giants_in(problem, block, all_margins, heavy), np.ones(len(rates)), heavy
+    rates = np.clip(budgets / pieces, part, np.where(heavy, VISITS, part if loss.log_link else 1))
+    lighter, is_cut = np.ones(len(rates)), heavy
     # Blocks that share a giant may differ on whether it is plain, but must agree on its visits and length.
     if giants and not (giants.are_plain and problem.has_private_slices):
         # Whole, it takes no more entries than in pieces.
@@ -185,7 +199,7 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     grades = (np.log1p(usual) * 1024).astype(np.uint16)  # These sort ten times as fast.
     by_weight, times = np.argsort(grades, kind="stable"), np.zeros(len(rates), np.int64)
     times[by_weight] = np.diff(np.floor(np.cumsum(rates[by_weight]) + random.random()), prepend=0)
-    weights = cut.part / np.where(rates < 1, rates + 1e-30, np.maximum(times, 1))
+    weights = part / np.where(rates < 1, rates + 1e-30, np.maximum(times, 1))
 
     slices = np.repeat(np.arange(len(times)), times)
     phases = (_runs(np.zeros_like(times), times) + random.random(len(times))[slices]) / times[slices]
@@ -198,19 +212,32 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     elif giants:
         lighter[heavy] = giants.weights
     taken, scales, parted = lengths[slices], weights[slices], is_cut[slices]
-    gaps = (margins / pieces)[slices[parted]]
+    gaps, lightening = (
+        (margins / pieces)[slices[parted]],
+        lighter[slices] if lighter.min(initial=1) < 1 else None,
+    )
     # These are as long as the block's slices, and a node that spills has no room for them beside the sample.
     del lengths, usual, budgets, pieces, rates, by_weight, times, weights
+    starts, slices = starts[slices], slices if isinstance(pool, slice) else pool[slices]
     events, taken[parted] = _events(block, slices[parted], gaps, phases[parted])
     scales[parted] *= gaps
-    entries, is_event = _runs(block.starts[slices], taken), np.repeat(parted, taken)
+    entries, is_event = _runs(starts, taken), np.repeat(parted, taken)
     entries[is_event] = events
     values = block.values.take(entries)
     values[is_event] = 1
     mask = block.mask and block.mask.taken(block.slice_mode, slices)
     taken_block = _block(block, block.sizes, taken, block.indices.take(entries, axis=0), values, mask)
     scales = np.sqrt(scales) if loss.signed else scales
-    return Sample(taken_block, scales, places, lighter[slices] if lighter.min(initial=1) < 1 else None)
+    return Sample(taken_block, scales, places, lightening)
+
+
+def _pool(cut: Cut, heavy: Array) -> tuple[Array | slice, Array | float]:
+    """The slices to draw from, and the part of each one's weight that the sample is to have."""
+    if not cut.may_lead:
+        return slice(None), cut.part
+    count = math.ceil(cut.part * len(heavy))
+    pool = np.append(np.arange(count), count + np.flatnonzero(heavy[count:]))
+    return pool, np.where(heavy[pool], cut.part, 1.0)
 
 
 def _leading(block: Block, slices: int) -> Block:
@@ -311,9 +338,23 @@ def wanted_entries(shared_rows: int, rank: int, per_parameter: int, least: int, 
     return min(max(per_parameter * shared_rows * min(rank, 32), least), most)
 
 
-def _part(problem: Problem, *sizes: int) -> float:
+def scale_of_trials(problem: Problem) -> float:
+    """The part that a trial needs of the least samples and memory, which suit long slices at the usual rank.
+
+    A trial's noise and its time go by its slices, and few components need few of those. A tensor that fits
+    into the common sample keeps all of it. See journal/searching-short-slices.md.
+    """
+    settings, entries = problem.settings, problem.totals.nnz
+    if problem.warm or not settings.is_poisson or entries <= SMALL_TENSOR:
+        return 1.0
+    length = entries / problem.shape[problem.slice_mode]
+    return min(max(settings.rank / USUAL_RANK, length / LONG_SLICE, LEAST_SCALE), 1.0)
+
+
+def _part(problem: Problem, per_parameter: int, least: int, most: int) -> float:
+    least = math.ceil(least * scale_of_trials(problem))
     shared_rows = sum(problem.shape) - problem.shape[problem.slice_mode]
-    entries = wanted_entries(shared_rows, problem.settings.rank, *sizes)
+    entries = wanted_entries(shared_rows, problem.settings.rank, per_parameter, least, most)
     return min(1.0, entries / problem.totals.nnz)
 
 
