@@ -4,7 +4,7 @@
 
 The queue was first come, first served, and a node took three small jobs. Behind one submitter's 20 middling jobs, another's job of 1.5 s took 64 to 66 s.
 Nothing could put the weekly fit first, and `status` gave a place in the queue but no cause. A dataset's drop or erasure has no input, so its size was unknown and it
-counted as large: it waited for any large fit, even a stalled one. [The manual](../docs/promises.md#fair-shares) has today's rules.
+counted as large: it waited for any large fit, even a stalled one. [The manual](../docs/operating.md#fair-shares) has today's rules.
 
 ## Who starts when
 
@@ -125,8 +125,31 @@ Jobs that were given up at the end count with their time so far.
 
 The weekly fit meets its aim, at the cost of the small jobs that meet it. **The jobs an hour are 2.2 times the start's, not 3, and the slowest 1% is within 3 times only in the lighter traffic.**
 In the other rows the cores are nearly all busy. A day's search takes 1.5 to 2 s on all 24 nodes, which is half of the job and more than the weekly fit's search, and the start pays the same.
-Its trials are budgeted in nonzeros, and a day's slices have only two or three each. So a cheaper search for thin slices is the next step. Giving every job all nodes lost because more searchers only add trials.
+Its trials are budgeted in nonzeros, and a day's slices have only two or three each. [That search is now cheaper](searching-short-slices.md). Giving every job all nodes lost because more searchers only add trials.
 The one-at-a-time release came after these runs.
+
+## The jobs that are passed
+
+A passed job had 3% of a node for over a minute beside priority, and for ten seconds beside smaller jobs. So beside two to four fits with priority, a job of 8 s took 128 s.
+Now it has 3% for three seconds, which is about a small job's time. Its share then rises with a half-life of three seconds, to a sixth beside one fit with priority, and otherwise to a third.
+A sixth makes a long weekly fit 1.2 times as long. A fifth would make it 1.25 times, and leave almost no room below 1.3. Several fits with priority already halve each other, so no such aim holds the rest back.
+These shares are reasoned and tested against a clock of the test's own. The job of 8 s was not timed again.
+
+A save's time limit had been stretched by the same 3%, so a hung one showed after 11 minutes. Only scoring needs much of a core. So a machine that holds up the writing is again named after 20 s, and one that holds up the scoring after two minutes.
+`status` names the job that is being given way to.
+
+## A burst on a weak cluster
+
+Fifty clients at once submitted 2 large, 10 middling and 38 small jobs to 6 machines of 0.4 cores. The machines, etcd and the clients shared three cores of a busy host. One run each:
+
+| | Alone: small, middling, large | The slowest of each in the burst |
+|---|---|---|
+| 6a687fa | 2.3, 4.2, 6.6 s | The burst had not ended after six minutes |
+| With the shares above | 2.5, 6.0, 6.6 s | 357, 328, 238 s |
+
+Neither says much about shares. The workers used under half of their quota and the busiest node over four fifths, while the clients took half a core and etcd two thirds of one.
+The likely cause is that each waiting client asks the ledger and the leader four times a second, and that each change at the leader has every waiting job go through the whole line. Neither was profiled or changed:
+a longer pause eats into the 5 s within which a stall must show. On the same machines a small job behind 20 took 3.7 times as long as alone, which is no better than before.
 
 ## What remains
 

@@ -6,6 +6,6 @@ Status: fixed.
 
 **Cause.** A save's 20 s went by the clock, although the job may have only 3% of that time.
 
-**Fix.** While a job with priority has nodes, each second counts as 3% of one for the others' saves. A save that really hangs is then named later: 20 s after that job's end, or after 11 minutes. Jobs that stand still for smaller ones get a third of the time within a minute, and their limit is unchanged.
+**Fix.** While a job with priority shares a worker, each second counts as a sixth of one for the scoring of a version. Its writing has the usual 20 s. A first fix counted 3% for both, and [hid a hung save for 11 minutes](../fair-shares.md#the-jobs-that-are-passed).
 
 **Test.** `tests/simulation/test_fair_shares.py`.
