@@ -173,6 +173,36 @@ def test_a_job_waits_for_last_copies_but_not_for_long(copying_s):
     after_a_first_loss(story)
 
 
+@pytest.mark.parametrize("one_joins", [False, True])
+def test_all_machines_share_the_repair_of_a_first_loss(one_joins):
+    async def story(world, taps):
+        await asyncio.sleep(10)
+        files, copies = taps.record.files(), set()
+        lost = max(followers(world), key=lambda place: sum(place in holders(world, name) for name in files))
+        short = [name for name in files if lost in holders(world, name)]
+        idle = {place.id for place in world.places} - {p.id for name in short for p in holders(world, name)}
+
+        def note(flight):
+            if flight.kind == "Get" and flight.request.name in short:
+                copies.add((flight.request.name, flight.caller))
+                return 0.9
+            return None
+
+        world.wires.delays.append(note)
+        lost.lose_power()
+        await world.when(lambda _: bool(copies))
+        if one_joins:
+            world.add_place("new").start()
+        await asyncio.sleep(10)
+        assert fewest_copies(world, taps) == 3
+        assert len({target for _, target in copies}) >= min(len(idle), len(short)) > 2
+        assert sorted(name for name, _ in copies) == sorted(short), "a file was copied twice"
+        world.wires.delays.clear()
+        lost.start()
+
+    test_datasets.play(story, World(0, 9))
+
+
 def test_there_are_no_targets_while_no_node_can_be_used():
     assert scattered("file", []) == ()
 

@@ -15,6 +15,7 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
+from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.dataset_states import Copies
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.forwarding import Downward
@@ -31,7 +32,7 @@ from elastic_cp.protocol.jobs.drains import Drains
 from elastic_cp.protocol.jobs.duties import Duties, Rota
 from elastic_cp.protocol.jobs.homing import homes_by_file
 from elastic_cp.protocol.nodes.root import Root
-from elastic_cp.protocol.storage import inventory, mending
+from elastic_cp.protocol.storage import inventory, mending, repair_plan
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import DAMAGED, TakeStock
 from elastic_cp.protocol.windows.parts import span_of_index
@@ -277,6 +278,8 @@ class Upkeep:
         topology = Topology(usable)
         sound = {copy for copy in self._sound.pop((record.id, generation), ()) if copy[0] in files}
 
+        absent, is_rescued = set(members.absent()), asyncio.Event()
+
         async def count() -> Inventory:
             found = await Inventory.for_files(down, alive, files, members.patience_s)
             if isinstance(record, DatasetRecord):
@@ -289,12 +292,16 @@ class Upkeep:
                 self._copies[record.id] = (record.version, generation), copies
             return found
 
-        async def mend() -> tuple[Inventory, bool]:
+        async def mend() -> tuple[Inventory, bool] | None:
             found = await count()
             if has_mended := await self._mend_damage(record, files, found, usable):
                 found = await count()
-            if await self._rescue_last_copies(record, files, found, usable, sound):
-                found, has_mended = await count(), True
+            for copies in range(1, placement.copy_count(usable)):
+                if await self._rescue(record, copies, files, found, usable, sound):
+                    found, has_mended = await count(), True
+            is_rescued.set()
+            if is_outdated():
+                return None
             has_tried = await self._make_copies(record, files, found, usable, sound)
             self._cluster.last_copies.note_repaired(record.id)
             return (await count(), True) if has_tried else (found, has_mended)
@@ -303,8 +310,14 @@ class Upkeep:
             return not (all(map(members.is_alive, alive)) and set(usable) <= set(members.usable()))
 
         def is_outdated() -> bool:
-            """A dataset's repair is long, and a machine that returns makes most of it needless."""
-            return has_lost_one() or (isinstance(record, DatasetRecord) and members.generation != generation)
+            """A dataset's repair is long, and a machine that returns makes most of it needless.
+
+            A rescue goes on when a new machine joins, since another plan would repeat the copies under way.
+            """
+            if isinstance(record, JobRecord) or members.generation == generation:
+                return has_lost_one()
+            is_rescuing = self._root.vanishings.are_expected() and not is_rescued.is_set()
+            return has_lost_one() or not (is_rescuing and absent.issubset(members.absent()))
 
         ends = [members.changed.until(is_outdated)]
         if isinstance(record, DatasetRecord):
@@ -353,23 +366,24 @@ class Upkeep:
         indexes = {own.file.name: span_of_index(own) for own in tiles if own.file.name in spoilt}
         return await mending.mend(self.down(), spoilt, found, usable, indexes)
 
-    async def _rescue_last_copies(
+    async def _rescue(
         self,
         record: Kept,
+        copies: int,
         files: dict[str, Stored],
         found: Inventory,
         usable: list[Member],
         sound: set[tuple[str, Member]],
     ) -> bool:
-        """Each gets a second before any gets a third, since their holders may be few. False if none."""
-        if not (isinstance(record, DatasetRecord) and self._is_in_a_hurry()):
+        """After a machine has vanished, a dataset's files with so many copies get another. False if none."""
+        if not (isinstance(record, DatasetRecord) and self._root.vanishings.are_expected()):
             return False
-        if last := {name: file for name, file in files.items() if len(found.of(name)) == 1}:
+        short = {name: file for name, file in files.items() if len(found.of(name)) == copies}
+        if short and copies == 1 and self._is_in_a_hurry():
             self._cluster.last_copies.note_found(record.id)
-        caller = inventory.InTurn(self.down(), at_once=1)
-        for part in inventory.in_parts(last):
-            await inventory.copy_once(caller, part, found, usable, sound)
-        return bool(last)
+        topology = Topology(usable, by_names=not self._is_in_a_hurry())
+        await repair_plan.copy_once(self.down(), short, found, usable, topology, sound)
+        return bool(short)
 
     async def _make_copies(
         self,

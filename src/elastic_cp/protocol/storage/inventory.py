@@ -187,34 +187,17 @@ async def replace_copies(
         nearby += keepers[kept[0].id] if kept else []
         nodes = targets(kept, [*nearby, *usable[start:], *usable[:start]], copies, topology)
         for target in itertools.islice(nodes, MOST_TARGETS):
-            if await _copy(caller, target, source, sound):
+            if await copy_to(caller, target, source, sound):
                 kept.append(target)
         # The next loss may be near, so the older copies must prove sound, or be replaced.
         older = filter(inventory.is_usable, inventory.of(name))
         source = replace(
             source, addresses=tuple(dict.fromkeys([*source.addresses, *(each.address for each in kept)]))
         )
-        await every(_copy(caller, holder, source, sound) for holder in older)
+        await every(copy_to(caller, holder, source, sound) for holder in older)
 
     await every(itertools.starmap(mend, enumerate(lacking)))
     return True
-
-
-async def copy_once(
-    caller: Caller,
-    files: Mapping[str, Stored],
-    inventory: Inventory,
-    usable: Sequence[Member],
-    sound: set[tuple[str, Member]],
-) -> None:
-    """One try for each file, on a machine that lacks it."""
-
-    async def copy(name: str, file: Stored) -> None:
-        machines = {holder.machine for holder in inventory.of(name)}
-        if others := [node for node in scattered(name, usable) if node.machine not in machines]:
-            await _copy(caller, others[0], inventory.source(name, file), sound)
-
-    await every(itertools.starmap(copy, files.items()))
 
 
 def targets(kept: list[Member], nodes: Sequence[Member], copies: int, topology: Topology) -> Iterator[Member]:
@@ -265,7 +248,9 @@ async def prove(
     """Has each unproven copy read, and mended if need be. False if there was none."""
     inventory = dataclasses.replace(inventory, is_usable=set(usable).__contains__)
     copies = unproven(files, inventory, usable, sound)
-    await every(_copy(caller, holder, inventory.source(name, files[name]), sound) for name, holder in copies)
+    await every(
+        copy_to(caller, holder, inventory.source(name, files[name]), sound) for name, holder in copies
+    )
     return bool(copies)
 
 
@@ -378,7 +363,7 @@ def with_holders(record: JobRecord, mended: Mapping[str, Stored]) -> JobRecord:
     )
 
 
-async def _copy(caller: Caller, target: Member, file: Located, sound: set[tuple[str, Member]]) -> bool:
+async def copy_to(caller: Caller, target: Member, file: Located, sound: set[tuple[str, Member]]) -> bool:
     try:
         await caller.call(target.address, Copy(file))
     except (Refused, Unreachable):
