@@ -96,6 +96,30 @@ So the 110 was a mean over a repair that often stood still: once for 7 s, from a
 
 They were not measured apart, but the first three have a test each. The margin is thin: a lone holder sends about 100 MB/s, and a leader's loss leaves 2 s of the 4. A job that has lost no machine works on, and the waiting one hardly advances.
 
+### The first loss was the slow one
+
+All of that began with the second loss. The first machine's files still went to their new homes, which are one or two machines, so the second kill met a repair that was little over half done.
+
+Now any machine that vanishes starts a plan (`storage/repair_plan.py`). The largest file goes first, to the machine that has the fewest bytes to move, from the holder that has sent the fewest.
+Unlike the hash, such a plan changes when a machine joins, so a join no longer interrupts it. The three changes were not timed apart.
+
+The dataset is 873 MB in 64 files, and no job runs. The three holders of one file vanish 4 s apart, and then two other machines, but never the leader. Each version ran twice, not alternately, and the victims differed.
+
+| From the kill until every file has three copies on the disks | Before | Now |
+|---|---|---|
+| A first loss of 436 MB | Not within 4 s, twice: 153 and 179 MB were left | 2.3 s. The other run lost 218 MB, and took 2.0 s. |
+| A later loss of 385 to 437 MB | 2.4 to 3.6 s | 2.2 to 2.8 s |
+| One of 496 to 636 MB | 2.3 to 3.8 s | 2.4 and 3.5 s |
+| Needless fourth copies | Up to 102 MB | None |
+
+**The limit, calculated.** Seven machines of 0.45 of a core copy 450 MB/s, at 7 core-ns a byte. But a triple's files have only two senders left, of about 100 MB/s each.
+So 436 MB need 1.0 to 2.2 s after the verdict, and the repair is near that. In the 3.5 s between a verdict and the next kill, it can replace 0.7 to 1.6 GB.
+Machines that hold more fall behind at this rate of kills, and their dataset can still be lost.
+
+The price is that one loss now scatters its files. Until they are moved home, their two old holders and any third machine share a file, so more sets of three that fail at once would lose one.
+
+Jobs still wait only for last copies. Waiting for every third copy was not built: a lost zone leaves every file with two, and would hold each job up for as much as 15 s.
+
 ## Notice
 
 To leave a quarter of the machines costs a third more time, which alone is over the aim. So a large fit now stays 8 s on them, while their files are copied. A load still leaves at once. The leader does not know the grace, and could stay longer if it did. With `--grace 2` the fit recovered as from a crash, in 0.6 s.
