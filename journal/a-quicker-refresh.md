@@ -132,3 +132,34 @@ It found [one fault](bugs/a-busy-card-in-the-sample.md). The audits are from bef
 - The kernel's counts were within 4 millionths of NumPy's at 4, 8 and 16 lanes, on 120 shapes at ranks up to 256.
 - Under 18 masks on the slices, searched fits were within 0.07% of fits begun from the truth.
 - `stored_support.py` and the change to `sampled_part` in `test_long_passes.py` weaken nothing. The new test of cold fits lets a masked one go back to whole passes, but still demands an estimate and the same fit.
+
+## A second attempt, which gained nothing
+
+`benchmarks/refresh.py` now drops the old week within its add. At `df750555`, on 32 vCPUs of an EPYC, a refresh then took 22.9 s, and 23.4 under `perf`. Totals were exact. That spares a command's start, and the product is no quicker.
+
+| Whole | Add (shuffle, write) | Open | Build | Search | Train | Save | Export |
+|---|---|---|---|---|---|---|---|
+| 22.9 | 7.1 (3.2, 3.0) | 4.3 | 0.8 | 0.7 | 6.8 | 0.9 | 1.6 |
+| 23.4 | 7.0 (3.1, 3.0) | 4.8 | 0.8 | 0.7 | 6.6 | 0.8 | 1.6 |
+
+That was the first profile of the kernel on this processor. In seconds a node, `gather` takes 1.8, the first pass's inner steps 1.2, `scatter` 0.9, and the last refit's steps with the score 0.85.
+On the Xeon, with 1,500 stations, `gather` takes no longer than the inner steps. So the stations' rows and counts may be missing the EPYC's cache, which is the next thing to try.
+Even a kernel that cost nothing would leave about 18 s, so the aim also needs a window that stays open from week to week.
+
+The trials below ran on a crowded Xeon.
+
+| Tried | Before | After |
+|---|---|---|
+| Ratios and growth 64 entries at a time, to keep products in the first cache (`experiments/growth_by_64_entries.patch`): ns a nonzero with AVX2 at ranks 32 and 48, and with AVX-512 | 41.5, 58.6, 32.5 | 40.4, 59.5, 33.2 |
+| `anomalies` looks each code up once (`experiments/margin_codes_looked_up_once.patch`): seconds for 47 million taps on 4 nodes | 3.3 to 3.8 | 3.5, 3.4 |
+| `verify` takes 2^15 cells at once, for 2^18 | 5.8 to 6.6 | 6.4, 5.7 |
+| `sync_file_range` and one `fsync`, in place of one each 512 kB: seconds for 32 writers of 24 MB, outside the product | 0.76, 0.80 | 0.62, 0.68 |
+
+The last was not built, since it doubles the data behind which the ledger's own sync can wait.
+
+### Small fits
+
+With 3 million nonzeros on 8 of those vCPUs, twelve seeds in turn took a mean of 2.30 s (2.02 to 2.55), against 2.12 (1.80 to 2.41) for `6a687fa`. That is 1.09, and still a miss. The search took 1.08 s against 0.93.
+Three seeds cannot tell this, since the number of generations varies by chance. The kernel is not the cause on the Xeon, where it takes 0.82 to 0.90 of its old time.
+
+One cause is new since that release. At `df750555`, `giants_in` looks for hubs anew for every excerpt that is cut from a block, and that took 9% of the search's samples on five nodes. Once for each block would do.
