@@ -431,6 +431,8 @@ class Membership:
 
     def cannot_mend(self, leader: Member) -> bool:
         """Whether the leader is cut off from a node that it has set aside, and cannot do without."""
+        if not any(presence.aside_until for presence in self.nodes.values()):
+            return False
         needed = set(filter(self.is_aside_for_cut, self.usable()))
         return bool(needed) and any(leader in cut and needed.intersection(cut) for cut in self.cuts(0.0))
 
