@@ -149,3 +149,31 @@ Waiting for the budget is no standstill, since no bytes are on their way. The ca
   Those of 25 kB took about 12% longer in most runs (-4 to 62% in all twelve), and those of 4 MB 0.94 to 0.96 s against 0.91 to 0.97. That is 7 to 30 microseconds a call, and a profile shows no single cause.
 - A process's first burst on a long path takes two more round trips: 0.39 s against 0.22 s at 80 ms. A larger first budget there is unsafe, since a connection that opens on a full link looks just as far.
 - Large messages still give way to other programs that keep over 300 ms in a link's queue.
+
+## The last form of the budget, tested
+
+By a model that did not write it, on four cores of a machine whose load was 11 to 75 on 32. So there are three nodes a machine and links of 15 Mbit/s, where free links take 11.4 s and 18.0 bytes a row. Each figure is one run.
+The ratio is the job's time over what its busiest link's bytes need, and the aim is 1.3. None of these stalled.
+
+| Queue | CUBIC: ratio, bytes a row | BBR |
+|---|---|---|
+| 5 ms | **1.45**, 21.0 | **1.44**, 21.0 |
+| 50 ms | 1.25, 19.8 | **1.32**, 19.9 |
+| 200 ms | 1.21, 19.7 | Not run |
+| 1 s | 1.25, 19.8 | 1.30, 19.9 |
+| Two jobs; on free links 35.1 bytes | **1.49**, 33.2, at 50 ms | **1.64**, 40.0, at 5 ms |
+
+A job alone had one epoch. Two jobs had two each, on free links too. Under CUBIC the links stand idle for the first 3.5 to 4.5 s, in which 144 files are described, at 36 ms of processor each.
+A least timeout of 50 ms for TCP (`TCP_RTO_MIN_US`) was tried for the queue of 5 ms, and dropped: the transport alone went from 4.62 to 4.41 s under CUBIC, and from 4.97 to 5.30 s under BBR.
+
+| A fault in mid-shuffle, with links 92 to 99% full | Seconds until the client is told, and the queue |
+|---|---|
+| A machine is cut off | 1.7 (50 ms), 1.7 (1 s) |
+| It is paused | 2.5 (5 ms), 2.7 (1 s) |
+| Large packets to it are lost | 3.5 (5 ms), 3.8 (50 ms) |
+| Large packets from it are lost | 4.7 (50 ms); **5.1, 6.2 and 5.7 (1 s)** |
+
+**The last misses the promised 5 s, and is open.** Its cause was not found. That machine's own complaint must take the path that loses its large packets, which may be why.
+
+With eight nodes a machine and 25 Mbit/s, the four cores were the limit, and the links only 53 to 60% full. CUBIC then took 2.44, 1.92 and 2.03 times at 5 ms, 50 ms and 1 s, and **the first showed a false stall of 6 s**, whose logs were not kept. A second such run took 2.01 times, with 0 stalls.
+Five faults showed there after 4.0 to 6.2 s. A job beside the replacement of a lost machine's copies took 1.15 times at 50 ms, with no stall and one epoch. With three nodes a machine, BBR and 5 ms it took 1.22 times, with 0 stalls.
