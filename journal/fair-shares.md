@@ -144,10 +144,10 @@ Fifty clients at once submitted 2 large, 10 middling and 38 small jobs to 6 mach
 
 | | Alone: small, middling, large | The slowest of each in the burst |
 |---|---|---|
-| 6a687fa | 2.3, 4.2, 6.6 s | The burst had not ended after six minutes |
+| 6a687fa | 2.3, 4.2, 6.6 s | 420, 418, 149 s |
 | With the shares above | 2.5, 6.0, 6.6 s | 357, 328, 238 s |
 
-Neither says much about shares. The workers used under half of their quota and the busiest node over four fifths, while the clients took half a core and etcd two thirds of one.
+So the burst ends sooner than it did, and the large jobs still take 1.6 times as long. But neither row says much about shares. The workers used under half of their quota and the busiest node over four fifths, while the clients took half a core and etcd two thirds of one.
 The likely cause is that each waiting client asks the ledger and the leader four times a second, and that each change at the leader has every waiting job go through the whole line. Neither was profiled or changed:
 a longer pause eats into the 5 s within which a stall must show. On the same machines a small job behind 20 took 3.7 times as long as alone, which is no better than before.
 
