@@ -177,3 +177,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [512-machines](512-machines.md) | The first runs on 512 machines | History; relays and one-tree replaced its standby connections |
 | [twenty-seconds](twenty-seconds.md) | What limits each phase now, and what block copies cost | Stands |
 | [coordinator-load](coordinator-load.md) | The coordinator's core was the limit | The diagnosis stands; one-tree replaced the spared coordinator |
+| [raw-taps-on-499-machines](raw-taps-on-499-machines.md) | Machines that start together drowned the ledger | Stands |
+| [hundreds-of-nodes](hundreds-of-nodes.md) | Counts among 512 simulated machines, and 1,000 nodes on one | Stands |
+| [beside-the-start-on-16-machines](beside-the-start-on-16-machines.md) | Cold fits and refreshes, in turns with the last release | Stands |
+| [checked-promises](checked-promises.md) | Each promise, and the test that checks it | Stands |

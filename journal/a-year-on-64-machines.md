@@ -41,3 +41,21 @@ The year's fit has 35,199,078,892 nonzeros, and converged at 0.2498 after 7 exch
 ## Again, with work that moves
 
 **The question.** Do those times still hold, is a window now found as quickly in a year as in eight weeks, and does `verify` agree with the year's fit?
+
+**The times did not hold, and `verify` gave no answer.** Each case ran once, on other VMs, and the earlier commit was not run beside it. Both adds have the generator's rows.
+The fits of the first eight weeks agree with each other to the last digit, and the year has the same nonzeros as before.
+
+| | Seconds | List | Shuffle or open | Write or build | Search | Train | Save | Export |
+|---|---|---|---|---|---|---|---|---|
+| Add eight weeks | 80.0 | 2.2 | 41.7 | 31.6 | | | 0.5 | |
+| Add the year | **359.9** | 9.0 | 181.8 | 157.5 | | | 0.9 | |
+| Fit the dataset of eight | 24.0 | 0.4 | 5.0 | 1.3 | 2.8 | 6.9 | 1.4 | 5.0 |
+| Fit the year's first eight | 29.0 | 0.7 | 5.2 | 1.4 | 2.7 | 6.6 | 1.3 | 8.1 |
+| Fit the year | **101.6** | 2.7 | 58.2 | 2.2 | 4.8 | 23.8 | 2.7 | Failed |
+| Fit eight later weeks | 30.7 | 1.0 | 4.2 | 2.0 | 3.1 | 6.3 | 1.7 | Failed |
+
+- The last two exports found the client's disk full, and said so. `verify` of eight weeks was still reading the factors when it was stopped after 50 s, with little processor time used.
+- Finding a window now takes 0.7 to 1.0 s, where it took 2.0.
+- **The slowest node sets the time.** A node opened the year in 18 s on average, and the slowest in 57. It wrote it in 58 s, and the slowest in 157. Neither step's work moved.
+- The lead changed twice while the year's files were listed, with no fault, so that add took three epochs and about 14 s more. The cause is unknown.
+- Two machines held 16 GB and two 8, where the others held 12.
