@@ -5,6 +5,7 @@ from typing import Any, TypeAlias
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.mask import Mask
 
@@ -54,5 +55,5 @@ def run_of_slices(block: Block, first: int, end: int) -> Block:
     sizes = tuple(end - first if mode == block.slice_mode else size for mode, size in enumerate(block.sizes))
     starts, entries = block.starts[first : end + 1], slice(block.starts[first], block.starts[end])
     mask = block.mask and block.mask.taken(block.slice_mode, np.arange(first, end))
-    own = starts - starts[0], block.indices[entries], block.values[entries]
-    return Block(sizes, block.slice_mode, *own, mask, block.only_given)
+    indices, values = block.indices[entries], block.values[entries]
+    return replace(block, sizes=sizes, starts=starts - starts[0], indices=indices, values=values, mask=mask)

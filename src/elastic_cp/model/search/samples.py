@@ -389,4 +389,4 @@ def _block(
 ) -> Block:
     sizes = tuple(len(lengths) if mode == like.slice_mode else size for mode, size in enumerate(sizes))
     starts = np.concatenate([[0], np.cumsum(lengths)])
-    return Block(sizes, like.slice_mode, starts, indices, values, mask, like.only_given)
+    return replace(like, sizes=sizes, starts=starts, indices=indices, values=values, mask=mask)

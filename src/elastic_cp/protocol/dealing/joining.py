@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import statistics
 from collections import defaultdict
 from collections.abc import Sequence
@@ -10,8 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.model.block import Array, run_of_slices
-from elastic_cp.model.mask import Mask
+from elastic_cp.model.block import Array
 from elastic_cp.model.paging.paged import Paged, Run
 from elastic_cp.model.paging.pool import Pool, Writer
 from elastic_cp.protocol.core.ports import Refused, Unreachable
@@ -20,7 +18,7 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.dealing import messages as m
 from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.load.keeping import StoredBlock, save_runs
-from elastic_cp.tensor.labelling.labels import offsets_of
+from elastic_cp.protocol.load.runs import Joiner, run_of
 from elastic_cp.tensor.layout.ranges import Range, place_in
 from elastic_cp.tensor.values import VALUE_TYPES, value_bytes
 
@@ -110,35 +108,22 @@ async def gathered(session: Session, sources: m.Sources, *, keeps: bool = False)
 
 
 def _part(held: HeldBlock, wanted: Range) -> HeldBlock:
-    first, margins, mode = place_in(held.ranges, wanted), list(held.margins), held.block.slice_mode
+    first = place_in(held.ranges, wanted)
     assert first is not None
-    margins[mode] = margins[mode][first : first + wanted.size]
-    return HeldBlock(run_of_slices(held.block, first, first + wanted.size), margins, held.spans)
+    return run_of(held, first, first + wanted.size)
 
 
 def _joined(parts: Sequence[HeldBlock], shard: int) -> HeldBlock:
-    """Every block has all the rows of the other modes, so their indices hold as they are."""
-    blocks, margins, spans = [each.block for each in parts], list(parts[0].margins), list(parts[0].spans)
-    mode, mask = blocks[0].slice_mode, blocks[0].mask
-    margins[mode] = np.concatenate([each.margins[mode] for each in parts])
-    sizes = tuple(map(len, margins))
-    spans[mode] = [Span(shard, 0, sizes[mode])]
-    if mask and mode in mask.modes:
-        firsts = itertools.accumulate((block.sizes[mode] for block in blocks), initial=0)
-        rows = [
-            [np.arange(size) + first * (n == mode) for n, size in enumerate(block.sizes)]
-            for block, first in zip(blocks, firsts, strict=False)
-        ]
-        mask = Mask.joined([block.mask for block in blocks if block.mask], rows, sizes)
-    block = replace(
-        blocks[0],
-        sizes=sizes,
-        starts=offsets_of(np.concatenate([np.diff(block.starts) for block in blocks])),
-        indices=_in_place([block.indices for block in blocks]) if blocks[1:] else blocks[0].indices,
-        values=_in_place([block.values for block in blocks]) if blocks[1:] else blocks[0].values,
-        mask=mask,
+    blocks, joiner = [each.block for each in parts], Joiner(parts[0])
+    for part in parts:
+        joiner.append(part)
+    held = joiner.finish(
+        _in_place([block.indices for block in blocks]) if blocks[1:] else blocks[0].indices,
+        _in_place([block.values for block in blocks]) if blocks[1:] else blocks[0].values,
     )
-    return HeldBlock(block, margins, spans)
+    spans, mode = list(held.spans), held.block.slice_mode
+    spans[mode] = [Span(shard, 0, held.block.sizes[mode])]
+    return replace(held, spans=spans)
 
 
 def _in_place(arrays: list[Array]) -> Array:

@@ -1,14 +1,14 @@
 """A node's part in storing its blocks, and in bringing them back."""
 
+import copy
 from collections.abc import Sequence
 from functools import partial
 from typing import Never
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
-from elastic_cp.model.block import Block, run_of_slices
+from elastic_cp.model.block import Block
 from elastic_cp.model.paging.paged import Appender, rows_a_page
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.stored import Stored
@@ -16,9 +16,9 @@ from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.epochs.budgeting import room_for_fetching
 from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load.runs import Joiner, run_of
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.blocks.squeezing import expand_block, squeeze_block
-from elastic_cp.tensor.labelling.labels import offsets_of
 
 
 class StoredBlock(msgspec.Struct, frozen=True):
@@ -37,10 +37,8 @@ class StoredBlock(msgspec.Struct, frozen=True):
         if self.squeezed is None:
             return HeldBlock(self.block, self.margins, self.spans)
         # Copies, since a view would keep the whole file in memory.
-        block = replace(self.block, starts=self.block.starts.copy(), values=self.block.values.copy())
-        return HeldBlock(
-            expand_block(block, self.squeezed), [each.copy() for each in self.margins], self.spans
-        )
+        block, margins = copy.deepcopy((self.block, self.margins))
+        return HeldBlock(expand_block(block, self.squeezed), margins, self.spans)
 
 
 class Keeping:
@@ -65,25 +63,20 @@ class Keeping:
     async def _fetch_runs(self, files: Sequence[Located]) -> HeldBlock:
         session, pool, first = self._session, self._session.pool, await self._fetch(files[0])
         pool.room = room_for_fetching(pool, [held.block for held in session.blocks.values()])
-        mode, page_rows = first.block.slice_mode, rows_a_page(pool, first.block.indices)
+        joiner, page_rows = Joiner(first), rows_a_page(pool, first.block.indices)
         indices, values = (
             Appender(pool, like, page_rows) for like in (first.block.indices, first.block.values)
         )
-        lengths, own_margins = [], []
 
         def append(run: HeldBlock) -> None:
             indices.append(run.block.indices)
             values.append(run.block.values)
-            lengths.append(np.diff(run.block.starts))
-            own_margins.append(run.margins[mode])
+            joiner.append(run)
 
         await session.threads.quick(partial(append, first))
         for file in files[1:]:
             await session.threads.quick(partial(append, await self._fetch(file)))
-        margins = [*first.margins[:mode], np.concatenate(own_margins), *first.margins[mode + 1 :]]
-        starts = offsets_of(np.concatenate(lengths))
-        block = Block(tuple(map(len, margins)), mode, starts, indices.finish(), values.finish())
-        return HeldBlock(block, margins, first.spans)
+        return await session.threads.quick(lambda: joiner.finish(indices.finish(), values.finish()))
 
 
 async def save_runs(session: Session, held: HeldBlock, request: m.SaveBlock) -> dict[int, Stored]:
@@ -103,8 +96,6 @@ async def save_runs(session: Session, held: HeldBlock, request: m.SaveBlock) -> 
 
 def _stored_run(held: HeldBlock, place: int, runs: int) -> StoredBlock:
     """One of so many runs of slices, with about equal entries."""
-    block, margins, mode = held.block, list(held.margins), held.block.slice_mode
+    block = held.block
     cuts = np.searchsorted(block.starts, len(block.values) * np.arange(runs) // runs).tolist()
-    first, end = [*cuts, block.sizes[mode]][place : place + 2]
-    margins[mode] = margins[mode][first:end]
-    return StoredBlock.of(HeldBlock(run_of_slices(block, first, end), margins, held.spans))
+    return StoredBlock.of(run_of(held, *[*cuts, block.sizes[block.slice_mode]][place : place + 2]))

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.paging.paged import mapped
@@ -21,6 +22,7 @@ def renumbered(block: Block, rows: Sequence[Array | None], sizes: tuple[int, ...
 
     They keep their order, so the entries stay sorted. The block's own indices may be overwritten.
     """
+    assert block.mask is None, "a mask names the rows by their final numbers"
     slice_mode, starts = block.slice_mode, block.starts
     if (slices := rows[slice_mode]) is not None:
         lengths = np.zeros(sizes[slice_mode], np.int64)
@@ -40,4 +42,4 @@ def renumbered(block: Block, rows: Sequence[Array | None], sizes: tuple[int, ...
 
     is_changed = tables or kind != block.indices.dtype
     indices = mapped(block.indices, renumber) if is_changed else block.indices
-    return Block(sizes, slice_mode, starts, indices, block.values)
+    return replace(block, sizes=sizes, starts=starts, indices=indices)
