@@ -17,6 +17,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Method
 
 CLUSTER_HELP = "A local cluster's folder, or a cluster file."
+_DATED_BY_HELP = "The column that tells a row's date, where several have dates."
 
 Inputs = Annotated[
     list[str],
@@ -45,6 +46,7 @@ Upload = Annotated[
     bool | None,
     Option(help="Send the files to the cluster. Default: if its nodes cannot see some of them."),
 ]
+DatedBy = Annotated[str | None, Option(metavar="COLUMN", help=_DATED_BY_HELP)]
 StallTimeout = Annotated[
     float, Option(min=0, metavar="SECONDS", help="Give up, with exit status 4, on a stall this long.")
 ]
@@ -147,6 +149,7 @@ class ReadingFlags:
             help="Keep only these rows. Also COLUMN!=A, COLUMN=@FILE and time:weekday=mon..fri. Repeatable.",
         ),
     ] = None
+    dated_by: Annotated[str | None, _input(metavar="COLUMN", help=_DATED_BY_HELP)] = None
     day_starts: Annotated[
         str | None, _input(metavar="HH:MM", help="Earlier times of day count for the date before.")
     ] = None

@@ -49,6 +49,7 @@ class Options(TypedDict, total=False):
     drop_incomplete: bool
     since: date | str | None
     until: date | str | None
+    dated_by: str | None
     closed: Sequence[date | str] | None
     leave_out: Mapping[str, Location | Iterable[object]] | None
     where: str | Sequence[str] | Mapping[str, object] | None

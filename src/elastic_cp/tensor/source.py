@@ -22,7 +22,7 @@ Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
 
 MOST_MODES = 8
-READER_EDITION = 6
+READER_EDITION = 7
 MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "null", "None", "\\N")
 """What R, spreadsheets, pandas and databases write for a missing cell."""
 FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
@@ -30,6 +30,8 @@ FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
 _MOST_SHOWN = 24
 _DATED = " between --since and --until"
 
+NO_MODE = ""
+"""As a schema's `dated_by`: the column that tells a row's date is none of the modes."""
 INSTANT = "instant"
 """The `time_part` of a key's column of timestamps, which count in full."""
 
@@ -108,6 +110,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     since: date | None = None
     until: date | None = None
     """The first and the last local date to keep."""
+    dated_by: str | None = None
+    """The column that tells a row's date, where several have dates."""
     closed: tuple[date, ...] | None = None
     """Dates that rightly have no rows."""
     leave_out: tuple[tuple[str, str], ...] = ()
@@ -336,19 +340,20 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     is_one_table: bool = False
     """The files were cut from one table in memory."""
     dated_by: str | None = None
-    """The mode that was the first to tell a row's date, where the modes have been put in another order."""
+    """The mode that tells a row's date, if the user has said so or the modes are in another order."""
     keeps_zeros: bool = False
     """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 
     def led_by(self, modes: Sequence[Mode], *, only: bool) -> "Schema":
         """For reading the same rows with these modes first. `only` is right where none is left out."""
         others = () if only else [mode for mode in self.modes if mode not in modes]
-        dated_by = self.dated_mode.name if self.dated_mode else None
+        dated_by = self.dated_mode.name if self.dated_mode else self.dated_by
         return msgspec.structs.replace(self, modes=(*modes, *others), dated_by=dated_by)
 
     def mode_called(self, name: str) -> Mode | None:
-        """By its own name or its column's, in any case."""
-        return next((m for m in self.modes if name.lower() in (m.name.lower(), m.source.lower())), None)
+        """By its own name, or else by its column's, in any case."""
+        named = [mode for mode in self.modes if mode.name.lower() == name.lower()]
+        return next(iter(named or (mode for mode in self.modes if mode.source.lower() == name.lower())), None)
 
     @property
     def dated_mode(self) -> Mode | None:

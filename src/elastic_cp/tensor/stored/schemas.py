@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, text_array
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS
+from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.input.columns.agreement import Found, merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.formats.table import Chunk, Table
@@ -183,7 +184,8 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
         raise InputError(f"{sample.path}: --since and --until need a column of dates or timestamps")
     modes, filters = (tuple(map(of_the_dataset, own)) for own in (found.modes, found.filters))
     others = {mode.source.lower() for mode in columns.modes} - {mode.source.lower() for mode in modes}
-    return Schema(modes=modes, filters=filters, value=options.value, others=tuple(sorted(others)))
+    schema = Schema(modes=modes, filters=filters, value=options.value, others=tuple(sorted(others)))
+    return dating.of_job(schema, columns, options)
 
 
 class _Sample(Table):

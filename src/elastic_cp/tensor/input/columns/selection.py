@@ -31,7 +31,7 @@ def kept(column: Mode, stored: pa.Array, schema: Schema, options: InputOptions) 
     """Of one of a dataset's columns: its labels, or as int64 its local seconds if it has a `time_part`.
 
     `schema` is the fit's, whose `filters` say which column each `--where` is of. `--since` and `--until` are
-    of its dated mode's column, or without one of any that has dates.
+    of its dated mode's column, or without one of that which dates the dataset.
     """
 
     def labels_of(mode: Mode | None) -> pa.Array | None:
@@ -42,8 +42,7 @@ def kept(column: Mode, stored: pa.Array, schema: Schema, options: InputOptions) 
     is_kept, seen = np.ones(len(stored), np.bool_), Seen()
     if not len(stored):
         return Selected(is_kept, seen)
-    is_dated = column.time_part and not column.undated
-    if is_dated and _column_of(schema.dated_mode or column) == _column_of(column):
+    if tells_the_date(column, schema, options):
         is_kept &= within_period(as_numpy(stored), options)
     try:
         for number, own in enumerate(schema.filters):
@@ -57,6 +56,15 @@ def kept(column: Mode, stored: pa.Array, schema: Schema, options: InputOptions) 
     except cells.BadCell as bad:
         raise InputError(f"column {column.source!r}: {bad}") from None
     return Selected(is_kept, seen)
+
+
+def tells_the_date(column: Mode, schema: Schema, options: InputOptions) -> bool:
+    if not column.time_part or column.undated:
+        return False
+    if schema.dated_mode:
+        return _column_of(schema.dated_mode) == _column_of(column)
+    said = (options.dated_by or column.source).strip().lower()
+    return column.source.lower() in (said, said.partition("+")[0])
 
 
 def _column_of(mode: Mode) -> list[str]:

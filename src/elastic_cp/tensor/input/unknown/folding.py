@@ -99,7 +99,8 @@ class Folding:
             return Clock(starts, starts, np.ones(len(starts), bool))
         on_days = on_service_days(starts, options) if day_starts_s(schema, options) else starts
         counts = ~np.isin(on_days // DAY_S, list(map(day_of, options.closed or ())))
-        if dated := schema.dated_mode or next((own for own in schema.filters if own.time_part), None):
+        filtered = (own for own in schema.filters if selection.tells_the_date(own, schema, options))
+        if dated := schema.dated_mode or next(filtered, None):
             counts &= selection.kept(dated, as_arrow(on_days), schema, options).is_kept
         return Clock(starts, on_days, counts)
 

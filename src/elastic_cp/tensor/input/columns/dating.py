@@ -1,0 +1,78 @@
+"""Which column tells a row's date. Of several, such as a tap's time and a card's day of issue, users say."""
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.source import NO_MODE, InputOptions, Mode, Schema
+
+
+def dated_columns(schema: Schema) -> dict[str, Mode]:
+    """Each with its first mode. Dates are one column with a clock and without it."""
+    modes = [mode for mode in schema.modes if mode.time_part and not mode.undated]
+    clocked = {mode.source.lower(): mode for mode in reversed(modes) if mode.clock_column}
+    found: dict[str, Mode] = {}
+    for mode in modes:
+        whole = mode if mode.clock_column else clocked.get(mode.source.lower(), mode)
+        found.setdefault("+".join(whole.sources).lower(), mode)
+    return found
+
+
+def is_in_doubt(schema: Schema) -> bool:
+    return schema.dated_by is None and len(dated_columns(schema)) > 1
+
+
+def column_called(schema: Schema, name: str) -> Mode | None:
+    columns, name = dated_columns(schema), name.strip().lower()
+    alike = [mode for mode in columns.values() if mode.source.lower() == name]
+    return columns.get(name) or (alike[0] if len(alike) == 1 else None)
+
+
+def dated_by(schema: Schema, name: str) -> Schema:
+    if (mode := column_called(schema, name)) is None:
+        others = f"; say {choices(schema)}" if dated_columns(schema) else ""
+        raise InputError(f"--dated-by {name}: --modes has no dates or timestamps of that column{others}")
+    return replace(schema, dated_by=mode.name)
+
+
+def choices(schema: Schema) -> str:
+    return " or ".join(f"--dated-by {name}" for name in dated_columns(schema))
+
+
+def settled(schema: Schema, options: InputOptions) -> Schema:
+    """Of files. Readers before the seventh edition went by the first column."""
+    if name := options.dated_by:
+        is_idle = name.strip().lower() in schema.others and not (options.keeps_times or _asker(options))
+        return replace(schema, dated_by=NO_MODE) if is_idle else dated_by(schema, name)
+    if options.reader_edition >= 7 and not options.keeps_times:
+        require_one(schema, options)
+    return schema
+
+
+def of_job(schema: Schema, columns: Schema, options: InputOptions) -> Schema:
+    """A job on a dataset with these `columns` may be dated by one that is none of its modes."""
+    if not options.dated_by:
+        require_one(schema if schema.dated_mode else columns, options)
+        return schema
+    stored = dated_by(columns, options.dated_by).dated_mode
+    own = stored and column_called(schema, stored.source)
+    if not own and stored != columns.dated_mode:
+        raise InputError(
+            f"--dated-by {options.dated_by}: the dataset's days go by another column. Make a mode of this "
+            "one, or give that option to `dataset add`"
+        )
+    return replace(schema, dated_by=own.name if own else NO_MODE)
+
+
+def require_one(schema: Schema, options: InputOptions) -> None:
+    if is_in_doubt(schema) and (option := _asker(options)):
+        raise InputError(
+            f"{option} could go by the dates in {' or in '.join(map(repr, dated_columns(schema)))}; "
+            f"say which tells a row's date, by giving the fit {choices(schema)}"
+        )
+
+
+def _asker(options: InputOptions) -> str | None:
+    """An option whose effect depends on the rows' dates."""
+    given = {"--since": options.since, "--until": options.until, "--closed": options.closed}
+    timed = "--unknown" if options.unknown and options.unknown.for_other_input() else None
+    return next((option for option, value in given.items() if value), timed)
