@@ -23,8 +23,8 @@ from elastic_cp.tensor.days.calendar import (
     rescaled,
     weekdays_of,
 )
+from elastic_cp.tensor.labelling.forms import loosest
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.labelling.spellings import loosely
 
 LABEL = "label"
 GROUP_ROWS = 1 << 17
@@ -67,7 +67,7 @@ def _candidates(labels: Labels, known: Labels) -> tuple[Array, Array]:
         )
     exact, loose = labels.positions_in(known), np.full(len(labels), -1)
     if len(new := np.flatnonzero(exact < 0)) and labels.text is not None:
-        keys, known_keys = (Labels.from_arrow(loosely(each.to_arrow())) for each in (labels.take(new), known))
+        keys, known_keys = (Labels.from_arrow(loosest(each.to_arrow())) for each in (labels.take(new), known))
         loose[new] = keys.positions_in(known_keys)
     return exact, loose
 

@@ -18,6 +18,8 @@ from elastic_cp.tensor.labelling import float_ids
 TWO_SPELLINGS = "may be the same ids; write them alike, or say --exact-labels to keep them apart"
 _WITH_FRACTION = r"^-?[0-9]+\.[0-9]*[1-9]0*$"
 _WITH_ZEROS = r"^(-?[0-9]+)\.0+$"
+_ODD_ZERO = r"^(0[eE]-([7-9]|[1-7][0-9])|-0\.0{1,6})$"
+_LONGEST_ODD_ZERO = len("-0.000000")
 COMMA_AND_ZEROS = r"^(-?[0-9]+),(?:00?|00000*)$|^(-?[0-9]{4,}),000$"
 """A whole number with a decimal comma, or a pair such as a map's cell. `1,000` is a thousand."""
 
@@ -104,6 +106,15 @@ def without_idle_zeros(column: pa.Array) -> pa.Array:
     return strip(words) if (_ends(words)[0] == ord("0")).any() else words
 
 
+def without_odd_zeros(column: pa.Array) -> pa.Array:
+    """A decimal type writes its zero as `0E-10`, and floating point has a `-0.0`."""
+    if not holds_byte(words := words_of(column), b"-") or length_range(words)[0] > _LONGEST_ODD_ZERO:
+        return column
+    if not pc.match_substring_regex(words, _ODD_ZERO).true_count:
+        return column
+    return _by_word(column, lambda own: pc.replace_substring_regex(own, _ODD_ZERO, "0"))
+
+
 def without_comma_and_zeros(texts: pa.Array) -> pa.Array:
     return pc.replace_substring_regex(texts, COMMA_AND_ZEROS, r"\1\2") if holds_byte(texts, b",") else texts
 
@@ -137,23 +148,6 @@ def same_number(fractions: Iterable[str]) -> tuple[str, str] | None:
         if (other := seen.setdefault(label.rstrip("0"), label)) != label:
             return other, label
     return None
-
-
-def loosely(texts: pa.Array) -> pa.Array:
-    """A key for labels that are probably one id: it also ignores case, idle zeros and a UUID's dashes.
-
-    The zeros of a clock's `08:00:00` are idle too, and truths are 0 and 1.
-    """
-    keys = pc.utf8_lower(without_idle_zeros(without_comma_and_zeros(as_read(texts.cast(pa.string())))))
-    for spelling, meaning in (
-        (r"^(-?[0-9]+\.[0-9]*[1-9])0+$", r"\1"),
-        (r"^(\w{8})-(\w{4})-(\w{4})-(\w{4})-(\w{12})$", r"\1\2\3\4\5"),
-        (r"^0?([0-9][0-9]?:[0-9]{2})(?::00|(:[0-9]{2}))?(?:\.0+)?$", r"\1\2"),
-        ("^true$", "1"),
-        ("^false$", "0"),
-    ):
-        keys = pc.replace_substring_regex(keys, spelling, meaning)
-    return keys
 
 
 def words_of(column: pa.Array) -> pa.Array:

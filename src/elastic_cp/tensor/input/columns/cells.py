@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text, text_array
 from elastic_cp.tensor.labelling.float_ids import DIGITS_OF_C, ROUNDED, SPOILT, WITH_EXPONENT
+from elastic_cp.tensor.labelling.forms import as_hex_digits, as_truths
 from elastic_cp.tensor.labelling.labels import recoded, used_codes
 from elastic_cp.tensor.labelling.spellings import (
     TWO_SPELLINGS,
@@ -144,17 +145,17 @@ def truths(column: pa.Array) -> pa.Array:
     """Text of a column that other files store as booleans."""
     if not is_text((column := decoded(column)).type):
         return column
-    words = pc.replace_substring_regex(pc.utf8_lower(column), r"^(?:(t)rue|(f)alse|([01])\.0)$", r"\1\2\3")
-    found = pc.index_in(words, text_array(["f", "t", "0", "1"]))
+    found = as_truths(column)
     refuse(column, as_numpy(found.is_null()), "is not true or false, as this column is in another file")
-    return as_arrow(as_numpy(found) % 2)
+    return found.cast(pa.int32())
 
 
 def hex_digits(column: pa.Array) -> pa.Array:
     """Text of a column that other files store as bytes."""
-    digits = pc.replace_substring_regex(pc.utf8_lower(column := decoded(column)), r"^0x|^\\x|[- ]", "")
-    wrong = ~as_numpy(pc.match_substring_regex(digits, "^([0-9a-f]{2})+$"))
-    refuse(column, wrong, "is not hexadecimal, and another file has bytes in this column")
+    digits = as_hex_digits(column := decoded(column))
+    refuse(
+        column, as_numpy(digits.is_null()), "is not hexadecimal, and another file has bytes in this column"
+    )
     return digits
 
 

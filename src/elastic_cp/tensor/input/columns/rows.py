@@ -26,7 +26,13 @@ from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labelling.labels import TRIAL_LABELS, coded_if_repeated
 from elastic_cp.tensor.labelling.numerals import signs_in
-from elastic_cp.tensor.labelling.spellings import is_bare, tidied, without_idle_zeros, words_of
+from elastic_cp.tensor.labelling.spellings import (
+    is_bare,
+    tidied,
+    without_idle_zeros,
+    without_odd_zeros,
+    words_of,
+)
 from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Schema, Seen
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
@@ -328,6 +334,8 @@ class _Rows:
             if mode.kind == "integer":
                 return column
             texts = cells.text_labels(column, hexadecimal=mode.as_hex)
+            if self._options.reader_edition >= 7 and not self._options.exact_labels:
+                texts = without_odd_zeros(texts)
             if not (self._options.labels_as_written or mode.source in self._bare):
                 is_raw = is_bytes(column.type) and not mode.as_hex
                 elsewhere = samples.spread_rows(self._table, self._table.find(mode.source))
