@@ -372,6 +372,8 @@ class Numerals(msgspec.Struct, frozen=True, array_like=True):
     """Some are like `4120.10`."""
     are_apart: bool = False
     """It has a pair like `07` and `7`."""
+    style: int = 0
+    """One of the ways in which its hexadecimal ids, truths or times are written. styles.py numbers them."""
 
 
 class Seen(msgspec.Struct, frozen=True, array_like=True):
