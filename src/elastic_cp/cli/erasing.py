@@ -6,8 +6,8 @@ from typer import Argument, Exit, Option
 
 import elastic_cp
 from elastic_cp.cli import parameters as p
-from elastic_cp.cli.output import BAD_INPUT, answer, answer_json, say
-from elastic_cp.errors import InputError
+from elastic_cp.cli.output import BAD_INPUT, FAILED, answer, answer_json, say
+from elastic_cp.errors import ElasticError, InputError, Stalled
 
 
 def erase(
@@ -20,17 +20,22 @@ def erase(
     from elastic_cp.client.api.erasing import labels_to_erase
 
     lists, done = labels_to_erase(p.files_by_mode("--labels", labels)), []
+    status = 0
     for folder in result_dirs:
         try:
             done.append(found := elastic_cp.erase(folder, lists, dry_run=dry_run))
-        except InputError as error:  # The other results need not keep these people meanwhile.
+        except Stalled:
+            raise
+        except ElasticError as error:  # The other results need not keep these people meanwhile.
             say(f"error: {error}")
+            status = BAD_INPUT if isinstance(error, InputError) else FAILED
             continue
-        rows = ", ".join(f"{count:,} of {mode}" for mode, count in found.rows.items()) or "a mention"
+        rows = ", ".join(f"{count:,} of {mode}" for mode, count in found.rows.items())
+        rows = rows or ("what an interrupted command left" if found.left_over else "a mention")
         outcome = f"holds {rows}" if dry_run else f"removed {rows}, and any report"
         if not as_json:
             answer(f"{folder}: {outcome if found.had_any else 'holds none of them'}")
     if as_json:
         answer_json(done)
-    if len(done) < len(result_dirs):
-        raise Exit(BAD_INPUT)
+    if status:
+        raise Exit(status)

@@ -6,6 +6,7 @@ A forked child owns none of its parent's folders.
 """
 
 import contextlib
+import fcntl
 import hashlib
 import os
 import re
@@ -29,7 +30,7 @@ FOREIGN_AGE_S = 24 * 3600.0
 _NAME = re.compile(r"\.elastic-cp-(?P<host>[0-9a-f]{8})-[0-9a-f]{16}\.partial")
 _BOOT = Path("/proc/sys/kernel/random/boot_id")
 _LOCK = "lock"
-_ASIDE = "aside"
+_ASIDE, _REPLACED, _MEANT_FOR = "aside", "replaced", "for"
 DRAFT = "result"
 """Within a folder, what is to take another's place."""
 _inherited: list[object] = []
@@ -88,13 +89,56 @@ def has_ended(where: bytes) -> bool:
     return os.path.isdir(folder.parent) and whereabouts(folder) == where and not folder.exists()
 
 
-def set_aside(path: Path, folder: Path) -> None:
+def set_aside(path: Path, folder: Path) -> Path:
     """Moves `path` into the scratch `folder` beside it, to make room for the folder's draft.
 
     At the end it returns, unless the draft has left the folder or its place is taken.
     """
     (folder / _ASIDE).mkdir()
-    path.rename(folder / _ASIDE / path.name)
+    return path.rename(folder / _ASIDE / path.name)
+
+
+def note_place(path: Path, folder: Path) -> None:
+    """Says that the draft in the scratch `folder` is to become `path`."""
+    (folder / _MEANT_FOR).mkdir()
+    (folder / _MEANT_FOR / path.name).touch()
+
+
+def left_beside(path: Path) -> list[Path]:
+    """The scratch folders with an earlier `path`, or with a draft of it that nobody is known to work on."""
+    found = []
+    for folder in filter(lambda each: is_scratch(each.name), path.parent.glob(".elastic-cp-*")):
+        is_its = any(os.path.lexists(folder / kind / path.name) for kind in (_ASIDE, _REPLACED, _MEANT_FOR))
+        if is_its and not (os.path.exists(folder / DRAFT) and _is_in_use(folder)):
+            found.append(folder)
+    return found
+
+
+def tidy_beside(path: Path) -> None:
+    """Removes those that are abandoned or done with. A `path` that was only set aside returns."""
+    _sweep(path.parent)
+    for folder in left_beside(path):
+        if not (folder / DRAFT).exists():
+            _remove(folder)
+
+
+@contextlib.contextmanager
+def turn_at(path: Path) -> Iterator[None]:
+    """Waits until nobody else is renaming anything to or from `path`, if the drive has locks."""
+    name = path.with_name(f".elastic-cp-{zlib.crc32(os.fsencode(path.name)):08x}.lock")
+    with contextlib.ExitStack() as cleanup:
+        with contextlib.suppress(OSError):
+            while True:
+                lock = os.open(name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666)
+                cleanup.callback(os.close, lock)
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                cleanup.callback(fcntl.flock, lock, fcntl.LOCK_UN)  # A forked child may share it.
+                with contextlib.suppress(FileNotFoundError):
+                    if os.path.samestat(os.fstat(lock), name.stat()):
+                        break  # Otherwise the one before has removed it.
+                cleanup.close()
+            cleanup.callback(name.unlink, missing_ok=True)
+        yield
 
 
 class Janitor:
@@ -152,6 +196,12 @@ def _remove_if_abandoned(folder: Path, is_foreign: bool) -> None:
         os.close(lock)
 
 
+def _is_in_use(folder: Path) -> bool:
+    with contextlib.suppress(OSError), (folder / _LOCK).open("r+b") as lock:
+        return _take(lock.fileno()) is False
+    return False
+
+
 def _take(lock: int) -> bool | None:
     """None where the file system has no locks."""
     try:
@@ -165,10 +215,11 @@ def _remove(folder: Path) -> None:
     doomed = folder.with_name(_new_name(hashlib.sha256(folder.name.encode()).hexdigest()[:16]))
     with contextlib.suppress(OSError):
         for aside in list(folder.glob(f"{_ASIDE}/*")):
-            if (folder / DRAFT).exists() and not os.path.lexists(place := folder.with_name(aside.name)):
-                aside.rename(place)
+            with turn_at(place := folder.with_name(aside.name)):
+                if (folder / DRAFT).exists() and not os.path.lexists(place):
+                    aside.rename(place)
         with contextlib.suppress(FileNotFoundError):
-            (folder / _ASIDE).rename(folder / "replaced")  # Half of it must never return.
+            (folder / _ASIDE).rename(folder / _REPLACED)  # Half of it must never return.
         # Under another name first, so that nobody can still write to it, or publish what is left of it.
         folder.rename(doomed)
     shutil.rmtree(doomed, ignore_errors=True)

@@ -1,23 +1,31 @@
 """`erase`: takes people out of a result that has been exported."""
 
+import contextlib
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 
 import msgspec
 
+from elastic_cp import objects
+from elastic_cp.client import scratch
 from elastic_cp.client.lists import read_lists
 from elastic_cp.client.options import Location
+from elastic_cp.client.results import remote
 from elastic_cp.client.results.erasing import Erasure
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.errors import InputError
+from elastic_cp.client.results.layout import Replaced
+from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.tensor.labelling import left_out
 
 
 class Erased(msgspec.Struct, frozen=True):
     result: str
     had_any: bool
-    """Also among the rows of its warm start, or in a `--where` or an `--unknown`."""
+    """Also among the rows of its warm start, in an option or a note, or perhaps in what was left over."""
     rows: dict[str, int]
     """By mode, the labels that had a row in the factor."""
+    left_over: bool = False
+    """Whether an interrupted command had left files, which are removed unread."""
 
 
 def labels_to_erase(labels: Mapping[str, Location | Iterable[object]]) -> dict[str, list[str]]:
@@ -40,12 +48,39 @@ def erase(
     The other rows and the weights stay as they are. The report is removed, and an open `Result` must be
     opened again. With `dry_run` nothing changes.
     """
-    folder = ResultFolder(result.location if isinstance(result, ResultFolder) else result)
-    lists = labels_to_erase(labels)
+    location = result.location if isinstance(result, ResultFolder) else objects.absolute(result)
+    lists, was_cut_short = labels_to_erase(labels), bool(_left_over(location))
+    if not (dry_run or objects.is_url(location)):
+        scratch.tidy_beside(Path(location).resolve())
+    while True:
+        with contextlib.suppress(Replaced):  # Then these people are taken out of the replacement.
+            erasure = _erasure(ResultFolder(location), lists)
+            if not dry_run and (erasure.is_needed or (was_cut_short and objects.is_url(location))):
+                erasure.carry_out()
+            break
+    if not dry_run:
+        _require_nothing_left(location)
+    return Erased(location, erasure.is_needed or was_cut_short, erasure.held, was_cut_short)
+
+
+def _erasure(folder: ResultFolder, lists: Mapping[str, list[str]]) -> Erasure:
     known = [*folder.modes, *(own.name for own in folder.summary.reading().where)]
     for name in (name for name in lists if name.lower() not in map(str.lower, known)):
         folder.mode_index(name)  # It refuses, since a misspelled mode would seem to hold nobody.
-    erasure = Erasure(folder, lists)
-    if erasure.is_needed and not dry_run:
-        erasure.carry_out()
-    return Erased(folder.location, erasure.is_needed, erasure.held)
+    return Erasure(folder, lists)
+
+
+def _left_over(location: str) -> list[str]:
+    if objects.is_url(location):
+        return remote.left_over(location)
+    return list(map(str, scratch.left_beside(Path(location).resolve())))
+
+
+def _require_nothing_left(location: str) -> None:
+    if not objects.is_url(location):
+        scratch.tidy_beside(Path(location).resolve())
+    if left := _left_over(location):
+        raise ElasticError(
+            f"{location} is without these labels, but what another command has left may name them; "
+            f"unless that command is still running, delete {' and '.join(left)}"
+        )

@@ -1,5 +1,9 @@
 """Finds people's labels in an exported result, and removes them with their rows."""
 
+import ast
+import contextlib
+import re
+import secrets
 import shutil
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -16,7 +20,7 @@ from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.layout import FIRST
 from elastic_cp.client.results.staging import staged
-from elastic_cp.client.results.summary import Summary
+from elastic_cp.client.results.summary import Event, Summary, without_paths
 from elastic_cp.client.results.synced import written
 from elastic_cp.client.scratch import DRAFT
 from elastic_cp.errors import InputError
@@ -26,6 +30,9 @@ from elastic_cp.tensor.input.columns import listed_dates, selection
 from elastic_cp.tensor.input.columns.cells import BadCell
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import Mode
+
+_QUOTED = re.compile(r"""(?=(?<!\w)((['"])(?:\\.|(?!\2)[^\\])*\2))""")
+"""Messages give labels by `repr`. These overlap, so that a stray apostrophe hides none."""
 
 
 class Erasure:
@@ -57,20 +64,29 @@ class Erasure:
         result = self._result
         for mode in (mode for mode, size in zip(result.modes, self._summary.shape, strict=True) if not size):
             raise InputError(f"{result.location} has no other {mode}; delete the whole result")
-        with staged(result.location, overwrite=True) as staging, resources.thread_pool() as pool:
+        with (
+            staged(result.location, overwrite=True, replaces=result.as_opened) as staging,
+            resources.thread_pool() as pool,
+        ):
             paths = [path for mode in result.exported_modes for path in self._files(mode)]
             copies = (staging / DRAFT / path.relative_to(result.path) for path in paths)
-            list(pool.map(self._copy, paths, copies))
-            result.check_unchanged()
-            self._summary.write(staging / DRAFT)
+            try:
+                list(pool.map(self._copy, paths, copies))
+            finally:
+                result.check_unchanged()
+            replace(self._summary, erasure=secrets.token_hex(8)).write(staging / DRAFT)
 
     def _files(self, mode: str) -> list[Path]:
         earlier = [previous_file(self._result.path, mode, kind) for kind in ("", FIRST)]
         return [*self._result.files(mode), *filter(Path.exists, earlier)]
 
     def _rows_in(self, path: Path, mode: str) -> np.ndarray:
-        with damage_named(path):
-            labels = pq.ParquetFile(path).read([LABEL])[LABEL].combine_chunks()
+        try:
+            with damage_named(path):
+                labels = pq.ParquetFile(path).read([LABEL])[LABEL].combine_chunks()
+        except InputError:
+            self._result.check_unchanged()
+            raise
         return np.flatnonzero(self._are_listed(mode, labels))
 
     def _are_listed(self, name: str, labels: pa.Array) -> np.ndarray:
@@ -97,7 +113,20 @@ class Erasure:
         shape = [
             size - self.held.get(mode, 0) for mode, size in zip(summary.modes, summary.shape, strict=True)
         ]
-        return replace(summary, options=options, shape=shape, erased_labels=summary.erased_labels | erased)
+        summary = replace(summary, options=options, events=list(map(self._event_without, summary.events)))
+        return replace(summary, shape=shape, erased_labels=summary.erased_labels | erased)
+
+    def _event_without(self, event: Event) -> Event:
+        forms = event.text, without_paths(event.text), "its text named an erased label"
+        return replace(event, text=next(text for text in forms if not self._quotes_any(text)))
+
+    def _quotes_any(self, text: str) -> bool:
+        for quoted, _ in _QUOTED.findall(text):
+            with contextlib.suppress(SyntaxError, ValueError, InputError):  # Then it is no label.
+                label = text_array([ast.literal_eval(quoted)])
+                if any(self._are_listed(name, label).any() for name in self._hashes):
+                    return True
+        return False
 
     def _unknown_without(self, unknown: Unknown) -> Unknown:
         """Without the rows that name such a label. If none is left, it is as after `strip`."""

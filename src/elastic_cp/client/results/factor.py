@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from elastic_cp import resources
+from elastic_cp.client.results.layout import Replaced
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -180,7 +181,7 @@ class Factor:
             if _identity(source) != group.file:
                 self.check_unchanged()  # The same version may have been exported again.
                 if not pq.read_metadata(source).equals(group.footer):
-                    raise InputError(f"{group.path} was overwritten after it was opened; open it again")
+                    raise Replaced.at(group.path)
             file = pq.ParquetFile(source, metadata=group.footer)
             yield from file.iter_batches(batch_rows, [group.number], columns, use_threads=use_threads)
 

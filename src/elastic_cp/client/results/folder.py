@@ -1,5 +1,6 @@
 """A result folder, read lazily."""
 
+import contextlib
 import copy
 import math
 import os
@@ -16,7 +17,7 @@ from elastic_cp import objects
 from elastic_cp.client.results.cells import as_cells
 from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.results.held import HeldFolder
-from elastic_cp.client.results.layout import FIRST, PARTS, PREVIOUS
+from elastic_cp.client.results.layout import FIRST, PARTS, PREVIOUS, SUMMARY
 from elastic_cp.client.results.mirror import Mirror
 from elastic_cp.client.results.prediction import RowsByLabel, predict, predict_smoothed
 from elastic_cp.client.results.summary import Summary
@@ -47,6 +48,8 @@ class ResultFolder:
         self._mirror = Mirror(self.location, self._scratch.folder) if self._scratch else None
         self.path = self._mirror.folder if self._mirror else Path(path).absolute()
         """A folder of this machine. If `location` is a URL, it is a copy that is filled as needed."""
+        self.as_opened = self._summary_bytes()
+        """The bytes of `result.json`, by which a writer knows that it replaces this very result."""
         self.summary = Summary.read(self.path)
         """Everything in `result.json`."""
         self.modes = tuple(self.summary.modes)
@@ -97,7 +100,7 @@ class ResultFolder:
         else:
             ResultFolder.__init__(self, location)
         self.summary = summary
-        self.check_unchanged()
+        summary.check_unchanged(self.path)
 
     def hold(self, scratch: HeldFolder) -> None:
         """Keeps the temporary folder that the result lies in, for as long as it or a copy is in use."""
@@ -126,7 +129,20 @@ class ResultFolder:
 
     def check_unchanged(self) -> None:
         """Raises InputError if `path` holds another result by now. Readers call it after they have read."""
-        self.summary.check_unchanged(self.path)
+        if self._mirror:
+            self._mirror.check_unchanged()
+        elif self._summary_bytes() != self.as_opened:
+            self.summary.check_unchanged(self.path)
+
+    def _summary_bytes(self) -> bytes:
+        with contextlib.suppress(OSError):  # `Summary.read` says why.
+            return (self.path / SUMMARY).read_bytes()
+        return b""
+
+    def is_at(self, place: str | os.PathLike[str]) -> bool:
+        if self._mirror or objects.is_url(place):
+            return objects.absolute(place) == self.location
+        return Path(place).resolve() == self.path.resolve()
 
     def mode_index(self, mode: str) -> int:
         if mode not in self.modes:
@@ -208,6 +224,7 @@ class ResultFolder:
 
     def _asked(self, cells: Any) -> tuple[pa.Table, list[RowsByLabel]]:
         table = as_cells(self.summary, cells)
+        self.check_unchanged()
         for mode in self.modes:
             if mode not in self._by_label:
                 self._by_label[mode] = RowsByLabel(mode, self.stored(mode), self.summary.reading())

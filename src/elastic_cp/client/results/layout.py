@@ -9,6 +9,7 @@ import msgspec
 
 from elastic_cp.client.scratch import is_scratch
 from elastic_cp.cluster.storage import json_files
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.drafts import PART
 
 SUMMARY = "result.json"
@@ -22,6 +23,14 @@ WANTED = "wanted"
 """Beside a draft, the JSON list of the files that nodes say they wrote. It is not published without them."""
 
 _REPORT_ENDING = re.compile(rb"Made by elastic-cp [^<]*</p>\s*</main></body>\s*</html>\s*")
+
+
+class Replaced(InputError):
+    """Another writer has been at a result since it was opened."""
+
+    @staticmethod
+    def at(place: object) -> "Replaced":
+        return Replaced(f"{place} was overwritten after it was opened; open it again")
 
 
 class Stamp(msgspec.Struct):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from elastic_cp import objects
 from elastic_cp.client.results import layout
-from elastic_cp.client.results.contents import Contents, each, explained, look
+from elastic_cp.client.results.contents import Contents, content, each, explained, look
 from elastic_cp.errors import InputError
 
 _turns: "weakref.WeakValueDictionary[tuple[int, Path], threading.Lock]" = weakref.WeakValueDictionary()
@@ -37,9 +37,14 @@ class Mirror:
                     if self._fetched(within, draft):
                         _put_in_place(draft, target)
 
-    def check_unchanged(self) -> Contents:
+    def check_unchanged(self) -> None:
+        with explained(self._url, "cannot be read", InputError):
+            if content(f"{self._url}/{layout.SUMMARY}") != self._found.held[layout.SUMMARY]:
+                self._looked_again()
+
+    def _looked_again(self) -> Contents:
         if (found := self._whole()).held[layout.SUMMARY] != self._found.held[layout.SUMMARY]:
-            raise InputError(f"{self._url} was overwritten after it was opened; open it again")
+            raise layout.Replaced.at(self._url)
         self._found = found
         return found
 
@@ -52,7 +57,7 @@ class Mirror:
             (draft / name.rpartition("/")[2]).write_bytes(data)
 
         def is_still() -> bool:
-            found = self.check_unchanged()
+            found = self._looked_again()
             return (found.files, found.held) == (before.files, before.held)
 
         try:

@@ -159,9 +159,11 @@ def _unless_stopped(hidden: str, complaint: str) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def staged(url: str, overwrite: bool) -> Iterator[Path]:
+def staged(url: str, overwrite: bool, replaces: bytes | None = None) -> Iterator[Path]:
     """As for a folder. What is under `result`, and the nodes' drafts, become the result."""
     at_first, series = check_destination(url, overwrite), secrets.token_hex(8)
+    if replaces not in (None, at_first.held.get(layout.SUMMARY)):
+        raise layout.Replaced.at(url)
     _check_deletable(url)
     with explained(url, "cannot write the result", ElasticError), _opened(url, series) as (folder, hidden):
         _check_replaceable(hidden, at_first)
@@ -178,6 +180,8 @@ def staged(url: str, overwrite: bool) -> Iterator[Path]:
             stopped = _claim(url, hidden)
             earlier = check_destination(url, overwrite)
             if earlier.held.get(layout.SUMMARY) != at_first.held.get(layout.SUMMARY):
+                if replaces:
+                    raise layout.Replaced.at(url)
                 raise ElasticError(f"{url}: another export has just written there")
             if earlier != at_first:
                 _check_replaceable(hidden, earlier)
@@ -190,6 +194,17 @@ def staged(url: str, overwrite: bool) -> Iterator[Path]:
             for other in stopped:
                 discard(other)
             _abort_strays(hidden, lambda name: _has_fixed_name(name) or name in (MARK, _SUCCESS))
+
+
+def left_over(url: str) -> list[str]:
+    """What interrupted writers have left beside the result. The next writer removes it."""
+    with explained(url, "cannot be read", InputError):
+        names, found = look(url)
+        left = set(found.own).difference(found.files.values(), [layout.SUMMARY, layout.REPORT])
+        left |= set() if layout.SUMMARY in names else {MARK}
+        tops = filter(scratch.is_scratch, {name.partition("/")[0] for name in names})
+        left.update(top for top in tops if _has_ended(f"{url}/{top}"))
+        return [f"{url}/{name}" for name in sorted(left)]
 
 
 def _abort_strays(hidden: str, is_stray: Callable[[str], bool]) -> None:

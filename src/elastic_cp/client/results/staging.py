@@ -12,7 +12,7 @@ from pathlib import Path
 from elastic_cp import objects
 from elastic_cp.client.results import layout, remote
 from elastic_cp.client.results.synced import write_synced
-from elastic_cp.client.scratch import DRAFT, scratch, set_aside
+from elastic_cp.client.scratch import DRAFT, note_place, scratch, set_aside, turn_at
 from elastic_cp.cluster.storage import files
 from elastic_cp.errors import ElasticError, InputError, require_local, require_utf8
 
@@ -60,12 +60,17 @@ def _check_replaceable(folder: Path, overwrite: bool) -> None:
         raise InputError(f"{folder} also holds {name}, which overwriting would delete; move it first")
 
 
-def staged(out: str | os.PathLike[str], overwrite: bool) -> AbstractContextManager[Path]:
-    """Yields a hidden folder whose `result` becomes `out` if the block ends without an error."""
+def staged(
+    out: str | os.PathLike[str], overwrite: bool, replaces: bytes | None = None
+) -> AbstractContextManager[Path]:
+    """Yields a hidden folder whose `result` becomes `out` if the block ends without an error.
+
+    A draft that is made from the result at `out` `replaces` only the one that has that `result.json`.
+    """
     return (
-        remote.staged(objects.absolute(out), overwrite)
+        remote.staged(objects.absolute(out), overwrite, replaces)
         if objects.is_url(out)
-        else _staged(Path(out), overwrite)
+        else _staged(Path(out), overwrite, replaces)
     )
 
 
@@ -75,7 +80,7 @@ def for_nodes(out: str | os.PathLike[str], staging: Path) -> str:
 
 
 @contextmanager
-def _staged(folder: Path, overwrite: bool) -> Iterator[Path]:
+def _staged(folder: Path, overwrite: bool, replaces: bytes | None) -> Iterator[Path]:
     check_destination(folder, overwrite)
     folder = folder.resolve()
     existing = nearest_folder(folder)
@@ -85,6 +90,7 @@ def _staged(folder: Path, overwrite: bool) -> Iterator[Path]:
         with scratch(folder.parent, mode=0o777) as staging:  # Nodes that see it may be of another user.
             draft = staging / DRAFT
             draft.mkdir()
+            note_place(folder, staging)
             for new in (staging, draft):
                 _keep_access(folder, new)
             yield staging
@@ -93,13 +99,21 @@ def _staged(folder: Path, overwrite: bool) -> Iterator[Path]:
                     raise OSError(f"{name} was written, and is not there")
             with ThreadPoolExecutor(_SYNC_THREADS) as pool:
                 list(pool.map(_sync, [*draft.rglob("*"), draft, *(new.parent for new in new_folders)]))
-            check_destination(folder, overwrite)
-            if overwrite and folder.exists():
-                set_aside(folder, staging)
-            draft.rename(folder)  # It replaces only an empty folder, so of two racing exports one fails.
+            with turn_at(folder):
+                check_destination(folder, overwrite)
+                _require(replaces, folder, folder)
+                if overwrite and folder.exists():
+                    _require(replaces, set_aside(folder, staging), folder)  # The drive may have no locks.
+                draft.rename(folder)  # It replaces only an empty folder, so of two racing exports one fails.
             _sync(folder.parent)
     except OSError as error:
         raise ElasticError(f"{folder}: cannot write the result: {error.strerror or error}") from error
+
+
+def _require(summary: bytes | None, found: Path, place: Path) -> None:
+    path = found / layout.SUMMARY
+    if summary is not None and not (path.exists() and path.read_bytes() == summary):
+        raise layout.Replaced.at(place)
 
 
 def _keep_access(old: Path, new: Path) -> None:

@@ -32,7 +32,7 @@ def strip(
     columns = [name for number, name in enumerate(result.components) if number not in few]
     origin, kept = result.summary.warm_start, summary.warm_start
     has_lost_origin, has_lost_dates = origin and not kept, origin and kept and origin.dates != kept.dates
-    with staged(out, overwrite) as staging:
+    with staged(out, overwrite, result.as_opened if result.is_at(out) else None) as staging:
         for mode in (mode for mode in result.modes if mode not in summary.omitted_modes):
             result.stored(mode).labels()  # Refuses a damaged factor.
             is_withheld = few or has_lost_origin or (has_lost_dates and is_of_dates(result, mode))

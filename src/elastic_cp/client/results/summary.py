@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.client.results.layout import SUMMARY
+from elastic_cp.client.results.layout import SUMMARY, Replaced
 from elastic_cp.client.results.names import ModeNames
 from elastic_cp.client.results.privacy import is_always_public, shows_dates
 from elastic_cp.client.results.synced import write_synced
@@ -173,6 +173,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     omitted_modes: list[str]
     omitted_components: list[int] = []
     erased_labels: dict[str, int] = {}
+    erasure: str | None = None
+    """Random, so that a result differs from what it was before its latest `erase`."""
     shape: list[int]
     value: str | None
     total: float | None = None
@@ -373,12 +375,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
 
     def check_unchanged(self, folder: Path) -> None:
         found = Summary.read(folder)
-        if (
-            found.identity != self.identity
-            or found.omitted_modes != self.omitted_modes
-            or found.erased_labels != self.erased_labels
-        ):
-            raise InputError(f"{folder} was overwritten after it was opened; open it again")
+        marks = "identity", "omitted_modes", "omitted_components", "erased_labels", "erasure"
+        if any(getattr(found, name) != getattr(self, name) for name in marks):
+            raise Replaced.at(folder)
 
     def write(self, folder: Path) -> None:
         write_synced(folder / SUMMARY, json_files.encode(self))
