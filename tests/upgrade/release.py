@@ -11,7 +11,7 @@ import pytest
 
 from tests.cli.running import COMMAND
 
-COMMITS = ("55dcf9d", "56597c8", "3c045e6", "b34adea", "6a687fa")
+COMMITS = ("55dcf9d", "56597c8", "3c045e6", "b34adea", "6a687fa", "e85b66e")
 ROOT = Path(__file__).parents[2]
 
 # Added to the release's versions.py. A fit is over too soon to be caught running, and on one host
@@ -91,7 +91,8 @@ class Release:
         subprocess.run(
             [sys.executable, "setup.py", "-q", "build_ext", "--inplace"], cwd=self.folder, check=True
         )
-        (versions,) = self.folder.glob("src/elastic_cp/protocol/**/versions.py")
+        named_so = self.folder.glob("src/elastic_cp/protocol/**/versions.py")
+        (versions,) = (path for path in named_so if "class Versions" in path.read_text())
         (placement,) = self.folder.glob("src/elastic_cp/protocol/**/placement.py")
         package = ".".join(placement.parent.relative_to(self.folder / "src").parts)
         with open(versions, "a") as source:
