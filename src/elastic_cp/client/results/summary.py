@@ -22,7 +22,7 @@ from elastic_cp.tensor.source import Filter, InputOptions, Schema
 
 T = TypeVar("T")
 
-FORMAT = 3
+FORMAT = 4
 LEAST_PREDICTIVE_FIT = 0.02
 """Shuffled columns score less."""
 

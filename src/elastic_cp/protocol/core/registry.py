@@ -33,7 +33,7 @@ Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
 OnStall: TypeAlias = Callable[[str], None]
 """Is told the reason, every second for as long as the stall lasts."""
 
-FORMAT = 3
+FORMAT = 4
 REMEMBERED_WRITES = 64
 REMEMBERED_KEYS = 16
 READS_AT_ONCE = 8
