@@ -1,4 +1,4 @@
-"""A release stores datasets with keys, drops, erasures and outages. Today's code opens them, and their backup."""
+"""A release stores datasets with keys, drops, erasures and outages. They and their backup open whole."""
 
 import contextlib
 import os
