@@ -26,7 +26,7 @@ from elastic_cp.protocol.load.post import Post, grouped
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.tensor.blocks.builder import Built, content_hash
 from elastic_cp.tensor.blocks.draft import Draft
-from elastic_cp.tensor.labelling.dictionary import Dictionary, Offer, merge_offers
+from elastic_cp.tensor.labelling.dictionary import Dictionary, Offer, common_labels, merge_offers
 from elastic_cp.tensor.layout.grid import Sharding
 
 
@@ -64,19 +64,20 @@ class Labeller:
             await self._changed.until(lambda: len(received) == len(blocks))
             offers = [received[block] for block in blocks]
 
-            def merge() -> tuple[Dictionary, dict[int, bool]]:
+            def merge() -> tuple[Dictionary, dict[int, bool], dict[int, bytes]]:
                 merged = merge_offers(plan.form.schema, plan.form.grid, request.sharding, shard, offers)
                 if request.expected and packing.checksum(packing.pack(merged)) != request.expected[shard]:
                     raise InputError("the input has other labels than when it was first read")
-                return merged, {mode: labels.all_plain_integers() for mode, labels in merged.labels.items()}
+                integers = {mode: labels.all_plain_integers() for mode, labels in merged.labels.items()}
+                return merged, integers, common_labels(merged, plan.form.grid, blocks, offers)
 
-            dictionary, integers = await session.threads.compute(merge)
+            dictionary, integers, common = await session.threads.compute(merge)
             self._dictionaries[shard] = dictionary
             self._changed.notify()
             del self._offers[shard]
             stored = await session.save(f"{request.folder}/{shard}", dictionary)
             rows = {mode: len(labels) for mode, labels in dictionary.labels.items()}
-            return m.SavedDictionary(stored, rows, integers)
+            return m.SavedDictionary(stored, rows, integers, common)
 
         return dict(zip(request.shards, await every(map(save, request.shards)), strict=True))
 
@@ -194,7 +195,15 @@ class Labeller:
                     "`restart` fits the input as it is now"
                 )
             session.blocks[index] = HeldBlock(built.block, *_layers(sharding, index, own))
-            return m.BuiltBlock(index, hashed, built.totals, built.tally, built.extent, draft.receipts.unsent)
+            return m.BuiltBlock(
+                index,
+                hashed,
+                built.totals,
+                built.tally,
+                built.extent,
+                draft.receipts.unsent,
+                built.has_two_times,
+            )
 
         with span("finish"):
             return [await finish_one(block, self._drafts.by_block[block]) for block in blocks]

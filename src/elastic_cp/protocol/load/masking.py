@@ -42,6 +42,7 @@ class Loaded(NamedTuple):
     dictionaries: Folder
     layer_sizes: tuple[tuple[int, ...], ...]
     days: Sequence[int]
+    day_shares: Sequence[tuple[int, float]] = ()
 
 
 async def masking(view: View, tensor: Loaded, dark_rows: int = 0) -> Masking:

@@ -171,6 +171,8 @@ class SavedDictionary(msgspec.Struct, frozen=True):
     rows: dict[int, int]
     integers: dict[int, bool]
     """By mode: whether every label is a plain integer."""
+    common: dict[int, bytes] = {}
+    """As `common_labels` gives them."""
 
 
 class SaveDictionaries(Request[dict[int, SavedDictionary]], frozen=True):
@@ -192,6 +194,7 @@ class BuiltBlock(msgspec.Struct, frozen=True):
     extent: Extent
     unsent: Unsent
     """Of the whole input."""
+    has_two_times: bool = True
 
 
 class Build(Request[list[BuiltBlock]], frozen=True):

@@ -15,6 +15,7 @@ from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Totals
 from elastic_cp.tensor.blocks.opening import BlockOpener, KeyOpener, Opened, Tally
 from elastic_cp.tensor.blocks.renumbering import renumbered
+from elastic_cp.tensor.labelling import users
 from elastic_cp.tensor.labelling.dictionary import Dictionary, Offer
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Sharding
@@ -32,6 +33,7 @@ class Built(msgspec.Struct, frozen=True, eq=False):
     totals: Totals
     tally: Tally
     extent: Extent
+    has_two_times: bool
 
 
 class BlockBuilder:
@@ -47,6 +49,7 @@ class BlockBuilder:
         self._tiles = WaitingTiles(self._lanes.buckets, self._pool)
         self._opened: Opened | None = None
         self._superseded: Superseded | None = None
+        self._users: dict[int, Array] | None = None
         self._is_sealed = self._is_finished = False
 
     @property
@@ -94,6 +97,7 @@ class BlockBuilder:
         """For each of the block's shards. Works again with another sharding, also after `finish`."""
         with self._lock:
             opened = self._open()
+            counted = self._count_users(opened)
         offers = {shard: Offer({}, {}) for shard in sharding.shards_of(self._block)}
         for mode, labels in enumerate(opened.labels):
             shards = sharding.layer_shards(self._block, mode)
@@ -102,13 +106,23 @@ class BlockBuilder:
             for shard, start, stop in zip(shards, bounds, bounds[1:], strict=False):
                 offers[shard].labels[mode] = labels.slice(start, stop)
                 offers[shard].margins[mode] = opened.margins[mode][start:stop]
+                if mode in counted:
+                    offers[shard].users[mode] = counted[mode][start:stop]
         return offers
+
+    def _count_users(self, opened: Opened) -> dict[int, Array]:
+        """First before the block is renumbered, while its rows are those of its own labels."""
+        if self._users is None:
+            modes = users.counted_modes(self._form.schema, opened.block.slice_mode)
+            self._users = {mode: users.users_in(opened.block, mode) for mode in modes}
+        return self._users
 
     def finish(self, dictionaries: Mapping[int, Dictionary], sharding: Sharding) -> Built:
         """Takes the dictionary of each of the block's shards. A second call returns the same result."""
         with self._lock:
             opened = self._open()
             if not self._is_finished:
+                self._count_users(opened)
                 layers = [
                     [dictionaries[s].labels[m] for s in sharding.layer_shards(self._block, m)]
                     for m in range(len(self._modes))
@@ -117,7 +131,8 @@ class BlockBuilder:
                 block = renumbered(opened.block, rows, tuple(sum(map(len, layer)) for layer in layers))
                 self._opened = opened = replace(opened, block=block)
                 self._is_finished = True
-            return Built(opened.block, opened.totals, opened.tally, _extent(opened))
+            has_two_times = users.has_two_times(opened.block, self._form.schema)
+            return Built(opened.block, opened.totals, opened.tally, _extent(opened), has_two_times)
 
     def _rows_in(self, layer: list[Labels], seen: Labels, mode: int) -> Array | None:
         """The rows of the labels seen, or None if they are the whole layer."""

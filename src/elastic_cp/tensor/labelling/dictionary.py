@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 import numpy as np
 
+from elastic_cp.tensor.labelling import users
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Grid, Sharding
 from elastic_cp.tensor.source import Mode, Schema
@@ -18,6 +19,8 @@ class Offer(msgspec.Struct, frozen=True, eq=False):
     labels: dict[int, Labels]
     margins: dict[int, np.ndarray]
     """float64: each label's sum of magnitudes over the block's entries."""
+    users: dict[int, np.ndarray] = {}
+    """As `users.users_in` counts them, in some of the modes."""
 
 
 class Dictionary(msgspec.Struct, frozen=True, eq=False):
@@ -46,6 +49,31 @@ def merge_offers(
         dictionary.labels[mode] = labels.take(order)
         dictionary.margins[mode] = margins[order].astype(np.float64, copy=False)
     return dictionary
+
+
+def common_labels(
+    dictionary: Dictionary, grid: Grid, blocks: Sequence[int], offers: Sequence[Offer]
+) -> dict[int, bytes]:
+    """Whether more than a handful use each row. Blocks of one layer of riders may count the same ones."""
+    by_layer: dict[int, list[Offer]] = {}
+    for layer, offer in zip(
+        np.unravel_index(blocks, grid.counts)[grid.slice_mode].tolist(), offers, strict=True
+    ):
+        by_layer.setdefault(layer, []).append(offer)
+    common = {}
+    for mode in offers[0].users:
+        labels = dictionary.labels[mode]
+        total = np.zeros(len(labels), np.int64)
+        for alike in by_layer.values():
+            most = np.zeros_like(total)
+            for offer in alike:
+                rows = offer.labels[mode].positions_in(labels)
+                most[rows] = np.maximum(most[rows], offer.users[mode])
+            total += most
+            if (total >= users.HANDFUL).all():
+                break
+        common[mode] = users.packed(total >= users.HANDFUL)
+    return common
 
 
 def joined(shards: Sequence[Dictionary], modes: Sequence[int]) -> Dictionary:

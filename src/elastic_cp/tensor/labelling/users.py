@@ -1,0 +1,73 @@
+"""Counts the riders who use each label of the modes that are shown by their names.
+
+A name cannot tell that a column holds only places. But a label that many riders use is no rider's own.
+Here the riders are the long mode's labels. The client judges whether they can be.
+"""
+
+import zlib
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.tensor.source import Schema
+
+SHOWN_BY_NAME = ("station", "stop", "route", "line", "fare")
+HANDFUL = 10
+"""Fewer riders than this are a handful."""
+MOST_LABELS = 100_000
+"""A longer mode is not counted."""
+_ENTRIES_AT_ONCE = 1 << 16
+
+
+def counted_modes(schema: Schema, slice_mode: int) -> list[int]:
+    named = [number for number, mode in enumerate(schema.modes) if mode.name.lower() in SHOWN_BY_NAME]
+    return [] if slice_mode in named or schema.modes[slice_mode].time_part else named
+
+
+def users_in(block: Block, mode: int) -> Array:
+    """uint8: for each of the mode's rows, the slices that have an entry in it, up to HANDFUL."""
+    size, column, first = block.sizes[mode], mode - (mode > block.slice_mode), 0
+    counts, latest = np.zeros(size, np.int64), np.full(size, -1)
+    while size <= MOST_LABELS and first < block.starts[-1] and (is_open := counts < HANDFUL).any():
+        rows = block.indices[first : first + _ENTRIES_AT_ONCE, column]
+        if len(entries := np.flatnonzero(is_open.take(rows))):
+            pairs = np.sort(_slices_of(block, first + entries) * size + rows[entries])
+            slices, rows = np.divmod(pairs[np.diff(pairs, prepend=-1) > 0], size)
+            counts += np.bincount(rows[slices > latest[rows]], minlength=size)  # A slice may span two runs.
+            np.maximum.at(latest, rows, slices)
+        first += _ENTRIES_AT_ONCE
+    return counts.clip(max=HANDFUL).astype(np.uint8)
+
+
+def has_two_times(block: Block, schema: Schema) -> bool:
+    """Whether one of the block's first slices has two labels in a mode of the dated column."""
+    if (dated := schema.dated_mode) is None or schema.modes[block.slice_mode].sources == dated.sources:
+        return True
+    others = (mode for number, mode in enumerate(schema.modes) if number != block.slice_mode)
+    times = block.indices[:_ENTRIES_AT_ONCE][:, [mode.sources == dated.sources for mode in others]]
+    slices = _slices_of(block, np.arange(len(times)))
+    return bool((times[1:] != times[:-1])[slices[1:] == slices[:-1]].any())
+
+
+def _slices_of(block: Block, entries: Array) -> Array:
+    return np.asarray(np.searchsorted(block.starts, entries, "right") - 1)
+
+
+def packed(by_row: Array) -> bytes:
+    """Truths or small numbers, for a record of the ledger."""
+    return zlib.compress(by_row.astype(np.uint8).tobytes())
+
+
+def unpacked(data: bytes) -> Array:
+    return np.frombuffer(zlib.decompress(data), np.uint8)
+
+
+def of_all_shards(shards: Iterable[Mapping[int, bytes]]) -> dict[int, bytes]:
+    """By mode, from the shards in their order."""
+    parts: dict[int, list[Array]] = {}
+    for shard in shards:
+        for mode, own in shard.items():
+            parts.setdefault(mode, []).append(unpacked(own))
+    whole = {mode: np.concatenate(own) for mode, own in parts.items()}
+    return {mode: packed(own) for mode, own in whole.items() if len(own) <= MOST_LABELS}
