@@ -47,8 +47,6 @@ class Period(NamedTuple):
     """The last, if it only completes the first."""
     partial_days: tuple[int, ...] = ()
     weekday_hours: WeekdayHours = ()
-    day_shares: tuple[tuple[int, float], ...] = ()
-    """The dates of which the input has only a part, or nothing, each with that part."""
 
 
 def checked_period(
