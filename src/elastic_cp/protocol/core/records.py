@@ -147,6 +147,12 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """Those at an end that may not be whole."""
     weekday_hours: tuple[tuple[int, int], ...] = ()
     """As `calendar.WeekdayHours` explains them."""
+    day_shares: tuple[tuple[int, float], ...] = ()
+    """The dates of which the input has only a part, or nothing, each with that part."""
+    has_personal_times: bool = False
+    """No label of the long mode has two times, so they may be the riders' own, as days of birth are."""
+    common_labels: dict[int, bytes] = {}
+    """By mode, as `users.packed` gives them: whether many labels of the long mode use each row."""
     layer_sizes: tuple[tuple[int, ...], ...]
     """By mode, then layer."""
     dictionaries: Folder
