@@ -8,6 +8,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.input.columns.doubts import advice, of_price
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
@@ -92,7 +93,7 @@ def merge_schemas(
             for mode in own
         )
 
-    return Schema(
+    merged = Schema(
         modes=on_one_calendar(modes),
         filters=on_one_calendar(filters),
         value=first.value,
@@ -100,6 +101,7 @@ def merge_schemas(
         others=tuple(sorted(others)),
         is_one_table=all(own.is_one_table for _, own in found),
     )
+    return dating.settled(merged, options)
 
 
 def _alike(name: str, modes: dict[str, Mode]) -> Mode:
