@@ -41,7 +41,7 @@ def test_later_commands_inherit_them(cluster, filtered, tmp_path):
 
 
 def test_only_public_labels_of_a_filter_are_shared(cluster, filtered, tmp_path):
-    run("report", filtered, "--out", tmp_path / "report.html")
+    run("report", filtered, "--public", "station", "--out", tmp_path / "report.html")
     page = (tmp_path / "report.html").read_text()
     assert "station!=Exchange" in page and "card!=..." in page and "runs from 08:00" in page
     assert "C000300" not in page and "Missing day" not in page

@@ -8,7 +8,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from elastic_cp import Result
+from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.summary import FORMAT, SavedVersion, Summary
+from elastic_cp.tensor.labelling.users import SHOWN_BY_NAME
 
 FORMULAS = {
     "poisson": lambda x, m: m - x * np.log(m + 1e-10),
@@ -34,7 +36,8 @@ def even_matrices(labels, rank):
     return [np.full((len(each), rank), 1 / len(each), np.float32) for each in labels.values()]
 
 
-def write_result(folder, labels, matrices, weights, dense=None, loss="poisson", **changes):
+def write_result(folder, labels, matrices, weights, dense=None, loss="poisson", gone=(), **changes):
+    """Many riders use each of its stations and fares, and used those that are `gone`."""
     shape = [len(each) for each in labels.values()]
     dense = np.ones(shape) if dense is None else dense
     formula = FORMULAS[loss]
@@ -64,6 +67,13 @@ def write_result(folder, labels, matrices, weights, dense=None, loss="poisson", 
         rank=len(weights),
         weights=list(weights),
         modes=list(labels),
+        common_labels=label_tables.packed(
+            {
+                mode: dict.fromkeys([*label_tables.texts_of(pa.array(own)), *gone], 1)
+                for mode, own in labels.items()
+                if mode.lower() in SHOWN_BY_NAME
+            }
+        ),
         omitted_modes=[],
         shape=shape,
         value="count",

@@ -71,8 +71,8 @@ def test_a_result_without_its_mode_of_days_gives_the_earlier_counts_as_they_were
     times = TIMES * np.repeat(weekdays, 24)[:, None]
     result = warm(tmp_path / "whole", [14_000, 28_571], times=times, weekdays=weekdays)
     assert "than the calendar gives: 14,000 against 28,571" in what_changed(result)
-    kept = result.strip(tmp_path / "kept", omit=["card"])
+    kept = result.strip(tmp_path / "kept", omit=["card"], all_components=True)
     assert kept.summary.changes == result.summary.changes
-    stripped = result.strip(tmp_path / "stripped", omit=["card", "hour-of-week"])
+    stripped = result.strip(tmp_path / "stripped", omit=["card", "hour-of-week"], all_components=True)
     assert [change.expected for change in stripped.summary.changes] == [20_000, 20_000]
     assert "from 20,000 to 14,000" in what_changed(stripped)

@@ -71,7 +71,7 @@ def test_hiding_comes_before_naming_and_a_wrong_name_is_refused(tmp_path):
 
 def test_last_weeks_labels_go_with_their_mode(tmp_path):
     origin = Origin("", "a", 1, WEIGHTS)
-    result = result_with(tmp_path, STOPS | {"origin": ["x", "y", "z"]}, warm_start=origin)
+    result = result_with(tmp_path, STOPS | {"origin": list("nopqrstuvwxyz")}, warm_start=origin)
     (result.path / "previous").mkdir()
     earlier = pa.table({"label": ["x", "ann@example.org"], "c0": [0.5, 0.5], "c1": [0.5, 0.5]})
     pq.write_table(earlier, result.path / "previous/origin.parquet")

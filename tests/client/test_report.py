@@ -100,7 +100,8 @@ def test_no_persons_label_is_shown_whatever_the_sizes(tmp_path, people, others):
 def warm_result(folder, labels, now, weights, old_labels, before, old_weights, has_counts=True, **changes):
     dates = [datetime.date(2025, 3, 3), datetime.date(2025, 3, 9)]
     origin = Origin("results/secret-1", "earlier", 1, old_weights, dates, has_counts, sum(old_weights))
-    write_result(folder, labels, now, weights, warm_start=origin, total=sum(weights), **changes)
+    gone = [str(label) for own in old_labels.values() for label in own]
+    write_result(folder, labels, now, weights, gone=gone, warm_start=origin, total=sum(weights), **changes)
     old = write_result(folder / "old", old_labels, before, old_weights)
     (folder / "previous").mkdir()
     for mode in list(labels)[1:]:

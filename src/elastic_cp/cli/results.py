@@ -122,7 +122,7 @@ def report(
     """Write one self-contained HTML page that shows each component."""
     result, named, hide = elastic_cp.Result(result_dir), _names(public) + (show_mode or []), hide_mode or ()
     page = result.report(out, public=named, hide=hide)
-    _say_hidden(result.hidden_modes(named), result.exported_modes, hide)
+    _say_hidden(result.hidden_modes(named), result.exported_modes, hide, result.withheld_labels(named, hide))
     answer(str(page))
 
 
@@ -141,10 +141,11 @@ def strip(
     """Copy a result without its private modes' labels and rows, so that it can be shared."""
     result, named, omit = elastic_cp.Result(result_dir), _names(public), omit_mode or ()
     hidden = result.hidden_modes(named)  # Before the copy may take the result's place.
+    withheld = result.withheld_labels(named, omit)
     stripped = result.strip(
         out, public=named, omit=omit, all_components=all_components, overwrite=overwrite
     ).summary
-    _say_hidden(hidden, result.exported_modes, omit)
+    _say_hidden(hidden, result.exported_modes, omit, withheld)
     if stripped.omitted_components:
         names = ", ".join(f"c{number}" for number in stripped.omitted_components)
         say(f"left out {names}, which a handful of private labels make; the others are numbered anew")
@@ -156,7 +157,11 @@ def _names(lists: list[str] | None) -> list[str]:
     return [name for each in lists or () for name in each.split(",")]
 
 
-def _say_hidden(reasons: dict[str, str], held: Collection[str], on_request: Collection[str]) -> None:
+def _say_hidden(
+    reasons: dict[str, str], held: Collection[str], on_request: Collection[str], withheld: list[str]
+) -> None:
+    for note in withheld:
+        say(f"hid {note}")
     for mode, reason in reasons.items():
         if mode in held and mode not in on_request:
             say(f"hid the labels of {mode}: {reason}")

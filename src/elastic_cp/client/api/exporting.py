@@ -13,8 +13,8 @@ from pathlib import Path
 import msgspec
 
 from elastic_cp.client.api import public, warm_start
-from elastic_cp.client.api.previous import keep_previous, with_earlier_shares
-from elastic_cp.client.api.unused_labels import unused_labels
+from elastic_cp.client.api.label_facts import with_label_facts
+from elastic_cp.client.api.previous import keep_previous, with_earlier_labels, with_earlier_shares
 from elastic_cp.client.results.changes import with_told_changes
 from elastic_cp.client.results.comparison import with_similarities
 from elastic_cp.client.results.folder import ResultFolder
@@ -38,6 +38,7 @@ from elastic_cp.model.prediction.figure import MOST_ERROR
 from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
+from elastic_cp.protocol.access.fetching import warm_rows
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord, Manifest
 from elastic_cp.tensor.days.calendar import EPOCH, weekday_bounds
@@ -79,16 +80,18 @@ async def export_into(
         inputs = await patience.during(patience.with_ledger(partial(control.inputs, record)))
         if inputs and not inputs.sources:
             raise InputError(f"job {job} was deleted during its export")
-        unused = await patience.during(unused_labels(control, record, patience))
-        summary = msgspec.structs.replace(_summary(exported, inputs), unused_labels=unused)
+        summary = _summary(exported, inputs)
+        summary = await patience.during(with_label_facts(summary, control, record, patience))
         summary = public.recorded(summary, record)
         summary = summary.without(omit) if omit else summary
         if record.warm_start:
             long, size = summary.modes[summary.slice_mode], summary.shape[summary.slice_mode]
             has_long = warm_start.is_compared_though_long(long, size, summary.public)
             kept = [name for name in summary.modes if name not in omit and (name != long or has_long)]
-            left = await patience.during(keep_previous(control, record, kept, folder, patience))
-            summary = with_earlier_shares(summary, left)
+            rows = await patience.during(warm_rows(control, record, patience)) if kept else {}
+            rows = {mode: own for mode, own in rows.items() if mode in kept}
+            summary = with_earlier_labels(summary, rows)
+            summary = with_earlier_shares(summary, keep_previous(record, rows, folder))
             summary.write(folder)
             summary = await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)))
 

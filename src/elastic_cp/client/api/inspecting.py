@@ -17,7 +17,8 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Settings
 from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.input import inspection
-from elastic_cp.tensor.input.inspection import Inspection
+from elastic_cp.tensor.input.inspection import Inspection, ModeFacts
+from elastic_cp.tensor.labelling.users import HANDFUL
 from elastic_cp.tensor.source import InputOptions
 
 if TYPE_CHECKING:
@@ -61,14 +62,26 @@ def _without_private_labels(
     named = [names.called(name) or name for name in public]
     for name in set(named).difference(names.own):
         raise InputError(f"--public {name}: there is no such mode; the modes are {', '.join(names.own)}")
-    modes = []
+    modes, longest = [], max(found.modes, key=lambda mode: mode.size)
+    has_riders = privacy.may_be_riders(names, longest.name)
     for mode in found.modes:
         part, labels = names.made_from(mode.name)[1], partial(text_array, mode.busiest)
         is_public = privacy.is_public(mode.name, part, mode.size, labels, named)
-        modes.append(mode if is_public else replace(mode, busiest=(), is_private=True))
+        common = (
+            _surely_common(mode, longest) if has_riders and privacy.is_public_by_name(mode.name, ()) else ()
+        )
+        modes.append(mode if is_public else replace(mode, busiest=common, is_private=not common))
     dates = [datetime.date.fromisoformat(day) for day in found.rows_by_day]
     shows_dates = any(
-        mode.gives_dates and not mode.is_private and privacy.shows_dates(names, mode.name, dates, named)
+        mode.gives_dates
+        and not mode.is_private
+        and privacy.shows_dates(names, mode.name, dates, named, False)
         for mode in modes
     )
     return replace(found, modes=tuple(modes), rows_by_day=found.rows_by_day if shows_dates else {})
+
+
+def _surely_common(mode: ModeFacts, riders: ModeFacts) -> tuple[str, ...]:
+    """Those of its busiest labels that have more rows than any handful of riders has."""
+    pairs = zip(mode.busiest, mode.busiest_shares, strict=True)
+    return tuple(label for label, share in pairs if share > (HANDFUL - 0.5) * riders.busiest_share)

@@ -1,30 +1,46 @@
 """What the result of a warm start keeps of the earlier result, for its report."""
 
+from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import previous_file
+from elastic_cp.client.results.label_tables import LabelTables
 from elastic_cp.client.results.layout import FIRST
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.synced import write_synced
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
-from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.fetching import warm_rows
-from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.tensor import factor_files
+from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input.unknown.folding import Folding
 from elastic_cp.tensor.input.unknown.matching import places
-from elastic_cp.tensor.labelling import left_out
+from elastic_cp.tensor.labelling import left_out, users
 from elastic_cp.tensor.labelling.labels import Labels
 
 
-async def keep_previous(
-    control: Control, record: JobRecord, modes: list[str], folder: Path, patience: Patience
-) -> Array:
+def with_earlier_labels(summary: Summary, rows: Mapping[str, EarlierRows]) -> Summary:
+    """With what the warm start has said of its rows, by their labels."""
+    if (origin := summary.warm_start) is None or origin.by_row is None:
+        return summary
+
+    def joined(tables: LabelTables, by_row: Mapping[str, bytes]) -> LabelTables:
+        whole = label_tables.unpacked(tables)
+        for mode in (mode for mode in rows if mode in by_row):
+            more = label_tables.table_of(rows[mode].labels.to_arrow(), users.unpacked(by_row[mode]))
+            whole[mode] = {**whole.get(mode, {}), **more}
+        return label_tables.packed(whole)
+
+    common = {mode: own for mode, own in origin.by_row.common_labels.items() if mode in summary.common_labels}
+    origin = replace(origin, doubts=joined(origin.doubts, origin.by_row.doubts), by_row=None)
+    return replace(summary, common_labels=joined(summary.common_labels, common), warm_start=origin)
+
+
+def keep_previous(record: JobRecord, modes: Mapping[str, EarlierRows], folder: Path) -> Array:
     """Writes the rows that the job started from. They are waited for, as the version's own are.
 
     A label that was dark throughout has not gone, and cannot be compared. So it is left out, and this returns
@@ -35,7 +51,7 @@ async def keep_previous(
     if not modes:
         return left
     options = record.spec.options
-    for mode, earlier in (await warm_rows(control, record, patience)).items():
+    for mode, earlier in modes.items():
         if mode in modes:
             is_dark, scales = _are_dark(record, mode, earlier.labels), np.ones(len(left))
             labels = earlier.labels.take(kept := np.flatnonzero(~is_dark))

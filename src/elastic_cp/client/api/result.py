@@ -12,7 +12,7 @@ from elastic_cp.client.options import Location, several
 from elastic_cp.client.results import frames, remote, stripping
 from elastic_cp.client.results.changes import with_told_changes
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.hidden import hidden_modes
+from elastic_cp.client.results.hidden import hidden_modes, notes_on_withheld
 from elastic_cp.client.results.layout import REPORT, is_report
 from elastic_cp.client.results.staging import write_whole
 from elastic_cp.client.results.summary import Summary
@@ -60,6 +60,10 @@ class Result(ResultFolder):
     ) -> dict[str, str]:
         """The modes whose labels a report leaves out, each with the reason."""
         return hidden_modes(self._with_public(public, show), several(hide))
+
+    def withheld_labels(self, public: Sequence[str] = (), hide: Sequence[str] = ()) -> list[str]:
+        """A note for each mode of which a report leaves out only the labels that few riders use."""
+        return notes_on_withheld(self._with_public(public), self.hidden_modes(public, hide))
 
     def report(
         self,

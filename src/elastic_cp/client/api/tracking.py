@@ -9,6 +9,7 @@ import pyarrow as pa
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results.comparison import LEAST_SIMILARITY
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.layout import is_report
 from elastic_cp.client.results.lookup import ABSENT
 from elastic_cp.client.results.staging import check_file, write_whole
@@ -48,7 +49,7 @@ def track(results: Sequence[ResultFolder | Location], *, out: Sequence[Location]
 
 def _rows(stage: Stage) -> pa.Table:
     result, count, lacks = stage.result, len(stage.numbers), stage.numbers == ABSENT
-    dates = sorted(result.summary.dates)
+    dates = sorted(result.summary.without_dates_of(hidden_modes(result)).dates)
     figures = {"weight": stage.weights, "share": stage.shares, "similarity": stage.similarities}
     figures |= {f"similarity_{mode}": each.round(4) for mode, each in stage.cosines.items()}
     return pa.table(

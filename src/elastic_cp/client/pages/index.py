@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.hidden import WITHHELD, shown_as
 from elastic_cp.client.results.modes import named, plural
 
 MOST_LABELS = 20_000
@@ -41,11 +42,12 @@ def index(result: ResultFolder, mode: str) -> Index:
             busiest = np.argsort(-amounts.sum(axis=1))[:MOST_LABELS]
             labels, amounts = labels.take(busiest), amounts[busiest]
             least = amounts[-1].sum()
-    entries = []
-    for row in pc.sort_indices(labels).to_pylist():
+    entries, shown = [], shown_as(result, mode, labels)
+    # Its place among the others would tell how a hidden label begins.
+    for row in sorted(pc.sort_indices(labels).to_pylist(), key=lambda row: shown[row] is WITHHELD):
         total = amounts[row].sum()
         shares = amounts[row] / (total or 1)
         order = [c for c in np.argsort(-shares).tolist() if shares[c] >= min(LEAST_SHARE, shares.max() or 1)]
-        label = named(str(labels[row].as_py()), mode)
+        label = named(str(shown[row]), mode)
         entries.append(Entry(label, total, [(result.components[c], shares[c]) for c in order]))
     return Index(plural(result, mode), entries, result.shape[result.mode_index(mode)] - len(entries))

@@ -8,6 +8,7 @@ import pyarrow.compute as pc
 
 from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.hidden import shown_as
 from elastic_cp.client.results.modes import Kind, kind_of, label_text, time_of
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import HOURS_A_WEEK, named_weekdays
@@ -67,11 +68,11 @@ def _in_order(result: ResultFolder, mode: str, kind: Kind) -> list[tuple[list[st
     if kind == "week":
         week = np.zeros((HOURS_A_WEEK, result.rank))
         week[labels.to_numpy()] = matrix
-        ordered, matrix = list(range(HOURS_A_WEEK)), week
+        ordered, matrix = list[object](range(HOURS_A_WEEK)), week
     else:
         weekdays = named_weekdays(labels)
         order = pc.sort_indices(labels).to_numpy() if weekdays is None else np.argsort(weekdays)
-        ordered, matrix = labels.take(order).to_pylist(), matrix[order]
+        ordered, matrix = shown_as(result, mode, labels.take(order)), matrix[order]
     time = time_of(result, mode)
     texts = [label_text(label, time) for label in ordered]
     return [(texts, column.tolist()) for column in matrix.T]
@@ -85,7 +86,9 @@ def _largest(result: ResultFolder, mode: str) -> list[tuple[list[str], list[floa
             to_beat = abs(leaders[-1][1]) if len(leaders) == TOP_LABELS else -1.0
             contenders = np.flatnonzero(np.abs(column) > to_beat)
             rows = contenders[_peaks(column[contenders], TOP_LABELS)]
-            leaders += [(str(labels[row].as_py()), float(column[row])) for row in rows.tolist()]
+            leaders += zip(
+                map(str, shown_as(result, mode, labels.take(rows))), column[rows].tolist(), strict=True
+            )
             leaders.sort(key=lambda leader: -abs(leader[1]))
             del leaders[TOP_LABELS:]
     return [([label for label, _ in leaders], [value for _, value in leaders]) for leaders in best]

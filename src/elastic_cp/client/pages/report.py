@@ -14,12 +14,14 @@ from elastic_cp.client.pages.titles import leaders_of, names_of
 from elastic_cp.client.results import modes
 from elastic_cp.client.results.comparison import LEAST_SIMILARITY, compare, with_similarities
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.people import HANDFUL, maybe_people
+from elastic_cp.client.results.hidden import notes_on_withheld
+from elastic_cp.client.results.people import maybe_people
 from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.summary import LEAST_PREDICTIVE_FIT, Spread
 from elastic_cp.model.search.samples import COUNTED
 from elastic_cp.protocol.core.records import MOST_EVENTS
+from elastic_cp.tensor.labelling.users import HANDFUL
 
 LEAST_STABILITY = 0.8
 LEAST_ENTRIES = 4
@@ -118,6 +120,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         least_share=LEAST_SHARE,
         member_share=spread and spread.member_share,
         hidden=hidden,
+        withheld=notes_on_withheld(result, hidden),
         to_show_dates=how_to_show([dated]) if dated and dated in shown and not summary.dates else None,
         entries_each=summary.nnz / max(result.shape),
         least_entries=LEAST_ENTRIES,

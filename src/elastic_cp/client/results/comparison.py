@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client.results.first_selves import as_stored_beside, first_selves, of_length_one
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.hidden import WITHHELD, are_shown
 from elastic_cp.client.results.lookup import rows_among
 from elastic_cp.client.results.modes import is_of_dates, label_text, time_of
 from elastic_cp.client.results.summary import Summary
@@ -29,6 +30,7 @@ class Comparison:
     gone: pa.Array
     now: Array
     before: Array
+    is_shown: Array
     time: Time | None = None
     are_all_new: bool = False
     """The labels are dates, so a row says nothing of a change."""
@@ -40,7 +42,7 @@ class Comparison:
 
     def name(self, row: int) -> str:
         label = self.labels[row] if row < len(self.labels) else self.gone[row - len(self.labels)]
-        return label_text(label.as_py(), self.time)
+        return label_text(label.as_py(), self.time) if self.is_shown[row] else WITHHELD
 
     def hours(self) -> Array | None:
         """When each row begins, counted from a Monday's midnight. None unless all are times."""
@@ -102,4 +104,5 @@ def _aligned(result: ResultFolder, mode: str) -> Comparison | None:
         np.column_stack([as_numpy(previous[name].combine_chunks()) for name in result.components]),
     )
     gone = old_labels.filter(as_arrow(is_gone))
-    return Comparison(mode, labels, gone, now, before)
+    is_shown = np.concatenate([are_shown(result, mode, each) for each in (labels, gone)])
+    return Comparison(mode, labels, gone, now, before, is_shown)

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
@@ -19,20 +20,23 @@ from elastic_cp import resources
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.layout import FIRST
+from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.results.summary import Event, Summary, without_paths
 from elastic_cp.client.results.synced import written
 from elastic_cp.client.scratch import DRAFT
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.arrays import as_arrow, text_array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.factor_files import GROUP_ROWS, LABEL
-from elastic_cp.tensor.input.columns import listed_dates, selection
-from elastic_cp.tensor.input.columns.cells import BadCell
 from elastic_cp.tensor.input.unknown.declared import Unknown
+from elastic_cp.tensor.labelling.forms import canonical, loosest
 from elastic_cp.tensor.source import Mode
 
 _QUOTED = re.compile(r"""(?=(?<!\w)((['"])(?:\\.|(?!\2)[^\\])*\2))""")
 """Messages give labels by `repr`. These overlap, so that a stray apostrophe hides none."""
+_UUID = re.compile("[0-9a-f]{29,32}")
+"""In its loosest form. No two ids of that length are alike by chance."""
+_TEXT = Mode(name="", kind="text", label_type="string")
 
 
 class Erasure:
@@ -43,11 +47,12 @@ class Erasure:
         by_mode = defaultdict[str, list[str]](list)
         for name, labels in lists.items():
             by_mode[name.lower()] += labels
-        self._hashes = {name: listed_dates.packed(labels) for name, labels in by_mode.items()}
+        self._lists = {name: text_array(labels) for name, labels in by_mode.items()}
+        self._loosest = {name: loosest(labels) for name, labels in self._lists.items()}
         self._rows: dict[Path, np.ndarray] = {}
         self.held: dict[str, int] = {}
         """By mode, how many of the labels have rows."""
-        for mode in (mode for mode in result.exported_modes if mode.lower() in self._hashes):
+        for mode in (mode for mode in result.exported_modes if mode.lower() in self._lists):
             with resources.thread_pool() as pool:
                 paths = self._files(mode)
                 self._rows |= zip(paths, pool.map(self._rows_in, paths, [mode] * len(paths)), strict=True)
@@ -64,6 +69,8 @@ class Erasure:
         result = self._result
         for mode in (mode for mode, size in zip(result.modes, self._summary.shape, strict=True) if not size):
             raise InputError(f"{result.location} has no other {mode}; delete the whole result")
+        # The patterns stay as these people made them, so `strip` must judge them by the rows as they are now.
+        spread = self._summary.spread | {mode: own for mode in self.held if (own := spread_of(result, mode))}
         with (
             staged(result.location, overwrite=True, replaces=result.as_opened) as staging,
             resources.thread_pool() as pool,
@@ -74,7 +81,7 @@ class Erasure:
                 list(pool.map(self._copy, paths, copies))
             finally:
                 result.check_unchanged()
-            replace(self._summary, erasure=secrets.token_hex(8)).write(staging / DRAFT)
+            replace(self._summary, spread=spread, erasure=secrets.token_hex(8)).write(staging / DRAFT)
 
     def _files(self, mode: str) -> list[Path]:
         earlier = [previous_file(self._result.path, mode, kind) for kind in ("", FIRST)]
@@ -87,17 +94,29 @@ class Erasure:
         except InputError:
             self._result.check_unchanged()
             raise
-        return np.flatnonzero(self._are_listed(mode, labels))
+        rows = np.flatnonzero(self._are_listed(mode, labels))
+        near = labels.take(as_arrow(rows))
+        doubtful = near.filter(as_arrow(~self._are_spelled_alike(mode, near)))
+        for label, form in zip(doubtful.to_pylist(), loosest(doubtful).to_pylist(), strict=True):
+            if not _UUID.fullmatch(form):
+                listed = self._lists[mode.lower()][self._loosest[mode.lower()].index(form).as_py()].as_py()
+                raise InputError(
+                    f"{self._result.location} has the {mode} {str(label)!r}, which may be the listed "
+                    f"{listed!r}; if it is, list it as {label}, and otherwise take {listed} off the list"
+                )
+        return rows
 
     def _are_listed(self, name: str, labels: pa.Array) -> np.ndarray:
-        if (hashes := self._hashes.get(name.lower())) is None or not len(labels):
+        """In any spelling, unless the fit was told that each spelling is a label of its own."""
+        if name.lower() not in self._lists or not len(labels):
             return np.zeros(len(labels), np.bool_)
-        labels = labels.cast(pa.int64() if pa.types.is_signed_integer(labels.type) else pa.string())
-        mode = Mode(name=name, kind="text", label_type="string")
-        try:
-            return selection.listed("--labels", mode, hashes, labels, self._options)
-        except BadCell as bad:
-            raise InputError(f"{self._result.location}, mode {name!r}: {bad}") from None
+        if self._options.exact_labels:
+            return self._are_spelled_alike(name, labels)
+        return as_numpy(pc.is_in(loosest(labels), self._loosest[name.lower()]))
+
+    def _are_spelled_alike(self, name: str, labels: pa.Array) -> np.ndarray:
+        own, listed = (canonical(each, _TEXT, self._options) for each in (labels, self._lists[name.lower()]))
+        return as_numpy(pc.is_in(own, listed))
 
     def _erased(self, summary: Summary) -> Summary:
         """A `--where` that names such a label keeps only its hashes, as one of a list does."""
@@ -114,6 +133,7 @@ class Erasure:
             size - self.held.get(mode, 0) for mode, size in zip(summary.modes, summary.shape, strict=True)
         ]
         summary = replace(summary, options=options, events=list(map(self._event_without, summary.events)))
+        summary = summary.with_labels(lambda mode, own: (~self._are_listed(mode, text_array(own))).tolist())
         return replace(summary, shape=shape, erased_labels=summary.erased_labels | erased)
 
     def _event_without(self, event: Event) -> Event:
@@ -122,9 +142,9 @@ class Erasure:
 
     def _quotes_any(self, text: str) -> bool:
         for quoted, _ in _QUOTED.findall(text):
-            with contextlib.suppress(SyntaxError, ValueError, InputError):  # Then it is no label.
+            with contextlib.suppress(SyntaxError, ValueError):  # Then it is no label.
                 label = text_array([ast.literal_eval(quoted)])
-                if any(self._are_listed(name, label).any() for name in self._hashes):
+                if any(self._are_listed(name, label).any() for name in self._lists):
                     return True
         return False
 

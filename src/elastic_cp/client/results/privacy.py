@@ -1,10 +1,11 @@
 """Labels are private until they are named. Every output that is meant to be shared asks here.
 
 Rules:
-- A mode is public if `--public` names it, if its whole name is one of `PUBLIC`, or if its labels are hours,
-  quarters of an hour or weekdays. Nothing else about a name or a label shows or hides a mode.
+- A mode is public if `--public` names it, or if its labels are hours, quarters of an hour or weekdays.
+- A mode with one of a few names shows its *common* labels: those that more than a handful of riders were
+  counted to use. Nothing about a label's spelling shows or hides it.
 - The dates behind a part of a time are public if `--public` names its mode, or if they are only a period:
-  their column gives hours too, and most of them follow each other, so that they single nobody out.
+  their column gives hours too, riders have several times in it, and most dates follow each other.
 """
 
 import datetime
@@ -14,10 +15,11 @@ from collections.abc import Callable, Collection, Iterable
 
 import pyarrow as pa
 
-from elastic_cp.client.results.names import ModeNames
+from elastic_cp.client.results.names import ModeNames, is_among
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
+from elastic_cp.tensor.labelling.users import SHOWN_BY_NAME
 
-PUBLIC = ("station", "stop", "route", "line", "fare")
+RIDERS = "card rider"
 _CLOCKS = {"hour": HOURS_A_WEEK, "hour-of-week": HOURS_A_WEEK, "15min": 4 * HOURS_A_WEEK}
 _TIMES = _CLOCKS | {
     "hour-of-day": 2 * HOURS_A_DAY,
@@ -43,21 +45,33 @@ def is_public(
 
 
 def is_public_by_name(mode: str, named: Collection[str]) -> bool:
-    return mode in named or mode.lower() in PUBLIC
+    """Whether its name may show any of its labels."""
+    return mode in named or mode.lower() in SHOWN_BY_NAME
+
+
+def may_be_riders(names: ModeNames, long_mode: str) -> bool:
+    """Whether the users of a label can be counted in the longest mode."""
+    if is_among(long_mode, RIDERS):
+        return True
+    is_time = names.made_from(long_mode)[1] or is_among(long_mode, "time date day weekday hour minute")
+    return not (
+        is_time or is_public_by_name(long_mode, ()) or any(is_among(own, RIDERS) for own in names.own)
+    )
 
 
 def is_always_public(column: str, part: str | None, named: Collection[str]) -> bool:
-    """Whatever the labels are. Only then may those of a `--where` be shown."""
-    return is_public_by_name(column, named) or part in _TIMES
+    """Whatever the labels are."""
+    return column in named or part in _TIMES
 
 
 def shows_dates(
-    names: ModeNames, mode: str, dates: Collection[datetime.date], named: Collection[str]
+    names: ModeNames, mode: str, dates: Collection[datetime.date], named: Collection[str], are_personal: bool
 ) -> bool:
     """Whether the dates behind this public mode are public too."""
     column, days = names.made_from(mode)[0], {date.toordinal() for date in dates}
     has_hours = any(own == column and part in _CLOCKS for own, part in map(names.made_from, names.own))
-    return mode in named or (has_hours and 2 * sum(day + 1 in days for day in days) >= len(days) - 1)
+    is_a_run = 2 * sum(day + 1 in days for day in days) >= len(days) - 1
+    return mode in named or (has_hours and is_a_run and not are_personal)
 
 
 def how_to_show(modes: Iterable[str]) -> str:

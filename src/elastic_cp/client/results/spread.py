@@ -17,8 +17,8 @@ def memberships(counts: Array) -> Array:
 
 
 def spread_of(result: ResultFolder, mode: str) -> Spread | None:
-    """From the factor if the result has it. A signed column has length 1, so its squares are its shares."""
-    if mode not in result.exported_modes:
+    """From the factor if it is there whole. A signed column has length 1, so its squares are shares."""
+    if mode not in result.exported_modes or mode in result.summary.erased_labels:
         return result.summary.spread.get(mode)
     weights = result.weights[:, None]
 

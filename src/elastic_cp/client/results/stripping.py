@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from elastic_cp.client.results.changes import with_own_calendar
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
-from elastic_cp.client.results.hidden import hidden_modes
+from elastic_cp.client.results.hidden import are_shown, hidden_modes
 from elastic_cp.client.results.modes import is_of_dates
-from elastic_cp.client.results.people import handfuls, maybe_people
+from elastic_cp.client.results.people import earlier_handfuls, handfuls, makers_of
 from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
@@ -21,7 +21,11 @@ from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
+from elastic_cp.tensor.arrays import as_arrow, text_array
 from elastic_cp.tensor.factor_files import LABEL
+
+FORMAT_WITH_JUDGED_ORIGIN = 3
+"""An earlier result does not say whether the dates of its warm start were private."""
 
 
 def strip(
@@ -38,7 +42,7 @@ def strip(
             is_withheld = few or has_lost_origin or (has_lost_dates and is_of_dates(result, mode))
             earlier = [] if is_withheld else [previous_file(result.path, mode)]
             for path in filter(Path.exists, [*result.files(mode), *earlier]):
-                _copy(path, staging / "result" / path.relative_to(result.path), columns if few else None)
+                _copy(result, mode, path, staging / "result" / path.relative_to(result.path), columns)
         result.check_unchanged()
         summary.write(staging / "result")
         with_own_calendar(ResultFolder(staging / "result")).write(staging / "result")
@@ -56,17 +60,22 @@ def _shared(
         )
     spread = {mode: found for mode in result.modes if (found := spread_of(result, mode))}
     summary = replace(result.summary, spread=spread).without(hidden)
+    partly = [mode for mode in summary.common_labels if mode not in hidden]
+    sizes = {mode: int(are_shown(result, mode, result.labels(mode)).sum()) for mode in partly}
+    summary = replace(summary, shape=list(map(sizes.get, result.modes, result.shape)))
+    summary = summary.with_labels(lambda mode, labels: are_shown(result, mode, text_array(labels)).tolist())
     if all_components:
         return summary, ()
     _check_components_add(result)
-    few, origin = handfuls(result, spread, summary.weights), summary.warm_start
+    few = handfuls(result, spread)
     if len(few) == result.rank:
         modes = list(dict.fromkeys(few.values()))
         raise InputError(
             f"no component of {result.location} would be left, since a handful of the labels of "
-            f"{', '.join(modes)} make each one; if those name nobody, say {how_to_show(modes)}"
+            f"{', '.join(modes)} may make each one; if those name nobody, say {how_to_show(modes)}, "
+            "and otherwise --all-components copies their patterns"
         )
-    if few or (origin and handfuls(result, origin.spread, origin.weights)):
+    if few or earlier_handfuls(result) or summary.format < FORMAT_WITH_JUDGED_ORIGIN:
         # The earlier factors would show a handful's pattern, and without it they give wrong sums.
         summary = summary.without_origin()
     return summary.without_components(few), few
@@ -74,7 +83,7 @@ def _shared(
 
 def _check_components_add(result: ResultFolder) -> None:
     """Under a log link they multiply: a handful's pattern can lie in all, and none can be left out."""
-    if loss_named(loss := result.summary.loss_name).log_link and (people := maybe_people(result)):
+    if loss_named(loss := result.summary.loss_name).log_link and (people := makers_of(result)):
         raise InputError(
             f"the components of {result.location} multiply, since its loss is {loss}, so a pattern that a "
             f"handful of the labels of {', '.join(people)} make cannot be left out; share a fit with "
@@ -82,14 +91,15 @@ def _check_components_add(result: ResultFolder) -> None:
         )
 
 
-def _copy(original: Path, copy: Path, components: list[str] | None) -> None:
-    """With only these components, if any are named. They are numbered anew."""
+def _copy(result: ResultFolder, mode: str, original: Path, copy: Path, components: list[str]) -> None:
+    """With only the labels that are shown, and these components, which are numbered anew."""
     copy.parent.mkdir(parents=True, exist_ok=True)
     with original.open("rb") as source, written(copy) as file:
-        if components is None:
+        if len(components) == result.rank and mode not in result.summary.common_labels:
             shutil.copyfileobj(source, file)
             return
         with damage_named(original):
             table = pq.ParquetFile(source).read().select([LABEL, *components])
+        table = table.filter(as_arrow(are_shown(result, mode, table[LABEL].combine_chunks())))
         names = [LABEL, *(f"c{number}" for number in range(len(components)))]
         pq.write_table(table.rename_columns(names), file)

@@ -2,13 +2,16 @@
 
 import datetime
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
+from itertools import compress
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
+from elastic_cp.client.results import label_tables
+from elastic_cp.client.results.label_tables import LabelTables
 from elastic_cp.client.results.layout import SUMMARY, Replaced
 from elastic_cp.client.results.names import ModeNames
 from elastic_cp.client.results.privacy import is_always_public, shows_dates
@@ -110,6 +113,13 @@ class Spread(msgspec.Struct, frozen=True):
         return Spread([round(total**2 / square, 2) if square else 0.0 for total, square in pairs])
 
 
+class ByRow(msgspec.Struct, frozen=True):
+    """A warm start's tables of labels, in a job's record. There they go by the order of its stored rows."""
+
+    common_labels: dict[str, bytes] = {}
+    doubts: dict[str, bytes] = {}
+
+
 class Origin(msgspec.Struct, frozen=True):
     """The result that a job was warm-started from."""
 
@@ -130,6 +140,15 @@ class Origin(msgspec.Struct, frozen=True):
     weekday_bounds: WeekdayBounds = ()
     privately_dated_by: list[str] = []
     """The modes, as `--modes` had them, that `--public` must name before `dates` are shown."""
+    handfuls: dict[int, str] | None = None
+    """The components that a handful of people made, each with their mode. None if they were not judged."""
+    doubts: LabelTables = {}
+    read_differently: list[str] = []
+    """The options by which its input was read otherwise than this result's."""
+    reading: dict[str, str] = {}
+    """Until the export: a digest of each such option."""
+    by_row: ByRow | None = None
+    """Until the export."""
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -170,6 +189,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     stability: list[float] = []
     modes: list[str]
     public: list[str] = []
+    common_labels: LabelTables = {}
+    has_personal_times: bool = False
     omitted_modes: list[str]
     omitted_components: list[int] = []
     erased_labels: dict[str, int] = {}
@@ -211,6 +232,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     weekday_counts: list[int] = []
     weekday_hours: WeekdayHours = ()
     weekday_bounds: WeekdayBounds = ()
+    day_shares: list[tuple[datetime.date, float]] = []
+    doubts: LabelTables | None = None
     unused_labels: dict[str, list[int]] = {}
     spread: dict[str, Spread] = {}
     similarities: list[float] = []
@@ -271,7 +294,11 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
 
         def shown(own: Filter) -> Filter:
             mode = self.names.called(own.name) or own.name
-            is_shown = mode not in hidden and is_always_public(mode, own.time_part, self.public)
+            common = label_tables.unpacked(self.common_labels).get(mode, {})
+            are_common = bool(own.labels) and all(label in common for label in own.labels)
+            is_shown = mode not in hidden and (
+                are_common or is_always_public(mode, own.time_part, self.public)
+            )
             return own if is_shown else replace(own, listed=None, labels=())
 
         return list(map(shown, msgspec.convert(self.options.get("where", ()), list[Filter])))
@@ -299,7 +326,10 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         """`dates` are those of one mode's column. They go with that mode, and where they are private."""
         sources, origin = self.date_sources, self.warm_start and replace(self.warm_start, dates=[])
         is_kept = set(modes).isdisjoint(sources)
-        if is_kept and all(shows_dates(self.names, mode, self.dates, self.public) for mode in sources):
+        if is_kept and all(
+            shows_dates(self.names, mode, self.dates, self.public, self.has_personal_times)
+            for mode in sources
+        ):
             needed = set(self.warm_start.privately_dated_by if self.warm_start else ())
             are_named = needed.issubset(map(self.names.asked_as, self.public))
             return self if are_named else replace(self, warm_start=origin)
@@ -327,6 +357,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         # A list of cards that were left out can be guessed from its hashes.
         withheld = [(mode, "") for mode, _ in self.options.get("leave_out", ())]
         summary, filters = self.without_dates_of(omit), msgspec.to_builtins(self.filters_without(omit))
+        summary = summary.with_labels(lambda mode, labels: [mode not in omit] * len(labels))
         unknown = self.options.get("unknown") and self.options["unknown"] | {"packed": None}
         return replace(
             summary,
@@ -337,6 +368,20 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             unused_labels={mode: own for mode, own in self.unused_labels.items() if mode not in omit},
             warm_start=summary.warm_start and replace(summary.warm_start, path=""),
         )
+
+    def with_labels(self, are_kept: Callable[[str, list[str]], Sequence[bool]]) -> "Summary":
+        """With only some of the labels in each of its tables."""
+
+        def kept(tables: LabelTables) -> LabelTables:
+            whole = label_tables.unpacked(tables)
+            left = {
+                mode: dict(compress(own.items(), are_kept(mode, list(own)))) for mode, own in whole.items()
+            }
+            return tables if left == whole else label_tables.packed(left)
+
+        origin = self.warm_start and replace(self.warm_start, doubts=kept(self.warm_start.doubts))
+        doubts = self.doubts and kept(self.doubts)
+        return replace(self, common_labels=kept(self.common_labels), doubts=doubts, warm_start=origin)
 
     def without_origin(self) -> "Summary":
         """As after a cold start."""

@@ -24,6 +24,7 @@ from elastic_cp.protocol.load.masking import Loaded, masking
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.days.calendar import joined_hours
 from elastic_cp.tensor.days.period import checked_period
+from elastic_cp.tensor.labelling import users
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid, Sharding, plan_shards
@@ -100,6 +101,8 @@ async def load(view: View, inputs: Inputs) -> None:
         superseded=unsent.superseded + sum(tally.superseded for tally in tallies),
         equal_rows=0 if inputs.dataset else equals.rows,
         **period._asdict(),
+        has_personal_times=not any(block.has_two_times for block in built),
+        common_labels=users.of_all_shards(saved[shard].common for shard in sorted(saved)),
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),

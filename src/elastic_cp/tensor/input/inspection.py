@@ -66,6 +66,8 @@ class ModeFacts(msgspec.Struct, frozen=True, kw_only=True):
     """Of all rows, held by the busiest 5% of labels. None if there are too many labels to count."""
     skew_exact: bool
     busiest: tuple[str, ...]
+    busiest_shares: tuple[float, ...] = ()
+    """Of all rows, held by each of `busiest`."""
     is_private: bool = False
     """If so, `busiest` is empty."""
     gives_dates: bool = False
@@ -392,7 +394,7 @@ class _FileCensus(Census):
 
 
 def _mode_facts(mode: Mode, counts: _LabelCounts, share: float, *, complete: bool) -> ModeFacts:
-    busy_share, busiest = None, []
+    busy_share, busiest, shares = None, [], np.zeros(0)
     counted = not counts.overflowed
     size = mode.declared[1] if mode.declared else len(counts.rows) if counted else counts.distinct()
     if counted:
@@ -412,4 +414,5 @@ def _mode_facts(mode: Mode, counts: _LabelCounts, share: float, *, complete: boo
         busy_share=busy_share,
         skew_exact=counted and complete,
         busiest=tuple(busiest),
+        busiest_shares=tuple(shares[: len(busiest)].tolist()),
     )

@@ -1,0 +1,65 @@
+"""What only the load knew of a result's labels, from the dictionaries that its nodes keep."""
+
+from msgspec.structs import replace
+
+from elastic_cp.client.results import label_tables
+from elastic_cp.client.results.privacy import may_be_riders
+from elastic_cp.client.results.summary import Summary
+from elastic_cp.model.losses import loss_named
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.fetching import fetch
+from elastic_cp.protocol.access.patience import Patience
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.records import JobRecord, Layout
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.tensor.days.calendar import HOURS_A_WEEK
+from elastic_cp.tensor.labelling import users
+from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
+
+
+async def with_label_facts(
+    summary: Summary, control: Control, record: JobRecord, patience: Patience
+) -> Summary:
+    layout, names = record.layout, summary.modes
+    assert layout is not None
+    has_riders = may_be_riders(summary.names, names[summary.slice_mode])
+    counted, short = layout.common_labels if has_riders else {}, _with_unused_rows(layout)
+    whole = await _dictionary(control, record.id, layout, {*counted, *short}, patience)
+    unused = {names[mode]: whole.labels[mode].values[whole.margins[mode] == 0] for mode in short}
+    common = {
+        names[mode]: label_tables.table_of(whole.labels[mode].to_arrow(), users.unpacked(own))
+        for mode, own in counted.items()
+    }
+    return replace(
+        summary,
+        unused_labels={name: sorted(labels.tolist()) for name, labels in unused.items() if len(labels)},
+        common_labels=label_tables.packed(common),
+        has_personal_times=layout.has_personal_times,
+    )
+
+
+def _with_unused_rows(layout: Layout) -> list[int]:
+    """The short modes that may have a row without an entry, as for the hours of a missing day.
+
+    A non-negative factor shows those by itself, but under a log link their rows are not zero.
+    """
+    if loss_named(layout.problem.settings.loss).nonnegative:
+        return []
+    modes = enumerate(layout.schema.modes)
+    return [
+        n for n, mode in modes if mode.declared and mode.declared[1] <= HOURS_A_WEEK and not mode.time_part
+    ]
+
+
+async def _dictionary(
+    control: Control, job: str, layout: Layout, modes: set[int], patience: Patience
+) -> Dictionary:
+    async def load(shard: int) -> Dictionary:
+        data = await fetch(control, job, layout.dictionaries, shard, f"the labels of shard {shard}", patience)
+        patience.moved()
+        return packing.unpack(data, Dictionary)
+
+    shards = [
+        each for each in range(layout.sharding.count) if modes.intersection(layout.sharding.modes_of(each))
+    ]
+    return joined(await every(map(load, shards)), sorted(modes))

@@ -1,0 +1,38 @@
+"""What a warm start records of the earlier result."""
+
+from collections.abc import Mapping
+
+from elastic_cp.client.results import label_tables
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.hidden import hidden_modes
+from elastic_cp.client.results.people import handfuls, spreads_to_keep
+from elastic_cp.client.results.summary import ByRow, Origin
+from elastic_cp.tensor.labelling import users
+
+
+def origin_of(earlier: ResultFolder) -> Origin:
+    summary, dates, spreads = earlier.summary, sorted(earlier.summary.dates), spreads_to_keep(earlier)
+    are_private = dates and not summary.without_dates_of(hidden_modes(earlier)).dates
+    return Origin(
+        earlier.location,
+        *summary.identity,
+        summary.weights,
+        dates=dates[:1] + dates[-1:],
+        has_counts=summary.has_counts and not summary.omitted_components,
+        total=summary.full_total,
+        weekdays=summary.weekdays,
+        may_be_cut=summary.may_be_cut,
+        spread=spreads,
+        weekday_hours=summary.weekday_hours,
+        weekday_bounds=summary.weekday_bounds,
+        privately_dated_by=list(map(summary.names.asked_as, summary.date_sources)) if are_private else [],
+        handfuls=handfuls(earlier, spreads),
+        by_row=ByRow(_by_row(earlier, label_tables.unpacked(summary.common_labels))),
+    )
+
+
+def _by_row(result: ResultFolder, tables: Mapping[str, Mapping[str, int]]) -> dict[str, bytes]:
+    return {
+        mode: users.packed(label_tables.looked_up(result.stored(mode).labels(), table))
+        for mode, table in tables.items()
+    }

@@ -1,0 +1,131 @@
+"""What is passed on has no label and no pattern of a handful of riders, whatever their columns are called."""
+
+import numpy as np
+import pandas as pd
+import pyarrow.parquet as pq
+import pytest
+
+from elastic_cp import InputError, Result, erase, fit, inspect, track
+from elastic_cp.client.results import label_tables
+from elastic_cp.client.results.summary import Origin
+from elastic_cp.model.block import Block
+from elastic_cp.tensor.labelling import users
+from tests.cli.running import TAP_MODES, taps
+from tests.client.handmade import even_matrices, write_result
+
+ADDRESS = "ann@example.org"
+MONDAY = pd.Timestamp("2025-03-03")
+
+
+def with_nights(stations, cards, each, week=0):
+    random, count = np.random.default_rng(each), len(cards) * each
+    seconds = (7 * week + random.integers(7, size=count)) * 86400 + random.integers(7200, 14400, count)
+    more = {"card": np.repeat(cards, each), "station": random.choice(stations, count), "fare": "pass"}
+    more["tapped_at"] = MONDAY + pd.to_timedelta(seconds, unit="s")
+    return pd.concat([taps(week).to_pandas(), pd.DataFrame(more)], ignore_index=True)
+
+
+def passed_on(result, folder, **options):
+    copy = result.strip(folder / "copy", overwrite=True, all_components=True, **options)
+    track([result, result], out=folder / "track.html")
+    pages = [result.report(**options), copy.report(), copy.path / "result.json", folder / "track.html"]
+    labels = [pq.read_table(path)["label"].to_pylist() for path in copy.path.rglob("*.parquet")]
+    labels.append(label_tables.unpacked(copy.summary.common_labels))
+    return "".join([str(labels), result._repr_html_(), *(path.read_text() for path in pages)])
+
+
+@pytest.mark.parametrize("grid", [None, (2, 1, 2, 1), (1, 2, 1, 1)])
+def test_a_label_needs_ten_riders_however_many_taps_it_has(cluster, tmp_path, grid):
+    rows = with_nights([ADDRESS], [f"S{number}" for number in range(9)], 80)
+    result = fit(rows, 4, tmp_path / "whole", cluster=cluster, modes=TAP_MODES, grid=grid)
+    text = passed_on(result, tmp_path) + str(inspect(rows, modes=TAP_MODES))
+    assert ADDRESS not in text and "Mill Lane" in text and "withholds 1 of the labels of station" in text
+    assert ADDRESS in passed_on(result, tmp_path, public="station")
+
+
+def test_last_weeks_labels_are_judged_by_last_weeks_riders(cluster, tmp_path):
+    first = fit(with_nights([ADDRESS], ["S"], 1), 3, cluster=cluster, modes=TAP_MODES)
+    rows = taps(1).to_pandas().query("station != 'Zoo'")
+    text = passed_on(fit(rows, out=tmp_path / "next", cluster=cluster, warm_start=first), tmp_path)
+    assert ADDRESS not in text and "Zoo" in text
+
+
+def test_a_filter_does_not_show_the_label_that_it_leaves_out(cluster, tmp_path):
+    rows, where = with_nights([ADDRESS], ["S"], 1), f"station!={ADDRESS}"
+    result = fit(rows, 3, tmp_path / "whole", cluster=cluster, modes=TAP_MODES, where=where)
+    assert ADDRESS not in passed_on(result, tmp_path)
+
+
+@pytest.mark.parametrize("others", [["card"], []])
+def test_riders_own_numbers_in_a_column_called_line_are_hidden(cluster, tmp_path, others):
+    rows = taps().to_pandas()
+    rows["line"] = "07700 9" + (rows.card.str[1:].astype(int) // 2).astype(str)
+    modes = [*others, "line", "tapped_at:hour-of-week"]
+    result = fit(rows, 3, tmp_path / "whole", cluster=cluster, modes=modes)
+    assert "07700 9" not in passed_on(result, tmp_path) + str(inspect(rows, modes=modes))
+    assert "--public line" in result.hidden_modes()["line"]
+
+
+def test_a_time_that_each_rider_has_once_is_no_period(cluster, tmp_path):
+    rows = taps().to_pandas()
+    rows["signed_up"] = pd.Timestamp("2019-05-06") + pd.to_timedelta(rows.card.str[1:].astype(int), unit="h")
+    result = fit(rows, 2, tmp_path / "whole", cluster=cluster, modes=["card", "station", "signed_up:hour"])
+    assert "2019-05" not in passed_on(result, tmp_path) + str(track([result, result]).to_pylist())
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_users_are_counted_as_a_set_counts_them(monkeypatch, seed):
+    random = np.random.default_rng(seed)
+    cells = np.argwhere(random.random((30, 8, 12)) < random.random(12) * random.random((8, 1)) * 0.4)
+    starts = np.searchsorted(cells[:, 0], np.arange(31))
+    block = Block((8, 30, 12), 1, starts, cells[:, 1:].astype(np.uint16), np.ones(len(cells)))
+    monkeypatch.setattr(users, "_ENTRIES_AT_ONCE", int(random.integers(1, 50)))
+    for mode, column in ((0, 1), (2, 2)):
+        true = [len(set(cells[cells[:, column] == row, 0])) for row in range(block.sizes[mode])]
+        assert users.users_in(block, mode).tolist() == np.minimum(true, users.HANDFUL).tolist()
+
+
+HAUNTS = ["Mill Lane", "Zoo"]
+"""No group of the other riders has both."""
+
+
+def has_the_pattern(result):
+    return (result.to_pandas("station").loc[HAUNTS].min() > 0.3).any()
+
+
+def test_an_erased_riders_pattern_is_not_copied(cluster, tmp_path):
+    fit(with_nights(HAUNTS, ["S"], 900), 4, whole := tmp_path / "whole", cluster=cluster, modes=TAP_MODES)
+    erase(whole, {"card": ["S"]})
+    assert has_the_pattern(Result(whole)) and not has_the_pattern(Result(whole).strip(tmp_path / "copy"))
+
+
+def test_nor_is_a_handfuls_in_an_export_without_the_riders(cluster, tmp_path):
+    cards = [f"S{number % 6}" for number in range(200)] + [f"T{number}" for number in range(100)]
+    (job := cluster.submit(with_nights(HAUNTS, cards, 3), 4, modes=TAP_MODES)).wait()
+    result = job.export(tmp_path / "whole", omit="card")
+    assert has_the_pattern(result) and not has_the_pattern(result.strip(tmp_path / "copy"))
+
+
+def test_nor_is_one_that_later_weeks_have_held_fixed(cluster, tmp_path):
+    result = fit(with_nights(HAUNTS, ["S"], 900), 4, cluster=cluster, modes=TAP_MODES)
+    for week in (1, 2):
+        rows = with_nights(["Zoo"], [f"T{number}" for number in range(200)], 1, week)
+        result = fit(rows, cluster=cluster, warm_start=result, fix=["station", "hour-of-week"])
+        assert has_the_pattern(result) and not has_the_pattern(result.strip(tmp_path / f"{week}"))
+
+
+@pytest.mark.parametrize("riders", ["card", "uid"])
+def test_a_fit_of_a_few_riders_is_not_copied_unasked(tmp_path, riders):
+    labels = {riders: ["a", "b", "c"], "hour": list(range(24))}
+    result = write_result(tmp_path / "whole", labels, even_matrices(labels, 2), [9.0, 5.0])
+    with pytest.raises(InputError, match="--all-components"):
+        result.strip(tmp_path / "copy")
+    assert result.strip(tmp_path / "copy", all_components=True).rank == 2
+
+
+def test_a_warm_start_that_its_release_did_not_judge_is_not_copied(tmp_path):
+    labels, origin = {"card": list(range(60)), "hour": list(range(24))}, Origin("", "a", 1, [9.0])
+    result = write_result(tmp_path / "whole", labels, even_matrices(labels, 1), [9.0], warm_start=origin)
+    (result.path / "previous").mkdir()
+    pq.write_table(result.factor("hour"), result.path / "previous/hour.parquet")
+    assert result.strip(tmp_path / "copy").previous_factor("hour") is None
