@@ -13,7 +13,7 @@ from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.windows.parts import span_of_index
 from elastic_cp.tensor.input import files, reading
 from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.stored import erasures, schemas
+from elastic_cp.tensor.stored import erasures, precedence, schemas
 from elastic_cp.tensor.stored.batches import batches
 from elastic_cp.tensor.stored.window import Holding, Question
 from tests.simulation import counting, inputs, users
@@ -117,7 +117,7 @@ class Taps:
 
 def _stored_rows(record, tiles, data):
     given = InputOptions.for_new_job({"modes": ("rider", "time:date")})
-    options = schemas.options_of_job(NAME, given, record.options, record.schema)
+    options = precedence.options_of_job(NAME, given, record.options, record.schema)
     holding = Holding(NAME, record.schema, record.long_mode, record.options.day_starts_s)
     question = Question(holding, schemas.for_job(NAME, record.schema, options), options, "poisson")
 

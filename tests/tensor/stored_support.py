@@ -13,7 +13,7 @@ from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core import codec, packing
-from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.ports import Epoch, Member
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.load.opener import OpenWindow, open_block
@@ -31,7 +31,7 @@ from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import of_piece
 from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
 from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.stored import erasures, schemas
+from elastic_cp.tensor.stored import erasures, precedence, schemas
 from elastic_cp.tensor.stored.batches import batches
 from elastic_cp.tensor.stored.columns import range_grid, stored_form
 from elastic_cp.tensor.stored.rewriting import Plan
@@ -52,7 +52,7 @@ class HeldDataset:
 
     def __init__(self, **options):
         self.files, self.added, self.erased, self.first_day = {}, [], {}, None
-        options = schemas.options_of_add("taps", InputOptions.for_new_job(options), InputOptions(), None)
+        options = precedence.options_of_add("taps", InputOptions.for_new_job(options), InputOptions(), None)
         self.record = DatasetRecord(name="taps", id="dataset-0", options=options)
         threads = SimpleNamespace(compute=_at_once, quick=_at_once)
         self.host = SimpleNamespace(me=ME, disk=self, threads=threads)
@@ -98,8 +98,10 @@ class HeldDataset:
         return self._change(count)
 
     def erase(self, column, labels, count):
-        self.erased[column] = erasures.joined(self.erased.get(column, b""), erasures.digests(labels, SALT))
-        return self._change(count, erases=True)
+        labels = erasures.as_stored(labels, self.record.schema.mode_called(column), self.record.options)
+        listed = erasures.digests(labels, SALT)
+        self.erased[column] = erasures.joined(self.erased.get(column, b""), listed)
+        return self._change(count, erases=((column, listed),))
 
     def opened_blocks(self, count, **options):
         inputs, question = self._ask(options)
@@ -182,7 +184,7 @@ class HeldDataset:
         inputs = readable(inputs, self.inventory)
         return inputs, Question(inputs.sources[0].holding, inputs.schema, options, "gaussian")
 
-    def _change(self, count, drafts=None, numbers=(), rows=0, erases=False, again=()):
+    def _change(self, count, drafts=None, numbers=(), rows=0, erases=(), again=()):
         record, self.blocks = self.record.claimed(EPOCH), [ME] * count
         node = Rewriting(self, self._parts, SimpleNamespace(by_block=drafts))
         self._handlers = {m.FindErased: node.find_erased, m.Rewrite: node.rewrite}
@@ -198,7 +200,11 @@ class HeldDataset:
             SALT,
             rereading.weeks_to_store(record, again),
         )
-        files, replies = asyncio.run(writing.write(self, record, plan, erases=erases, matches=bool(drafts)))
+        change = Change(dataset="taps", erases=erases, salt=record.salt)
+        names, _ = asyncio.run(writing.find_erased(self, record, plan, change))
+        files, replies = asyncio.run(
+            writing.write(self, record, plan, with_erased=names, matches=bool(drafts))
+        )
         record = rereading.after(
             record, again, self.first_day, max(own.counts.dropped_from for own in replies)
         )

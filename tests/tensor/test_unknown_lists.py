@@ -11,8 +11,9 @@ import pytest
 from elastic_cp.client.options import checked
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input.columns.timestamps import on_service_days
+from elastic_cp.tensor.input.unknown import gathering
 from elastic_cp.tensor.input.unknown.darkness import Darkness
-from elastic_cp.tensor.input.unknown.declared import FOREVER, joined
+from elastic_cp.tensor.input.unknown.declared import FOREVER
 from elastic_cp.tensor.input.unknown.folding import Folding
 from elastic_cp.tensor.input.unknown.matching import matched
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
@@ -214,10 +215,10 @@ def test_a_later_list_adds_ranges_ends_them_and_takes_them_back():
         ("C", "2025-03-03", "2025-03-04", 1),
         ("B", "2025-03-08", None),
     )
-    both = joined(first, second, ["station", "fare"])
+    both = gathering.of_add(first, second, schema_of(), options_of(None))
     assert ranges_in(options_of(both)) == [
         ("A", "03-03 00:00", "03-06 00:00", 0),
         ("B", "03-03 00:00", "03-04 00:00", 0),
         ("B", "03-08 00:00", "", 0),
     ]
-    assert joined(both, second, ["station", "fare"]) == both
+    assert gathering.of_add(both, second, schema_of(), options_of(None)) == both

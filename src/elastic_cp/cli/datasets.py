@@ -92,6 +92,7 @@ def show(name: _Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
         "version": facts.version,
         "rows": f"{facts.rows:,}",
         "dates": " to ".join(map(str, facts.dates)),
+        "dated by": facts.dated_by,
         "dropped before": facts.dropped_before,
         "columns": ", ".join(facts.columns),
         "value": facts.value,
@@ -148,12 +149,15 @@ def drop(
     name: _Name,
     cluster: p.ClusterPath,
     before: Annotated[str, Option(metavar="YYYY-MM-DD", help="The first date to keep.")],
+    dated_by: p.DatedBy = None,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
 ) -> None:
     """Remove the earlier days. No later add brings them back."""
     with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
-        changed = connected.dataset(name).drop(before, stall_timeout=stall_timeout, on_status=on_status)
+        changed = connected.dataset(name).drop(
+            before, dated_by=dated_by, stall_timeout=stall_timeout, on_status=on_status
+        )
     _announce(name, changed, as_json)
 
 
@@ -162,12 +166,15 @@ def unload(
     name: _Name,
     cluster: p.ClusterPath,
     week: Annotated[str, Option(metavar="YYYY-MM-DD", help="Any of its days, from Monday to Sunday.")],
+    dated_by: p.DatedBy = None,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
 ) -> None:
     """Take out one week, as when it is lost. Adding its files again brings it back."""
     with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
-        changed = connected.dataset(name).unload(week, stall_timeout=stall_timeout, on_status=on_status)
+        changed = connected.dataset(name).unload(
+            week, dated_by=dated_by, stall_timeout=stall_timeout, on_status=on_status
+        )
     _announce(name, changed, as_json)
 
 
@@ -176,6 +183,9 @@ def erase(
     name: _Name,
     cluster: p.ClusterPath,
     labels: p.Labels,
+    exact_labels: Annotated[
+        bool, Option("--exact-labels", help="Labels that are spelled differently are other people's.")
+    ] = False,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
 ) -> None:
@@ -183,10 +193,14 @@ def erase(
     with showing_stalls(cluster) as connected:
         dataset, lists = connected.dataset(name), p.files_by_mode("--labels", labels)
         with watching(cluster, fits=False) as on_status:
-            changed = dataset.erase(lists, stall_timeout=stall_timeout, on_status=on_status)
+            changed = dataset.erase(
+                lists, exact_labels=exact_labels, stall_timeout=stall_timeout, on_status=on_status
+            )
         _announce(name, changed, as_json)
         if not changed.erased:
             say("note: no row had any of these labels, so check their spelling")
+        elif changed.labels_absent:
+            say(f"note: {changed.labels_absent:,} of the labels had no row. Later adds leave them out too")
         for note in _notes(dataset.show()):
             say(note)
 

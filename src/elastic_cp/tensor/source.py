@@ -55,6 +55,8 @@ class Filter(msgspec.Struct, frozen=True, kw_only=True):
     labels: tuple[str, ...] = ()
     """Unless they were a list, which is not recorded."""
     is_inherited: bool = False
+    is_of_dataset: bool = False
+    """It was applied when a dataset's rows were added."""
 
     @staticmethod
     def packed(labels: Sequence[str], is_exact: bool) -> str:
@@ -69,7 +71,8 @@ class Filter(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def due(self) -> tuple[str, ...]:
         """The labels that must occur, lest they be misspelled. An empty one stands for any of a list's."""
-        return () if self.is_inherited or self.time_part or not self.listed else self.labels or ("",)
+        is_sure = self.is_inherited or (self.time_part and self.labels) or not self.listed
+        return () if is_sure else self.labels or ("",)
 
     def __str__(self) -> str:
         shown = [*self.labels[:_MOST_SHOWN], *["..."] * (not 0 < len(self.labels) <= _MOST_SHOWN)]

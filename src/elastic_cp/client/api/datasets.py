@@ -1,5 +1,6 @@
 """Rows that a cluster keeps, so that later fits need not read their files again."""
 
+import itertools
 from collections.abc import Callable, Iterable, Mapping
 from datetime import date
 from typing import Any, Unpack
@@ -24,7 +25,7 @@ from elastic_cp.protocol.core.datasets import PREFIX, Change, Changed, DatasetRe
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.stored.erasures import digests
+from elastic_cp.tensor.stored import erasures
 
 _OF_FITS = {"since", "until"}
 
@@ -33,6 +34,7 @@ class DatasetFacts(DatasetState, frozen=True, kw_only=True):
     """docs/datasets.md describes each field."""
 
     dates: tuple[date, ...]
+    dated_by: str | None
     bytes: int
     columns: tuple[str, ...]
     value: str | None
@@ -95,36 +97,58 @@ class Dataset:
         return _outcome(job, stall_timeout, on_status)
 
     def drop(
-        self, before: date | str, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None
+        self,
+        before: date | str,
+        *,
+        dated_by: str | None = None,
+        stall_timeout: float = STALL_TIMEOUT_S,
+        on_status: OnStatus | None = None,
     ) -> Changed:
         """Removes the days before this date for good."""
         change = Change(dataset=self.name, before=checked_date("--before", before))
         self._record()
-        return self._change(change, stall_timeout, on_status)
+        return self._change(change, stall_timeout, on_status, dated_by)
 
     def unload(
-        self, week: date | str, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None
+        self,
+        week: date | str,
+        *,
+        dated_by: str | None = None,
+        stall_timeout: float = STALL_TIMEOUT_S,
+        on_status: OnStatus | None = None,
     ) -> Changed:
         """Takes out this date's week, from Monday to Sunday. Adding its files again brings it back."""
         change = Change(dataset=self.name, unloads=checked_date("--week", week))
         self._record()
-        return self._change(change, stall_timeout, on_status)
+        return self._change(change, stall_timeout, on_status, dated_by)
 
     def erase(
         self,
         labels: Mapping[str, Location | Iterable[object]],
         *,
+        exact_labels: bool = False,
         stall_timeout: float = STALL_TIMEOUT_S,
         on_status: OnStatus | None = None,
     ) -> Changed:
-        """Removes the rows of these labels for good. Each column has a file of them, or the labels."""
-        lists, record = labels_to_erase(labels), self._record()
+        """Removes the rows of these labels for good. Each column has a file of them, or the labels.
+
+        It is refused if the dataset has one in another spelling, unless `exact_labels` keeps those apart.
+        """
+        given, record = labels_to_erase(labels), self._record()
+        assert record.schema
+        lists: dict[str, list[str]] = {}
+        for name, own in (each for each in given.items() if each[1]):
+            column = erasures.column_called(self.name, record.schema, name)
+            lists[column.name] = erasures.as_stored(lists.get(column.name, []) + own, column, record.options)
         erases = tuple(
-            (name, digests(own, record.salt, record.options)) for name, own in lists.items() if own
+            (name, erasures.digests(own, record.salt, are_exact=exact_labels)) for name, own in lists.items()
         )
-        return self._change(
-            Change(dataset=self.name, erases=erases, salt=record.salt), stall_timeout, on_status
-        )
+        try:
+            return self._change(
+                Change(dataset=self.name, erases=erases, salt=record.salt), stall_timeout, on_status
+            )
+        except InputError as error:
+            raise InputError(erasures.with_labels(str(error), [*itertools.chain(*lists.values())])) from None
 
     def delete(self) -> None:
         """Removes it from every node, also from those that return later. Jobs that read it go on."""
@@ -134,10 +158,11 @@ class Dataset:
         record, state = self._run(dataset_state(self._control, self.name))
         assert record.schema
         days = {date_of(day): rows for day, rows in sorted(record.rows_by_day.items()) if rows}
-        days = days if record.schema.dated_mode else {}
+        days = days if (dated := record.schema.dated_mode) else {}
         return DatasetFacts(
             **msgspec.structs.asdict(state),
             dates=(min(days), max(days)) if days else (),
+            dated_by="+".join(dated.sources) if dated else None,
             bytes=state.copies.bytes,
             columns=tuple("+".join(mode.sources) for mode in record.schema.modes),
             value=record.schema.value,
@@ -156,8 +181,11 @@ class Dataset:
         settings = Settings(rank=1, loss="gaussian")  # It allows any value. Each fit checks for its own loss.
         return Spec(inputs=(), options=options, settings=settings, change=change)
 
-    def _change(self, change: Change, stall_timeout: float, on_status: OnStatus | None) -> Changed:
-        job = self._submit(self._spec(change, InputOptions.for_new_job({})), False, stall_timeout)
+    def _change(
+        self, change: Change, stall_timeout: float, on_status: OnStatus | None, dated_by: str | None = None
+    ) -> Changed:
+        options = InputOptions.for_new_job(checked(1, {"dated_by": dated_by}))
+        job = self._submit(self._spec(change, options), False, stall_timeout)
         return _outcome(job, stall_timeout, on_status)
 
 

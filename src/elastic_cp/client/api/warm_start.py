@@ -27,13 +27,8 @@ from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.stored import precedence
 
-_SPELLING = (
-    *("timezone", "date_order", "time_format", "thousands", "missing", "drop_incomplete"),
-    *("exact_labels", "strip_zeros", "allow_overlap", "key", "multiline", "trust_quotes"),
-    *("where", "day_starts", "unknown"),
-)
-_COLUMNS = ("modes", "columns", "first_index", "shape")
 _NOTE, _RELISTED = "warm_start", "relisted"
 
 
@@ -47,7 +42,8 @@ def reading_as(earlier: ResultFolder, given: Mapping[str, Any]) -> InputOptions:
     """The options that are given, and the earlier result's for the rest. New modes may be of new columns."""
     before, own = earlier.summary.reading(), InputOptions.for_new_job(given)
     is_alike = own.modes is None or _plain(own.modes) in (_plain(before.modes or ()), _plain(earlier.modes))
-    kept = [name for name in (*_SPELLING, *_COLUMNS * is_alike) if given.get(name) is None]
+    handed_on = (*precedence.HANDED_ON, *precedence.HANDED_ON_WITH_THE_MODES * is_alike)
+    kept = [name for name in handed_on if given.get(name) is None]
     kept += ["found_date_order"] * ("date_order" in kept)
     if not (own.value or own.count_rows):
         kept += ["value"] + ["count_rows"] * ("count_rows" not in given)
@@ -55,6 +51,9 @@ def reading_as(earlier: ResultFolder, given: Mapping[str, Any]) -> InputOptions:
         kept.append("value_is")
     relisted = _plain(given.get("leave_out") or ())
     lists = [(mode, listed) for mode, listed in before.leave_out if listed or mode.lower() not in relisted]
+    if earlier.summary.dataset and before.unknown:
+        before = replace(before, unknown=before.unknown.after_a_dataset())
+    own = replace(own, where=precedence.filters_of_warm_start(own.where, before.where))
     inherited = {name: getattr(before, name) for name in kept}
     options = replace(own, leave_out=left_out.joined([*lists, *own.leave_out]), **inherited)
     require_lists(earlier, options)
@@ -66,12 +65,13 @@ def _plain(names: Iterable[str]) -> list[str]:
 
 
 def require_lists(result: ResultFolder, options: InputOptions) -> None:
+    """A dataset still has its own. Other input is refused once a filter of that kind is to be applied."""
     for mode in (mode for mode, listed in options.leave_out if not listed):
         raise InputError(
             f"{result.location} was fitted with --leave-out {mode}, and that list was stripped from it; "
             "use the whole result, or give a warm start that whole list again"
         )
-    for name in (own.name for own in options.where if own.listed is None):
+    for name in (own.name for own in options.where if own.listed is None and not own.is_of_dataset):
         raise InputError(
             f"{result.location} was fitted with --where {name}, and its labels were stripped from it; "
             "use the whole result, or give --where again"

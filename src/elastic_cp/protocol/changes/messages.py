@@ -8,12 +8,18 @@ from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.windows.parts import Cancelled, LocatedTiles
 from elastic_cp.tensor.scatter.receipts import Unsent
+from elastic_cp.tensor.stored.erasures import Met
 from elastic_cp.tensor.stored.rewriting import Counts, Plan
 
 
-class FindErased(Request[list[str]], frozen=True):
-    """Names the files that hold an erased label in the range."""
+class FoundErased(msgspec.Struct, frozen=True):
+    files: list[str]
+    """Those that hold an erased label in the range."""
+    met: dict[str, Met]
+    """By column."""
 
+
+class FindErased(Request[FoundErased], frozen=True):
     epoch: Epoch
     block: int
     plan: Plan

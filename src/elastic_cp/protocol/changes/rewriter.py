@@ -19,9 +19,10 @@ from elastic_cp.protocol.windows import progress
 from elastic_cp.protocol.windows.parts import PORTION_ROWS, Cancelled, LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.scatter.receipts import Receipts
+from elastic_cp.tensor.scatter.row_format import Coding
 from elastic_cp.tensor.stored.columns import columns_of
-from elastic_cp.tensor.stored.erasures import Erased
-from elastic_cp.tensor.stored.reading import Portion, steps
+from elastic_cp.tensor.stored.erasures import Erased, Met
+from elastic_cp.tensor.stored.reading import OpenFile, Portion, steps
 from elastic_cp.tensor.stored.rewriting import Ended, NewRows, Rewriter, week_of
 from elastic_cp.tensor.stored.rows import bounds
 
@@ -36,23 +37,28 @@ class Rewriting:
         self._session, self._parts, self._drafts = session, parts, drafts
         self._cancelled: dict[str, list[Array]] = defaultdict(list)
 
-    async def find_erased(self, request: m.FindErased) -> list[str]:
+    async def find_erased(self, request: m.FindErased) -> m.FoundErased:
         plan, columns = request.plan, columns_of(request.plan.form)
         erased = {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
         listed = [at for at, column in enumerate(columns) if column.role == "label" and column.name in erased]
         ends, ids = bounds(request.block, plan.form.grid.blocks), erased.get(plan.long_column.name)
+        met = {name: Met() for name in erased}
 
-        def has_an_id(portion: Portion) -> bool:
-            return any(ids and ids.among(cut.labels).any() for cut in portion.cuts(*ends))
+        def has_any(file: OpenFile, portion: Portion | None) -> bool:
+            lists = [(columns[at], file.lists[at]) for at in listed]
+            lists += [(plan.long_column, cut.labels) for cut in (portion.cuts(*ends) if portion else ())]
+            found = False
+            for column, labels in lists:
+                own = labels.as_text() if column.coding == Coding.TEXTS else labels
+                found |= bool(erased[column.name].judged(own, met[column.name])[0].any())
+            return found
 
         async def has_one(located: LocatedTiles) -> bool:
             file = await self._parts.open(located, listed)
-            if any(erased[columns[at].name].among(file.lists[at]).any() for at in listed):
-                return True
             portion = await self._parts.portion(located, file, (), *ends) if ids else None
-            return portion is not None and await self._session.threads.compute(partial(has_an_id, portion))
+            return await self._session.threads.compute(partial(has_any, file, portion))
 
-        return [located.file.name for located in request.files if await has_one(located)]
+        return m.FoundErased([located.file.name for located in request.files if await has_one(located)], met)
 
     async def rewrite(self, request: m.Rewrite) -> m.Rewritten:
         plan, compute, numbers = request.plan, self._session.threads.compute, itertools.count()

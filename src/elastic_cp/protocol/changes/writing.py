@@ -1,37 +1,47 @@
 """The coordinator's side of writing a dataset's next files."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import compaction
+from elastic_cp.protocol.changes import compaction, dropping, erasing
 from elastic_cp.protocol.changes import messages as m
-from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
+from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows import progress, ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles
+from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.stored.rewriting import Plan
 
 
+async def find_erased(view: View, dataset: DatasetRecord, plan: Plan, change: Change) -> tuple[set[str], int]:
+    """The names of the files that an erasure must rewrite, and how many of its labels none of them has."""
+    if not change.erases:
+        return set(), 0
+    shares = enumerate(zip(view.blocks, _by_range(view, dataset.tile_files), strict=True))
+    found = await view.calls(
+        [(node, m.FindErased(view.epoch, block, plan, own)) for block, (node, own) in shares]
+    )
+    absent = await view.cluster.host.threads.compute(
+        lambda: erasing.count_absent(dataset, change, [own.met for own in found])
+    )
+    return {name for own in found for name in own.files}, absent
+
+
 async def write(
-    view: View, dataset: DatasetRecord, plan: Plan, *, erases: bool, matches: bool
+    view: View, dataset: DatasetRecord, plan: Plan, *, with_erased: Collection[str], matches: bool
 ) -> tuple[list[TileFile], list[m.Rewritten]]:
     """All files of the next version, and what each of the placed ranges said."""
     files, epoch, folder = dataset.tile_files, view.epoch, dataset.claim_folder
-    replaced = set[TileFile]()
-    if (first_day := plan.first_day) is not None:
-        files = tuple(own for own in files if own.last_day >= first_day)
+    plan = replace(plan, refiles=dropping.refiles(dataset, plan.form.schema))
+    replaced = {own for own in files if plan.refiles or own.file.name in with_erased}
+    if (first_day := plan.first_day) is not None and not plan.refiles:
+        if not dating.is_in_doubt(plan.form.schema):  # Otherwise their other dates must be looked at.
+            files = tuple(own for own in files if own.last_day >= first_day)
         replaced.update(own for own in files if own.first_day < first_day)
-    if erases:
-        calls = [
-            (node, m.FindErased(epoch, block, plan, own))
-            for block, (node, own) in enumerate(zip(view.blocks, _by_range(view, files), strict=True))
-        ]
-        names = set[str]().union(*await view.calls(calls))
-        replaced.update(own for own in files if own.file.name in names)
     if plan.form.pieces:
         due = await view.cluster.host.threads.compute(lambda: list(compaction.due(files)))
         replaced.update(own for own in due if all(view.inventory.of(file.name) for file in own.named()))
@@ -46,6 +56,8 @@ async def write(
     replies = await progress.showing(
         view, view.blocks, view.calls(list(zip(view.blocks, requests, strict=True)))
     )
+    if plan.form.pieces:
+        erasing.refuse_respelled(dataset, [reply.counts for reply in replies])
 
     cancelling = defaultdict(list)
     for node, reply in zip(view.blocks, replies, strict=True):
@@ -66,7 +78,7 @@ async def write(
 
 
 def rows_by_day(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> dict[int, int]:
-    rows = Counter(dataset.rows_by_day)
+    rows = Counter({} if dropping.refiles(dataset, plan.form.schema) else dataset.rows_by_day)
     for reply in replies:
         rows.update(reply.counts.rows_by_day)
     return {day: rows[day] for day in sorted(+rows) if plan.first_day is None or day >= plan.first_day}

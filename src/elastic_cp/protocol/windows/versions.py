@@ -15,7 +15,7 @@ from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.windows import ranges, sizing
 from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
-from elastic_cp.tensor.stored import schemas
+from elastic_cp.tensor.stored import precedence, schemas
 from elastic_cp.tensor.stored.batches import count_pieces
 from elastic_cp.tensor.stored.columns import Holding
 
@@ -24,13 +24,13 @@ def existing(name: str, dataset: DatasetRecord | None) -> tuple[DatasetRecord, V
     if dataset is None or dataset.schema is None:
         raise InputError(f"there is no dataset {name}; `dataset list` names those of the cluster")
     own = {field: getattr(dataset, field) for field in VersionRead.__struct_fields__}
-    return dataset, VersionRead(**own)
+    return dataset, replace(VersionRead(**own), options=replace(dataset.options, unknown=None))
 
 
 def window_of(name: str, found: DatasetRecord | None, given: InputOptions) -> tuple[Inputs, InputOptions]:
     """With the options completed from the dataset's. Pass the inputs through `readable`."""
     dataset, read = existing(name, found)
-    options = schemas.options_of_job(name, given, read.options, read.schema)
+    options = precedence.options_of_job(name, given, dataset.options, read.schema, dataset.before)
     schema = schemas.for_job(name, read.schema, options)
     margin = options.day_starts_s != read.options.day_starts_s
     first, last = day_of(options.since or date.min) - margin, day_of(options.until or date.max) + margin
@@ -96,7 +96,9 @@ async def job_inputs(view: View) -> Inputs:
         pin = Pin(name, existing(name, await current(registry, name))[0].version)
         await writer.write(lambda record: replace(record, pin=pin))
         dataset, _ = existing(name, await current(registry, name))
-        found, options = window_of(name, dataset, view.spec.options)
+        found, options = await view.cluster.host.threads.compute(
+            lambda: window_of(name, dataset, view.spec.options)
+        )
         await complete_options(view, options)
         share = await sizing.kept_share(view, dataset, found, lambda: _located(view, found))
         inputs = await fix(view, sizing.scaled(found.sources, share), found.schema, found.dataset)

@@ -44,7 +44,7 @@ def packed(labels: Sequence[str]) -> str:
     spelled = without_comma_and_zeros(as_read(text_array(labels)))
     texts = spelled.to_pylist()
     numbers = [int(label) for label in texts if re.fullmatch("-?0*[0-9]{1,19}", label)]
-    integers = np.array([number for number in numbers if abs(number) < 2**63], np.int64)
+    integers = np.array([number for number in numbers if -(2**63) <= number < 2**63], np.int64)
     unpadded = Labels.from_strings(list({*without_idle_zeros(spelled).to_pylist()} - {*texts}))
     lowered = Labels.from_strings(list({*pc.utf8_lower(spelled).to_pylist()} - {*texts}))
     hashes = Labels.from_strings([*labels, *texts]).hashes(), Labels(integers).hashes()

@@ -1,70 +1,179 @@
 """Labels that a dataset must never hold again. It keeps only salted digests of them.
 
 A digest is a sieve, which spares nearly all labels the rest, and BLAKE2b of the label keyed by the salt.
+A listed label has three: as the column's text, as an integer, and in its loosest form. The last finds the
+labels that may be the same, and the bits above its sieve say what becomes of those.
 """
 
+import enum
 import hashlib
 import re
-import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import text_array
+from elastic_cp.tensor.labelling.forms import canonical, loosest
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.labelling.spellings import as_read, without_comma_and_zeros, without_idle_zeros
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
 
 SALT_BYTES = 16
 DIGEST = np.dtype([("sieve", "<u4"), ("hash", "V16")])
 _SIEVE_BITS = 22
-_UUID = re.compile(r"(?i)[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
+_SIEVE_MASK = (1 << _SIEVE_BITS) - 1
+_UUID = re.compile("[0-9a-f]{32}")
+_TOKEN = re.compile("<label ([0-9]+)>")
 
 
-def digests(labels: Sequence[str], salt: bytes, options: InputOptions | None = None) -> bytes:
-    """Each label counts as it is written, as readers with these options would spell it, and as an integer."""
-    texts = set(labels)
-    if not (options and options.exact_labels):
-        texts.update(without_comma_and_zeros(as_read(text_array(labels))).to_pylist())
-        ids = [uuid.UUID(text) for text in texts if _UUID.fullmatch(text)]
-        texts.update(
-            case(form) for own in ids for form in (str(own), own.hex) for case in (str.lower, str.upper)
-        )
-    if options and options.strip_zeros:
-        texts.update(without_idle_zeros(text_array(sorted(texts))).to_pylist())
-    numbers = {int(text) for text in texts if re.fullmatch("-?0*[0-9]{1,19}", text)}
-    integers = np.array([number for number in numbers if -(2**63) <= number < 2**63], np.int64)
-    forms = Labels.from_strings(sorted(texts)), Labels(integers)
-    found = [
-        pair for own in forms for pair in zip(_sieves(own, salt).tolist(), _hashes(own, salt), strict=True)
+class _Kind(enum.IntEnum):
+    EXACT = 0
+    NEAR = 1
+    """Other spellings are refused."""
+    SAME = 2
+    """They are erased too: a UUID is one id in any."""
+    APART = 3
+    """They are other people's, as the user has said."""
+
+
+class Fate(NamedTuple):
+    """Of one listed label."""
+
+    token: str
+    """Stands for it in the ledger and the logs, where it tells nothing. `with_labels` puts the label back."""
+    is_found: bool
+    near: str | None
+    """The form of another label that may be the same."""
+
+
+class Met(msgspec.Struct, frozen=True):
+    """The hashes of the digests that some labels have matched."""
+
+    found: set[bytes] = set()
+    near: dict[bytes, str] = {}
+    """Each with the form of a label that is not erased."""
+
+    @staticmethod
+    def total(parts: Sequence["Met"]) -> "Met":
+        near = {digest: form for own in parts for digest, form in own.near.items()}
+        return Met({digest for own in parts for digest in own.found}, near)
+
+    def fates(self, listed: bytes, first: int) -> list[Fate]:
+        """`listed` is from `digests`. The erasure has so many labels before its `first`."""
+        table = np.frombuffer(listed, DIGEST)
+        lasts, hashes = np.flatnonzero(table["sieve"] >> _SIEVE_BITS).tolist(), table["hash"].tolist()
+        return [
+            Fate(
+                f"<label {number}>",
+                not self.found.isdisjoint(hashes[at - 2 : at + 1]),
+                self.near.get(hashes[at]),
+            )
+            for number, at in enumerate(lasts, first)
+        ]
+
+
+def column_called(dataset: str, columns: Schema, name: str) -> Mode:
+    if (column := columns.mode_called(name)) is None or column.time_part:
+        names = ", ".join(mode.name for mode in columns.modes if not mode.time_part)
+        raise InputError(f"dataset {dataset} has no column of labels called {name!r}; it has {names}")
+    return column
+
+
+def as_stored(labels: Sequence[str], column: Mode, options: InputOptions) -> list[str]:
+    """Each once, as the column would hold it. One of integers may yet become one of text."""
+    texts, of_text = text_array(labels), Mode(name=column.name, kind="text", label_type="string")
+    return sorted(
+        set(pc.coalesce(*(canonical(texts, own, options) for own in (column, of_text))).to_pylist())
+    )
+
+
+def digests(labels: Sequence[str], salt: bytes, *, are_exact: bool = False) -> bytes:
+    """Of labels `as_stored`, in their order."""
+    texts = Labels.from_strings(labels)
+    table, loose = np.empty((len(labels), 3), DIGEST), _loosest(texts)
+    table["sieve"], table["hash"] = (
+        _sieves(texts, salt)[:, None],
+        np.array(_hashes(texts, salt), "V16")[:, None],
+    )
+    plain = [at for at, label in enumerate(labels) if _is_plain_integer(label)]
+    table["sieve"][plain, 1] = _sieves(Labels(np.array([int(labels[at]) for at in plain], np.int64)), salt)
+    kinds = [
+        _Kind.APART if are_exact else _Kind.SAME if _UUID.fullmatch(own) else _Kind.NEAR
+        for own in loose.to_list()
     ]
-    return joined(np.array(found, DIGEST).tobytes())
+    table["sieve"][:, 2] = _sieves(loose, salt) | np.array(kinds, np.int64) << _SIEVE_BITS
+    table["hash"][:, 2] = np.array(_hashes(loose, salt, is_loose=True), "V16")
+    return table.tobytes()
 
 
-def joined(*lists: bytes) -> bytes:
-    """Sorted, so that their order tells nothing."""
-    return np.unique(np.frombuffer(b"".join(lists), f"V{DIGEST.itemsize}")).tobytes()
+def with_labels(message: str, labels: Sequence[str]) -> str:
+    return _TOKEN.sub(lambda found: repr(labels[int(found[1])]), message)
+
+
+def joined(earlier: bytes, listed: bytes, *, keeps_apart: bool = False) -> bytes:
+    """Sorted, so that their order tells nothing. `keeps_apart` is for a dataset with `--exact-labels`."""
+    table = np.frombuffer(earlier + listed, DIGEST).copy()
+    kinds = table["sieve"] >> _SIEVE_BITS
+    if keeps_apart:
+        kinds[kinds == _Kind.SAME] = _Kind.NEAR
+        table["sieve"] = table["sieve"] & _SIEVE_MASK | kinds << _SIEVE_BITS
+    if (kinds == _Kind.APART).any():
+        table = table[np.isin(kinds, (_Kind.EXACT, _Kind.SAME))]
+    return np.unique(table.view(f"V{DIGEST.itemsize}")).tobytes()
 
 
 class Erased:
     def __init__(self, listed: bytes, salt: bytes) -> None:
         table, self._salt = np.frombuffer(listed, DIGEST), salt
-        self._hashes = set(table["hash"].tolist())
-        self._passes = np.zeros(1 << _SIEVE_BITS, np.bool_)
-        self._passes[table["sieve"]] = True
+        self._table = table[np.argsort(table["sieve"])]
+        self._sieves = np.ascontiguousarray(self._table["sieve"])
+        self._kinds = set(np.unique(self._sieves >> _SIEVE_BITS).tolist())
+        self._passes = np.zeros(len(_Kind) << _SIEVE_BITS, np.bool_)
+        self._passes[self._sieves] = True
 
     def among(self, labels: Labels) -> Array:
         """A truth for each label."""
-        found = self._passes[_sieves(labels, self._salt)]
-        if len(passed := np.flatnonzero(found)):
-            found[passed] = [own in self._hashes for own in _hashes(labels.take(passed), self._salt)]
-        return np.asarray(found)
+        return self.judged(labels, Met(), doubts=False)[0]
+
+    def judged(self, labels: Labels, met: Met, *, doubts: bool = True) -> tuple[Array, list[int]]:
+        """With the positions of the other labels that may be the same as one. `met` notes both."""
+        is_erased, doubted = np.zeros(len(labels), np.bool_), []
+        matches = list(self._matches(labels, _Kind.EXACT))
+        is_loose = labels.text is not None and self._kinds & {_Kind.SAME, _Kind.NEAR if doubts else None}
+        loose = _loosest(labels) if is_loose else labels.slice(0, 0)
+        for at, digest in (*matches, *self._matches(loose, _Kind.SAME)):
+            is_erased[at] = True
+            met.found.add(digest)
+        for at, digest in self._matches(loose, _Kind.NEAR) if doubts else ():
+            if not is_erased[at]:
+                doubted.append(at)
+                met.near[digest] = _form(labels.slice(at, at + 1).to_list()[0])
+        return is_erased, doubted
 
     def has(self, label: str) -> bool:
         """As text or as an integer."""
-        return _hash(label, self._salt) in self._hashes
+        integers = Labels(np.array([int(label)] if _is_plain_integer(label) else [], np.int64))
+        return any(self.among(own).any() for own in (Labels.from_strings([label]), integers))
+
+    def _matches(self, labels: Labels, kind: _Kind) -> Iterator[tuple[int, bytes]]:
+        """Sieve and hash must be of one digest: format 3 listed `007` also with the hash of the integer 7."""
+        if kind not in self._kinds:
+            return
+        sieves = (_sieves(labels, self._salt) | kind << _SIEVE_BITS).astype(np.uint32)
+        passed = np.flatnonzero(self._passes[sieves])
+        firsts, ends = (
+            self._sieves.searchsorted(sieves[passed] + np.uint32(step)).tolist() for step in (0, 1)
+        )
+        hashes = _hashes(labels.take(passed), self._salt, is_loose=kind != _Kind.EXACT)
+        known = self._table["hash"]
+        for at, digest, first, end in zip(passed.tolist(), hashes, firsts, ends, strict=True):
+            if digest in known[first:end].tolist():
+                yield at, digest
 
 
 def forgotten(described: Schema, erased: Mapping[str, bytes], salt: bytes) -> Schema:
@@ -98,9 +207,24 @@ def _sieves(labels: Labels, salt: bytes) -> Array:
     return np.asarray(Labels(salted.view(np.int64)).hashes() >> (64 - _SIEVE_BITS)).view(np.int64)
 
 
-def _hashes(labels: Labels, salt: bytes) -> list[bytes]:
-    return [_hash(str(own), salt) for own in labels.to_list()]
+def _hashes(labels: Labels, salt: bytes, *, is_loose: bool = False) -> list[bytes]:
+    person = b"loose" * is_loose
+    texts = (str(own).encode() for own in labels.to_list())
+    return [hashlib.blake2b(own, digest_size=16, key=salt, person=person).digest() for own in texts]
 
 
-def _hash(label: str, salt: bytes) -> bytes:
-    return hashlib.blake2b(label.encode(), digest_size=16, key=salt).digest()
+def _loosest(texts: Labels) -> Labels:
+    return Labels.from_arrow(loosest(texts.to_arrow()))
+
+
+def _is_plain_integer(label: str) -> bool:
+    return bool(re.fullmatch("0|-?[1-9][0-9]{0,18}", label)) and -(2**63) <= int(label) < 2**63
+
+
+def _form(label: str) -> str:
+    """How it is spelled, and not whose it is: `0041B7` has the form `0099X9`."""
+    rest = label.lstrip("0")
+    masked = (
+        "9" if own.isdigit() else "X" if own.isupper() else "x" if own.isalpha() else own for own in rest
+    )
+    return "0" * (len(label) - len(rest)) + "".join(masked)

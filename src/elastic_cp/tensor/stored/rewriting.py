@@ -10,8 +10,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.days.calendar import date_of
+from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding, RowFormat
@@ -26,7 +29,7 @@ from elastic_cp.tensor.stored.columns import (
     fields_of,
     looked_up,
 )
-from elastic_cp.tensor.stored.erasures import Erased
+from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.matching import ORIGIN, Matcher
 from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion, common_codes, steps
 from elastic_cp.tensor.stored.rows import Rows, holding
@@ -59,6 +62,8 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     salt: bytes
     again: dict[int, list[int]] = {}
     """The files that were added before, each with the weeks of which its rows are to be stored."""
+    refiles: bool = False
+    """The stored rows were filed by another column's dates, so all are counted afresh."""
 
     @property
     def long_column(self) -> Column:
@@ -70,6 +75,14 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
         """The column that tells a row's day."""
         mode = self.form.schema.dated_mode
         return columns_of(self.form).index(Column("quarter", Coding.INTEGERS, mode.name)) if mode else None
+
+    @property
+    def rival_dates(self) -> list[int]:
+        """The columns that the user may mean as well, as long as nobody has said which tells a row's day."""
+        modes = (
+            dating.dated_columns(self.form.schema).values() if dating.is_in_doubt(self.form.schema) else ()
+        )
+        return [columns_of(self.form).index(Column("quarter", Coding.INTEGERS, mode.name)) for mode in modes]
 
     @property
     def matched_columns(self) -> list[int]:
@@ -101,6 +114,8 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     """As in the dataset's record."""
     contests: list[tuple[int, int]]
     """As in the matcher."""
+    doubted: list[tuple[str, str]]
+    """Columns, each with a label that may be the same as an erased one."""
 
 
 class NewRows(NamedTuple):
@@ -149,12 +164,12 @@ class Rewriter:
         self._week_by_code = by_code.astype(np.min_scalar_type(len(self._weeks)))
         self._is_of_last_file = np.zeros(len(self._days), np.bool_)
         self._gains = np.zeros(len(self._days), np.int64)
-        erased = {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
-        self._erased_ids = erased.get(plan.long_column.name)
+        self._erased = {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
+        self._doubted: dict[str, str] = {}
         self._is_allowed = {
-            index: ~erased[column.name].among(self._lists[index])
+            index: ~self._are_erased(column.name, self._lists[index])
             for index, column in enumerate(self._columns)
-            if column.role == "label" and column.name in erased
+            if column.role == "label" and column.name in self._erased
         }
         self._erased_rows = self._passed_over = self._dropped_from = 0
         self._buckets = new.buckets if new else iter(())
@@ -219,6 +234,7 @@ class Rewriter:
             self._passed_over,
             self._dropped_from,
             sorted(matcher.contests),
+            sorted(self._doubted.items()),
         )
 
     def _end(self, week: int, high: int) -> Ended:
@@ -272,11 +288,11 @@ class Rewriter:
             self._count(new, 1)
             parts.append(new)
         for file in range(self._replaced):
-            whole = (
-                self._rows(file, cut, range(len(self._columns)), None)
-                for cut in portions[file].cuts(low, high)
-            )
-            parts += (matching.without(own, gone) for own in whole)
+            for cut in portions[file].cuts(low, high):
+                whole = self._rows(file, cut, range(len(self._columns)), None)
+                if self._plan.refiles:
+                    self._count(whole := self._with_dates(whole), 1)
+                parts.append(matching.without(whole, gone))
         if parts:
             self._write(
                 self._sifted(Rows.union([own._replace(columns=own.columns[:ORIGIN]) for own in parts]))
@@ -305,13 +321,33 @@ class Rewriter:
 
         if self._dated and (first := self._plan.first_day) is not None and (self._days < first).any():
             is_kept = looked_up(self._days >= first, rows.columns[self._dated])
+            self._refuse_doubtful_drop(rows, is_kept, first)
             last = each(rows.columns[FILE], rows.size).max(where=np.logical_not(is_kept), initial=-1)
             rows, self._dropped_from = rows.only(is_kept), max(self._dropped_from, int(last) + 1)
-        if self._erased_ids and (is_erased := self._erased_ids.among(rows.labels)).any():
+        long = self._plan.long_column.name
+        if long in self._erased and (is_erased := self._are_erased(long, rows.labels)).any():
             rows = erased(np.repeat(~is_erased, rows.lengths))
         for index, is_allowed in self._is_allowed.items():
             rows = erased(looked_up(is_allowed, rows.columns[index]))
         return rows
+
+    def _refuse_doubtful_drop(self, rows: Rows, is_kept: Array | int, first_day: int) -> None:
+        for column in self._plan.rival_dates:
+            dropped = rows.only(np.logical_not(np.logical_or(is_kept, rows.columns[VOID])))
+            is_late = self._lists[column].values // QUARTERS_A_DAY >= first_day
+            if dropped.size and np.any(looked_up(is_late, dropped.columns[column])):
+                own, rival = (self._columns[at].name for at in (self._dated or column, column))
+                raise InputError(
+                    f"some rows are before {date_of(first_day)} by {own!r}, but not by {rival!r}, so nothing "
+                    "was changed. Say once which column tells a row's date, with "
+                    + dating.choices(self._plan.form.schema)
+                )
+
+    def _are_erased(self, column: str, labels: Labels) -> Array:
+        is_erased, doubted = self._erased[column].judged(labels, Met())
+        for at in doubted[:1]:
+            self._doubted[column] = labels.slice(at, at + 1).to_list()[0]
+        return is_erased
 
     def _count(self, rows: Rows, sign: int) -> int:
         """Books rows to their days, and returns their number. Void ones do not count."""

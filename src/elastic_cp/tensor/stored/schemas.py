@@ -1,54 +1,22 @@
-"""A dataset's columns and options: what later adds must keep to, and what a job may ask of them."""
+"""A dataset's columns: what later adds must keep to, and what a job may ask of them."""
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, text_array
-from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
 from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.input.columns.agreement import Found, merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.formats.table import Chunk, Table
-from elastic_cp.tensor.input.unknown.declared import joined
-from elastic_cp.tensor.input.unknown.matching import local_times, matched
-from elastic_cp.tensor.source import INSTANT, InputFile, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema
 
-_OF_ONE_ADD = ("allow_overlap", "multiline", "trust_quotes", "drop_incomplete", "reader_edition")
-"""They only let through what would be refused, so any add may begin to give them."""
-_SAID_WHEN_NEEDED = ("date_order", "time_format", "missing", "thousands")
-"""They tell how files are written, and hold from the first add that gives them."""
-_OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "key", "first_index")
-"""They decided what the stored rows are."""
-_OF_THE_FILES = ("date_order", "time_format", "missing", "thousands", "columns", *_OF_ONE_ADD)
-_OF_ONE_JOB = ("modes", "leave_out", "where", "keeps_times")
-_GATHERED = ("closed", "unknown")
+_ASKED = ("modes", "leave_out", "where", "keeps_times", "reader_edition")
 _SOME_TIME_S = 1_700_000_001
-
-
-def options_of_add(
-    name: str, given: InputOptions, stored: InputOptions, columns: Schema | None
-) -> InputOptions:
-    """`columns` are None for the first add."""
-    if given.since or given.until:
-        raise InputError("an add takes all the rows of its files; --since and --until are for the fit")
-    given = replace(given, modes=given.modes and tuple(_by_column(given.modes).values()), keeps_times=True)
-    if columns is None:
-        return replace(given, unknown=joined(None, given.unknown, ()))
-    if given.modes and _by_column(given.modes).keys() == _by_column(stored.modes or ()).keys():
-        given = replace(given, modes=stored.modes)
-    if given.key and _by_column(given.key).keys() == _by_column(stored.key or ()).keys():
-        given = replace(given, key=stored.key)
-    sayable = {*_SAID_WHEN_NEEDED}
-    if all(column.time_part != INSTANT for column in columns.key):  # A zone would move those.
-        sayable.add("timezone")
-    free = {*_OF_ONE_ADD, *_GATHERED, *(sayable - _stated(stored).keys())}
-    in_effect = replace(stored, value=columns.value, count_rows=columns.value is None)
-    _refuse_differences(name, given, in_effect, set(given.__struct_fields__) - free)
-    return _completed(given, stored)
 
 
 def refuse_dates_among_times(found: Found, columns: Schema | None) -> None:
@@ -78,16 +46,6 @@ def refuse_unused_format(found: Schema, options: InputOptions) -> None:
         )
 
 
-def options_of_job(name: str, given: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
-    """With which the dataset's files would give the same tensor."""
-    _refuse_differences(name, given, replace(stored, value=columns.value), _OF_THE_ROWS)
-    modes = given.modes or tuple(map(_usual_mode, columns.modes))
-    own = {field: getattr(given, field) for field in _OF_ONE_JOB} | {"modes": modes}
-    theirs = {field: getattr(stored, field) for field in _OF_THE_FILES}
-    options = replace(_completed(given, stored), **own, **theirs)
-    return replace(options, value=None if options.count_rows else columns.value, found_date_order=False)
-
-
 def as_stored(schema: Schema) -> Schema:
     """Each mode is named for its column."""
 
@@ -97,20 +55,6 @@ def as_stored(schema: Schema) -> Schema:
         return replace(mode, name=mode.source, column=None)
 
     return Schema(modes=tuple(map(column, schema.modes)), value=schema.value, key=schema.key)
-
-
-def options_to_keep(options: InputOptions, columns: Schema) -> InputOptions:
-    """They name the modes, so that a column which later files bring along does not become one."""
-    if options.unknown:
-        matched(columns, options)  # A list that no fit could use is refused before it is kept.
-    if columns.key:  # It then speaks of one add's files.
-        options = replace(options, allow_overlap=False)
-    return replace(options, modes=options.modes or tuple(mode.source for mode in columns.modes))
-
-
-def adds_facts(options: InputOptions, stored: InputOptions) -> bool:
-    """Whether an add is a change even without a new file."""
-    return any(getattr(options, field) != getattr(stored, field) for field in _GATHERED)
 
 
 def for_adding(found: Schema, columns: Schema, long_mode: int) -> Schema:
@@ -158,7 +102,7 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
     """The modes are chosen as for a file with these columns."""
     sample = _Sample(f"dataset:{name}", columns)
     asked = InputOptions(
-        **{field: getattr(options, field) for field in (*_OF_ONE_JOB, "reader_edition")},
+        **{field: getattr(options, field) for field in _ASKED},
         count_rows=True,
     )
     found = choose_schema(sample, asked)
@@ -169,7 +113,7 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
     def of_the_dataset(mode: Mode) -> Mode:
         stored = columns.mode_called(mode.source)
         if stored is None or _reading(stored) != _reading(mode):
-            have, asked = ",".join(map(_usual_mode, columns.modes)), "+".join(mode.sources)
+            have, asked = ",".join(map(usual_mode, columns.modes)), "+".join(mode.sources)
             raise InputError(f"{sample.path}: {asked!r} cannot be read so; its modes are like --modes {have}")
         if stored.whole_days and mode.time_part in CLOCK_PARTS:
             raise InputError(f"{sample.path}: column {stored.source!r} has only dates, and no times of day")
@@ -211,45 +155,6 @@ def _reading(mode: Mode) -> tuple[bool, str]:
     return bool(mode.time_part), (mode.clock_column or "").lower()
 
 
-def _usual_mode(column: Mode) -> str:
+def usual_mode(column: Mode) -> str:
     part = "hour" if column.undated else "date" if column.whole_days else "hour-of-week"
     return f"{'+'.join(column.sources)}:{part}" if column.time_part else column.source
-
-
-def _by_column(modes: Sequence[str]) -> dict[str, str]:
-    """One mode for each, since a time is stored whole."""
-
-    def column(mode: str) -> str:
-        name, _, part = mode.rpartition(":")
-        return (name if name and part in TIME_PARTS else mode).strip().lower()
-
-    return {column(mode): mode for mode in modes}
-
-
-def _stated(options: InputOptions) -> dict[str, object]:
-    unstated = asdict(InputOptions.for_new_job({}))
-    return {field: value for field, value in asdict(options).items() if value != unstated[field]}
-
-
-def _refuse_differences(
-    name: str, given: InputOptions, stored: InputOptions, fields: Collection[str]
-) -> None:
-    for field, value in _stated(given).items():
-        if field in fields and str(value).lower() != str(theirs := getattr(stored, field)).lower():
-            flag = f"--{field.replace('_', '-')}"
-            is_plain = isinstance(theirs, tuple) and field not in ("leave_out", "where")
-            shown = ",".join(map(str, theirs)) if is_plain else theirs if isinstance(theirs, str) else "..."
-            raise InputError(
-                f"dataset {name} was begun {f'with {flag} {shown}' if theirs else f'without {flag}'}, "
-                f"which holds for all its rows; omit {flag}, or add the files to a new dataset"
-            )
-
-
-def _completed(given: InputOptions, stored: InputOptions) -> InputOptions:
-    closed = tuple(sorted({*(given.closed or ()), *(stored.closed or ())})) or None
-    options = replace(stored, **_stated(given) | {"closed": closed})
-    if not (given.unknown and stored.unknown) or given.unknown == stored.unknown:
-        return options
-    modes = _by_column(stored.modes or ())
-    unknown = joined(stored.unknown, given.unknown, modes, lambda rows: local_times(rows, options))
-    return replace(options, unknown=unknown)

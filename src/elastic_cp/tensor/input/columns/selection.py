@@ -102,6 +102,11 @@ def days_seen(seconds: np.ndarray, column: Mode, schema: Schema, options: InputO
 def passing(number: int, mode: Mode, labels: pa.Array, options: InputOptions) -> Selected:
     """Under the `--where` with that number."""
     own = options.where[number]
+    if own.listed is None and own.is_of_dataset:
+        raise InputError(
+            f"the result's dataset chose its rows by {own.name}, and those labels were stripped from the "
+            "result; use the whole result, or give --where for that column"
+        )
     coded = _coded(labels)
     codes = as_numpy(coded.indices)
     try:

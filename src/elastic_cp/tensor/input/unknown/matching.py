@@ -1,14 +1,13 @@
 """What a list of unknown cells says of one tensor's modes.
 
 Rules:
-- A column counts if it is named like a mode. An empty cell there stands for all labels.
+- A column counts if it is named like a mode. An empty cell there stands for all labels. `N/A` is refused.
 - A row that names a label of another of the input's columns is passed over: no cell tells its share.
 - Any other column holds remarks. But a row must then say enough without it, or a misspelled name would
   darken far more than was meant.
 """
 
 import functools
-import re
 from typing import NamedTuple
 
 import numpy as np
@@ -22,7 +21,8 @@ from elastic_cp.tensor.days.calendar import TIME_PARTS
 from elastic_cp.tensor.input.columns import cells, timestamps
 from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, WHOLE, Rows
 from elastic_cp.tensor.labelling import left_out
-from elastic_cp.tensor.labelling.spellings import as_read, without_comma_and_zeros, without_idle_zeros
+from elastic_cp.tensor.labelling.forms import canonical
+from elastic_cp.tensor.labelling.spellings import as_read
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
 
 
@@ -56,9 +56,16 @@ def matched(schema: Schema, options: InputOptions) -> Matched:
     is_usable, said = (rows.weights < 1), (abs(rows.times) < FOREVER).any(axis=0).astype(int)
     remarks = {}
     for name, texts, own in zip(rows.columns, rows.labels, rows.codes, strict=True):
+        markers = [code for code, text in enumerate(texts) if text.strip() in options.markers]
+        own = np.where(np.isin(own, markers), WHOLE, own)
         if mode := schema.mode_called(name):
+            for code in markers:
+                raise InputError(
+                    f"--unknown, column {name!r}: {texts[code]!r} may stand for every {name}, or for one "
+                    "that nobody knows; empty the cell if all are meant, or remove its row"
+                )
             coded, number = (
-                _spelled(text_array(texts), mode, options).dictionary_encode(),
+                spelled(text_array(texts), mode, options).dictionary_encode(),
                 schema.modes.index(mode),
             )
             labels[number], codes[number] = (
@@ -127,7 +134,8 @@ def local_times(rows: Rows, options: InputOptions) -> Array:
     return times
 
 
-def _spelled(texts: pa.Array, mode: Mode, options: InputOptions) -> pa.Array:
+def spelled(texts: pa.Array, mode: Mode, options: InputOptions) -> pa.Array:
+    """As the mode has its labels. A text that cannot be one matches none."""
     if not len(texts):
         return texts
     try:
@@ -136,13 +144,10 @@ def _spelled(texts: pa.Array, mode: Mode, options: InputOptions) -> pa.Array:
             seconds = timestamps.written_seconds(texts, order, options)[0]
             return decoded(timestamps.time_labels(seconds, mode.time_part))
         if mode.label_type == "bool":
-            return cells.truths(texts).cast(pa.int64()).cast(pa.string())
+            cells.truths(texts)
     except cells.BadCell as bad:
         raise InputError(f"--unknown, column {mode.name!r}: {bad}") from None
     if mode.kind == "integer" or not options.labels_as_written:
         left_out.refuse_rounded(f"--unknown, column {mode.name!r}", texts.to_pylist())
-        texts = as_read(texts)
-    if mode.kind == "integer":
-        plain = without_comma_and_zeros(texts).to_pylist()
-        return text_array([str(int(own)) if re.fullmatch("[-+]?[0-9]{1,99}", own) else own for own in plain])
-    return without_idle_zeros(texts) if options.strip_zeros and not mode.as_hex else texts
+    own = canonical(texts, mode, options)
+    return pc.coalesce(own, as_read(texts)) if own.null_count else own

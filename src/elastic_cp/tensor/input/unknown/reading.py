@@ -1,6 +1,7 @@
 """Reads the list of `--unknown`, in the formats and spellings that the input may have."""
 
 import os
+import re
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -17,7 +18,7 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, plain
 from elastic_cp.tensor.input.columns import cells, timestamps
 from elastic_cp.tensor.input.formats import open_table, suffix_of
 from elastic_cp.tensor.input.formats.delimited import is_unnamed
-from elastic_cp.tensor.input.formats.lines import TextFile
+from elastic_cp.tensor.input.formats.lines import BOM, TextFile, open_bytes
 from elastic_cp.tensor.input.formats.table import Chunk, Table
 from elastic_cp.tensor.input.unknown.declared import FOREVER, WHOLE, Rows, Unknown
 from elastic_cp.tensor.source import InputOptions
@@ -49,7 +50,9 @@ def _opened(path: str, options: InputOptions) -> Table:
     if suffix_of(path) in (".csv", ".tsv", ".txt"):
         text = TextFile.of(path, None)
         if text.head.strip() and set(text.head).isdisjoint(b",;\t|"):
-            header, *lines = filter(None, (line.strip() for line, _ in text.first_lines()))
+            with open_bytes(path) as file:
+                whole = text.decode(file.read().removeprefix(BOM), 0)
+            header, *lines = filter(None, map(str.strip, re.split("[\r\n]", whole)))
             content = "".join([f"{header},{_WEIGHT}\n", *(f"{line},0\n" for line in lines)])
             return open_table(f"{path}.csv", options, content.encode())
     return open_table(path, options)
@@ -118,6 +121,9 @@ class _List:
         for row, cell in zip(np.flatnonzero(empty), column.filter(as_arrow(empty)).to_pylist(), strict=True):
             if str(cell).startswith("#"):
                 raise self._error(row, name, f"{cell!r} is a formula's error; correct it, or empty the cell")
+        if name in self._others:  # What `N/A` means depends on whether the column is a mode.
+            blank = cells.empty_cells(column, (), nan_is_empty=True)
+            empty = np.zeros_like(empty) if blank is None else blank
         return column.filter(as_arrow(~empty)), np.flatnonzero(~empty)
 
     @contextmanager

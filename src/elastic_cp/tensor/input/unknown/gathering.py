@@ -1,0 +1,130 @@
+"""One list from those of a dataset's adds, of a fit of it, and of an earlier result.
+
+Rules:
+- Rows with the same start and the same labels, however those are spelled, speak of one outage. The later word
+  on it holds. So an outage that was still going on gets its end, and a weight of 1 takes one back.
+- A job's list notes each row's origin. What a result had from a dataset, it does not hand back to it. What it
+  had from a command holds until the dataset says something new of that outage.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+import xxhash
+from msgspec.structs import replace
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
+from elastic_cp.tensor.days.calendar import TIME_PARTS
+from elastic_cp.tensor.input.columns.timestamps import DAY_S
+from elastic_cp.tensor.input.unknown.declared import NO_COLUMN, SAID, UNSURE, WHOLE, Rows, Unknown
+from elastic_cp.tensor.input.unknown.matching import local_times, spelled
+from elastic_cp.tensor.labelling.labels import Labels, row_hashes
+from elastic_cp.tensor.source import InputOptions, Mode, Schema
+
+
+def of_add(
+    stored: Unknown | None, given: Unknown | None, columns: Schema | None, options: InputOptions
+) -> Unknown | None:
+    """It need not match anything."""
+    if not (stored and given and columns) or stored == given:
+        return replace(given, is_inherited=True) if given else stored
+    rows = _stacked(stored.rows(), given.rows())
+    outages, is_given = _outages(rows, columns, options), np.arange(len(rows.weights)) >= stored.count
+    return _settled(rows, outages, is_given)
+
+
+def of_job(
+    name: str,
+    stored: Unknown | None,
+    given: Unknown | None,
+    columns: Schema,
+    options: InputOptions,
+    first_day: int,
+) -> Unknown | None:
+    """`stored` is of the dataset with that name, whose days before the first are dropped."""
+    if given is None:
+        return stored and Unknown.of(stored.rows().from_origin(_origin_of(name)), is_inherited=True)
+    own = given.rows()
+    own = own.from_origin(np.where(own.origins == 0, SAID, own.origins))
+    if stored is None:
+        return Unknown.of(own, is_inherited=given.is_inherited)
+    if given.is_handed_on:
+        may_be_pruned = (own.origins == UNSURE) & (own.times[0] < first_day * DAY_S)
+        own = own.chosen(np.flatnonzero((own.origins != _origin_of(name)) & ~may_be_pruned))
+    rows = _stacked(stored.rows().from_origin(_origin_of(name)), own)
+    outages, is_given = _outages(rows, columns, options), np.arange(len(rows.weights)) >= stored.count
+    words = np.full(len(outages), SAID)
+    said = row_hashes([as_arrow(rows.times[1].copy()), as_arrow(rows.weights.view(np.int64))]).view(np.int64)
+    np.add.at(words, outages[~is_given], said[~is_given])
+    if given.is_handed_on:
+        overruled = outages[is_given & (rows.origins == words[outages])]
+        return _settled(rows, outages, is_given == np.isin(outages, overruled))
+    origins = np.where(rows.origins == SAID, words[outages], rows.origins)
+    return _settled(rows.from_origin(origins), outages, is_given)
+
+
+def pruned(
+    unknown: Unknown,
+    columns: Schema,
+    options: InputOptions,
+    first_day: int | None,
+    are_erased: Callable[[Mode, Labels], Array],
+) -> Unknown:
+    """Without the outages of dropped days and of erased labels. A fit's days may begin at another hour."""
+    rows = unknown.rows()
+    is_gone = np.zeros(unknown.count, np.bool_)
+    if first_day is not None:
+        is_gone |= local_times(rows, options)[1] <= (first_day - 1) * DAY_S
+    for name, texts, codes in zip(rows.columns, rows.labels, rows.codes, strict=True):
+        if (column := columns.mode_called(name)) and not column.time_part:
+            labels = Labels.from_arrow(spelled(text_array(texts), column, options))
+            is_gone |= np.isin(codes, np.flatnonzero(are_erased(column, labels)))
+    return Unknown.of(rows.chosen(np.flatnonzero(~is_gone)), is_inherited=True) if is_gone.any() else unknown
+
+
+def _origin_of(dataset: str) -> int:
+    return xxhash.xxh3_64_intdigest(dataset.encode()) >> 1
+
+
+def _stacked(*lists: Rows) -> Rows:
+    names = {name.lower(): name for own in lists for name in own.columns}
+    labels: dict[str, dict[str, int]] = {name: {} for name in names}
+    codes = [np.full((len(names), len(own.weights)), NO_COLUMN) for own in lists]
+    for own, out in zip(lists, codes, strict=True):
+        for name, texts, old in zip(map(str.lower, own.columns), own.labels, own.codes, strict=True):
+            new = [labels[name].setdefault(text, len(labels[name])) for text in texts]
+            out[list(names).index(name)] = np.array([*new, NO_COLUMN, WHOLE])[old]
+    rest = (
+        np.hstack(parts) for parts in zip(*(own.from_origin(own.origins)[3:] for own in lists), strict=True)
+    )
+    return Rows(tuple(names.values()), list(map(list, labels.values())), np.hstack(codes), *rest)
+
+
+def _outages(rows: Rows, columns: Schema, options: InputOptions) -> Array:
+    """For each row, the number of the outage that it speaks of."""
+    keys = [local_times(rows, options)[0]]
+    for name, texts, codes in zip(rows.columns, rows.labels, rows.codes, strict=True):
+        if mode := _possible_mode(name, columns):
+            alike = as_numpy(spelled(text_array(texts), mode, options).dictionary_encode().indices)
+            keys.append(np.append(alike, [WHOLE] * 2)[codes])
+    order, numbers = np.lexsort(keys), np.empty(len(rows.weights), np.int64)
+    table = np.vstack(keys)[:, order]
+    numbers[order] = np.cumsum(np.diff(table, prepend=table[:, :1]).any(axis=0))
+    return numbers
+
+
+def _possible_mode(name: str, columns: Schema) -> Mode | None:
+    """Of any fit. Other columns of a list hold remarks."""
+    if column := columns.mode_called(name):
+        return column
+    for column in (own for own in columns.modes if own.time_part):
+        for part, count in TIME_PARTS.items():
+            if name.lower() in (part, f"{column.source.lower()}-{part}"):
+                return replace(column, name=name, time_part=part, kind="integer" if count else "text")
+    return None
+
+
+def _settled(rows: Rows, outages: Array, is_later: Array) -> Unknown:
+    is_kept = is_later | ~np.isin(outages, outages[is_later])
+    return Unknown.of(rows.chosen(np.flatnonzero(is_kept)), is_inherited=True)

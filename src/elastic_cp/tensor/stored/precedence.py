@@ -1,0 +1,199 @@
+"""Whose options hold: a command's, a dataset's, or those that an earlier result hands on.
+
+Rules:
+- What decided the stored rows is fixed by the first add. A command that says otherwise is refused.
+- Otherwise a command's word comes first, then the dataset's, and last a result's. `unknown/gathering.py`
+  applies that to each outage.
+- Consent holds for the command that gives it. Neither a later add nor a warm start has it.
+- A job has only the filters that it must apply itself. Its result records the dataset's too.
+"""
+
+from collections.abc import Collection, Sequence
+from datetime import date
+
+from msgspec.structs import asdict, replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.days.calendar import TIME_PARTS, day_of
+from elastic_cp.tensor.input.unknown import gathering
+from elastic_cp.tensor.input.unknown.matching import matched
+from elastic_cp.tensor.source import INSTANT, Filter, InputOptions, Schema
+from elastic_cp.tensor.stored.schemas import usual_mode
+
+CONSENT = ("allow_overlap",)
+_LENIENT = ("multiline", "trust_quotes", "drop_incomplete", "reader_edition")
+"""They only let through what would be refused, and hold from the first add that gives them."""
+_SAID_WHEN_NEEDED = ("date_order", "time_format", "missing", "thousands")
+"""They tell how files are written, and hold likewise."""
+_OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "key", "first_index")
+"""They decided what the stored rows are."""
+_OF_THE_FILES = (*_SAID_WHEN_NEEDED, "columns", *_LENIENT, *CONSENT)
+_OF_ONE_JOB = ("leave_out", "keeps_times")
+_GATHERED = ("closed", "unknown", "dated_by")
+HANDED_ON = (
+    *_SAID_WHEN_NEEDED,
+    *("timezone", "drop_incomplete", "exact_labels", "strip_zeros", "key", "multiline", "trust_quotes"),
+    *("where", "day_starts", "unknown"),
+)
+"""What a warm start takes from a result, unless its command says otherwise."""
+HANDED_ON_WITH_THE_MODES = ("modes", "columns", "first_index", "shape", "dated_by")
+
+
+def options_of_add(
+    name: str, given: InputOptions, stored: InputOptions, columns: Schema | None
+) -> InputOptions:
+    """`columns` are None for the first add."""
+    if given.since or given.until:
+        raise InputError("an add takes all the rows of its files; --since and --until are for the fit")
+    given = _with_times_as_filters(given, given.modes or stored.modes or ())
+    given = replace(given, modes=given.modes and tuple(_by_column(given.modes).values()), keeps_times=True)
+    if columns is None:
+        return replace(given, unknown=gathering.of_add(None, given.unknown, None, given))
+    stored = _with_times_as_filters(stored, stored.modes or ())
+    if given.modes and _by_column(given.modes).keys() == _by_column(stored.modes or ()).keys():
+        given = replace(given, modes=stored.modes)
+    if given.key and _by_column(given.key).keys() == _by_column(stored.key or ()).keys():
+        given = replace(given, key=stored.key)
+    if list(map(_meaning, given.where)) == list(map(_meaning, stored.where)):
+        given = replace(given, where=stored.where)
+    sayable = {*_SAID_WHEN_NEEDED}
+    if all(column.time_part != INSTANT for column in columns.key):  # A zone would move those.
+        sayable.add("timezone")
+    free = {*CONSENT, *_LENIENT, *_GATHERED, *(sayable - _stated(stored).keys())}
+    in_effect = replace(stored, value=columns.value, count_rows=columns.value is None)
+    _refuse_differences(name, given, in_effect, set(given.__struct_fields__) - free)
+    options = replace(_completed(given, stored), **{field: getattr(given, field) for field in CONSENT})
+    return replace(options, unknown=gathering.of_add(stored.unknown, given.unknown, columns, options))
+
+
+def options_to_keep(options: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
+    """After an add. They name the modes, so that a column which later files bring along does not become one.
+
+    Any add's consent is noted, since `verify` needs it for the same files.
+    """
+    if options.unknown:
+        matched(columns, options)  # A list that no fit could use is refused before it is kept.
+    consent = {field: getattr(options, field) or getattr(stored, field) for field in CONSENT}
+    return replace(options, modes=options.modes or tuple(mode.source for mode in columns.modes), **consent)
+
+
+def adds_facts(options: InputOptions, stored: InputOptions) -> bool:
+    """Whether they make a change even without a new file."""
+    return any(getattr(options, field) != getattr(stored, field) for field in _GATHERED)
+
+
+def options_of_job(
+    name: str, given: InputOptions, stored: InputOptions, columns: Schema, before: date | None = None
+) -> InputOptions:
+    """The dataset's days `before` that date are dropped."""
+    _refuse_differences(name, given, replace(stored, value=columns.value), _OF_THE_ROWS)
+    own = {field: getattr(given, field) for field in _OF_ONE_JOB}
+    theirs = {field: getattr(stored, field) for field in _OF_THE_FILES}
+    options, applied = replace(_completed(given, stored), **own, **theirs), _filters_of(stored, columns)
+    first_day = day_of(before or date.min)
+    unknown = gathering.of_job(name, stored.unknown, given.unknown, columns, options, first_day)
+    where = [
+        each
+        for each in given.where
+        if (each.time_part and not each.is_of_dataset) or not _is_among(each, applied)
+    ]
+    if unknown and options.day_starts_s == stored.day_starts_s:  # Times that were left out weigh nothing.
+        times = {"+".join(column.sources).lower() for column in columns.modes if column.time_part}
+        where += (each for each in applied if each.time_part and _split(each.name)[0] in times)
+    return replace(
+        options,
+        modes=given.modes or tuple(map(usual_mode, columns.modes)),
+        value=None if options.count_rows else columns.value,
+        found_date_order=False,
+        where=tuple(where),
+        unknown=unknown,
+    )
+
+
+def options_of_result(of_job: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
+    """With which the dataset's files would give the job's tensor."""
+    applied = (each for each in _filters_of(stored, columns) if not _is_among(each, of_job.where))
+    return replace(of_job, where=(*of_job.where, *applied))
+
+
+def filters_of_warm_start(given: Sequence[Filter], earlier: Sequence[Filter]) -> tuple[Filter, ...]:
+    """A command's replace those of the earlier fit. A dataset's hold unless it names the same column."""
+    named = {each.name.lower() for each in given}
+    return (
+        *given,
+        *(each for each in earlier if given and each.is_of_dataset and each.name.lower() not in named),
+    )
+
+
+def _filters_of(stored: InputOptions, columns: Schema) -> list[Filter]:
+    """A list of `--leave-out` counts as one, since its column may be none of a fit's modes."""
+    stored = _with_times_as_filters(stored, stored.modes or ())
+    filters = list(stored.where)
+    for name, listed in stored.leave_out:
+        if column := columns.mode_called(name):
+            name = "+".join(column.sources) + ":date" * bool(column.time_part)
+        filters.append(Filter(name=name, keeps=False, listed=listed))
+    return [replace(each, is_inherited=True, is_of_dataset=True) for each in filters]
+
+
+def _is_among(own: Filter, others: Sequence[Filter]) -> bool:
+    """A dataset's filter that was stripped of its labels is known by its column."""
+    is_stripped = own.is_of_dataset and own.listed is None
+    return _meaning(own) in (_meaning(replace(each, listed=None) if is_stripped else each) for each in others)
+
+
+def _meaning(own: Filter) -> object:
+    return own.name.lower(), own.keeps, own.listed
+
+
+def _with_times_as_filters(options: InputOptions, modes: Sequence[str]) -> InputOptions:
+    """An add keeps the whole of each time, so it has no mode of hours for a list of `--leave-out`."""
+    timed = [(*_split(mode), mode.strip()) for mode in reversed(modes) if _split(mode)[1]]
+    by_name = {column.partition("+")[0]: mode for column, _, mode in timed}
+    for column, part, mode in timed:
+        by_name |= dict.fromkeys([part, f"{column.partition('+')[0]}-{part}"], mode)
+    for column, part in map(_split, modes):
+        if not part:
+            by_name.pop(column, None)
+    lists = tuple(each for each in options.leave_out if each[0].lower() not in by_name)
+    filters = (
+        Filter(name=by_name[name.lower()], keeps=False, listed=listed)
+        for name, listed in options.leave_out
+        if name.lower() in by_name
+    )
+    return replace(options, leave_out=lists, where=(*options.where, *filters))
+
+
+def _split(mode: str) -> tuple[str, str]:
+    """Its column in lower case, and its part of a time, if any."""
+    name, _, part = mode.strip().rpartition(":")
+    return (name.strip().lower(), part) if name and part in TIME_PARTS else (mode.strip().lower(), "")
+
+
+def _by_column(modes: Sequence[str]) -> dict[str, str]:
+    """One mode for each, since a time is stored whole."""
+    return {_split(mode)[0]: mode for mode in modes}
+
+
+def _completed(given: InputOptions, stored: InputOptions) -> InputOptions:
+    closed = tuple(sorted({*(given.closed or ()), *(stored.closed or ())})) or None
+    return replace(stored, **_stated(given) | {"closed": closed})
+
+
+def _stated(options: InputOptions) -> dict[str, object]:
+    unstated = asdict(InputOptions.for_new_job({}))
+    return {field: value for field, value in asdict(options).items() if value != unstated[field]}
+
+
+def _refuse_differences(
+    name: str, given: InputOptions, stored: InputOptions, fields: Collection[str]
+) -> None:
+    for field, value in _stated(given).items():
+        if field in fields and str(value).lower() != str(theirs := getattr(stored, field)).lower():
+            flag = f"--{field.replace('_', '-')}"
+            is_plain = isinstance(theirs, tuple) and field not in ("leave_out", "where")
+            shown = ",".join(map(str, theirs)) if is_plain else theirs if isinstance(theirs, str) else "..."
+            raise InputError(
+                f"dataset {name} was begun {f'with {flag} {shown}' if theirs else f'without {flag}'}, "
+                f"which holds for all its rows; omit {flag}, or add the files to a new dataset"
+            )
