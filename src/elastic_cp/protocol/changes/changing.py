@@ -7,8 +7,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes import adding, claims, moves, rereading, writing
+from elastic_cp.protocol.changes import adding, claims, dropping, erasing, lists, moves, rereading, writing
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes import notes as notes_of
 from elastic_cp.protocol.changes.notes import Added, Notes
@@ -26,8 +25,8 @@ from elastic_cp.protocol.windows.versions import complete_options, current, exis
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats.counts import Equals
-from elastic_cp.tensor.source import Numerals, Schema, Seen
-from elastic_cp.tensor.stored import erasures, schemas
+from elastic_cp.tensor.source import InputOptions, Numerals, Schema, Seen
+from elastic_cp.tensor.stored import erasures, precedence, schemas
 from elastic_cp.tensor.stored.columns import stored_form
 from elastic_cp.tensor.stored.rewriting import Counts, Plan, week_of
 
@@ -60,7 +59,7 @@ class Changing:
         if not (changed := claims.committed(dataset, view.epoch.job)):
             changed = view.writer.record.changed or Changed(job=view.epoch.job, version=0)
             changed = replace(changed, version=dataset.version, rows=dataset.rows)
-            declares = self._options_differ() or (change.moved and self._notes != self._stored_notes)
+            declares = await self._options_differ() or (change.moved and self._notes != self._stored_notes)
             if self.inputs or self._erases() or drops or self._kept() is not dataset or declares:
                 changed = await self._make_version(changed)
 
@@ -75,14 +74,15 @@ class Changing:
         notes = self._stored_notes = await notes_of.load(view, dataset)
         if not view.spec.inputs:
             columns = existing(dataset.name, dataset)[1].schema
-            self._notes = _with_erasures(notes, dataset, columns, change)
+            self._notes = replace(notes, erased=erasing.erased_after(notes.erased, dataset, change))
         else:
-            options = schemas.options_of_add(dataset.name, view.spec.options, dataset.options, dataset.schema)
+            options = precedence.options_of_add(
+                dataset.name, view.spec.options, dataset.options, dataset.schema
+            )
             await complete_options(view, options)
             self.inputs, self._notes = await adding.fixed_files(view, dataset, notes)
             columns = self.inputs.schema if self.inputs else existing(dataset.name, dataset)[1].schema
-        if (change.before or change.unloads) and not columns.dated_mode:
-            raise InputError(f"dataset {dataset.name} has no column of dates, so it has no days to drop")
+        dropping.planned(dataset, change, view.spec.options, schemas.as_stored(columns))  # It may refuse.
 
     def _kept(self) -> DatasetRecord:
         if (day := self._change.unloads) is None:
@@ -93,15 +93,23 @@ class Changing:
         has_new_labels = self._notes.erased != self._stored_notes.erased
         return bool(self._change.erases) and (has_new_labels or self._dataset.may_lack_erasures)
 
-    def _options_differ(self) -> bool:
-        return bool(self._view.spec.inputs) and schemas.adds_facts(
-            self._view.spec.options, self._dataset.options
+    async def _options_after(self, columns: Schema) -> InputOptions:
+        spec, dataset = self._view.spec, self._dataset
+        planned = dropping.planned(dataset, self._change, spec.options, columns)
+        return await self._view.cluster.host.threads.compute(
+            lambda: lists.options_after(dataset, spec, *planned, self._notes.erased)
         )
+
+    async def _options_differ(self) -> bool:
+        if self.inputs or (columns := self._dataset.schema) is None:
+            return False
+        return precedence.adds_facts(await self._options_after(columns), self._dataset.options)
 
     async def _make_version(self, changed: Changed) -> Changed:
         view, dataset, inputs, notes = self._view, self._dataset, self.inputs, self._notes
         columns = schemas.as_stored(inputs.schema) if inputs else dataset.schema
         assert columns is not None
+        columns, before = dropping.planned(dataset, self._change, view.spec.options, columns)
         await ranges.find(view, dataset.current_files())
         if inputs:
             grid, read = await self._gather(inputs)
@@ -113,7 +121,6 @@ class Changing:
             view.go_on("loading")
 
         view.writer.enter("build")
-        before = max(filter(None, [dataset.before, self._change.before]), default=None)
         known, fresh = (
             notes_of.numbers(notes, read, has_key=bool(columns.key)),
             itertools.count(len(notes.added)),
@@ -136,9 +143,8 @@ class Changing:
         matches = bool(
             inputs and (columns.key or (columns.dated_mode and not view.spec.options.allow_overlap))
         )
-        files, replies = await writing.write(
-            view, kept, plan, erases=bool(self._change.erases), matches=matches
-        )
+        with_erased, absent = await writing.find_erased(view, kept, plan, self._change)
+        files, replies = await writing.write(view, kept, plan, with_erased=with_erased, matches=matches)
         counts, unsent = [reply.counts for reply in replies], replies[0].unsent
         if inputs:
             await judging.refuse_repeats(view, inputs, Equals.total([own.equals for own in counts]))
@@ -155,9 +161,7 @@ class Changing:
             rereading.after(kept, plan.again, plan.first_day, max(own.dropped_from for own in counts)),
             schema=_with_clocks(columns, dataset.schema, replies),
             long_mode=grid.slice_mode,
-            options=schemas.options_to_keep(view.spec.options, columns)
-            if view.spec.inputs
-            else dataset.options,
+            options=await self._options_after(columns),
             seen=dataset.seen
             | Seen(numerals=unsent.seen.numerals)
             | _former_integers(dataset.schema, columns),
@@ -179,6 +183,7 @@ class Changing:
             superseded=superseded,
             dropped=dataset.rows + rows_read - superseded - erased - new.rows,
             erased=erased,
+            labels_absent=absent,
             rows=new.rows,
         )
         await refuse_new_spellings(view, dataset, new)
@@ -222,22 +227,6 @@ async def _await_third_copies(view: View, folder: str) -> None:
         return []
 
     await first(every(wait_for(node.address) for node in view.workers), lose_patience())
-
-
-def _with_erasures(notes: Notes, dataset: DatasetRecord, columns: Schema, change: Change) -> Notes:
-    erased = dict(notes.erased)
-    for name, listed in change.erases:
-        if change.salt != dataset.salt:
-            raise InputError(
-                f"dataset {dataset.name} was deleted and begun again meanwhile; repeat the erasure"
-            )
-        if (column := columns.mode_called(name)) is None or column.time_part:
-            names = ", ".join(mode.name for mode in columns.modes if not mode.time_part)
-            raise InputError(
-                f"dataset {dataset.name} has no column of labels called {name!r}; it has {names}"
-            )
-        erased[column.name] = erasures.joined(erased.get(column.name, b""), listed)
-    return replace(notes, erased=erased)
 
 
 def _sifted(notes: Notes, plan: Plan, counts: Sequence[Counts]) -> Notes:

@@ -113,6 +113,8 @@ class Changed(msgspec.Struct, frozen=True, kw_only=True):
     dropped: int = 0
     """By their date, or left out by the dataset's options."""
     erased: int = 0
+    labels_absent: int = 0
+    """Those of an erasure that no row had."""
     rows: int = 0
     """Of that version."""
 
