@@ -22,6 +22,7 @@ from elastic_cp.tensor.days.calendar import (
     joined_hours,
 )
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_batch, hours_of_quarters
+from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.survey import encode_column
 from elastic_cp.tensor.repeats import verdict
@@ -82,6 +83,8 @@ class Margin(msgspec.Struct, eq=False):
     """Where the values are amounts: the sums of their squares, in the same cells."""
     days: DayHours = ()
     seen: Seen = NOTHING_SEEN
+    unknown: Unknown | None = None
+    """Of a dataset: the list that its rows were read with."""
 
     @classmethod
     def empty(cls, modes: int, clock: Clock | None = None, options: InputOptions | None = None) -> "Margin":
