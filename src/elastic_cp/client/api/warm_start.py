@@ -12,9 +12,8 @@ from msgspec.structs import replace
 from elastic_cp.client.options import Options
 from elastic_cp.client.results.first_selves import to_hand_on
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days
-from elastic_cp.client.results.people import spreads_to_keep
+from elastic_cp.client.results.origin import origin_of
 from elastic_cp.client.results.privacy import is_public_by_name
 from elastic_cp.client.results.summary import Event, Origin
 from elastic_cp.errors import InputError
@@ -134,17 +133,7 @@ def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:
 
 
 def notes_on(earlier: ResultFolder) -> dict[str, str]:
-    summary, dates = earlier.summary, sorted(earlier.summary.dates)
-    period = dates[:1] + dates[-1:]
-    has_counts = summary.has_counts and not summary.omitted_components
-    origin = Origin(earlier.location, *summary.identity, summary.weights, period, has_counts)
-    origin = replace(
-        origin, total=summary.full_total, weekdays=summary.weekdays, may_be_cut=summary.may_be_cut
-    )
-    origin = replace(origin, weekday_hours=summary.weekday_hours, weekday_bounds=summary.weekday_bounds)
-    origin = replace(origin, spread=spreads_to_keep(earlier))
-    if dates and not summary.without_dates_of(hidden_modes(earlier)).dates:
-        origin = replace(origin, privately_dated_by=list(map(summary.names.asked_as, summary.date_sources)))
+    summary, origin = earlier.summary, origin_of(earlier)
     notes = {_NOTE: msgspec.json.encode(origin).decode()}
     if any(not listed for _, listed in summary.reading().leave_out):
         notes[_RELISTED] = (
