@@ -4,11 +4,14 @@ import copy
 import itertools
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
+from functools import partial, reduce
+from operator import or_
 
 from elastic_cp import resources
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.input import reading
 from elastic_cp.tensor.input.reading import FirstBad, Piece
+from elastic_cp.tensor.labelling.pairs import Probes, Search, of_the_key, probed
 from elastic_cp.tensor.repeats import superseded, verdict
 from elastic_cp.tensor.repeats.counts import CellSample, share_of
 from elastic_cp.tensor.repeats.superseded import Superseded
@@ -16,7 +19,7 @@ from elastic_cp.tensor.repeats.whole_rows import Order, RowSample, sample_of
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import Placed, of_piece, of_run
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.source import InputFile, InputOptions, Schema
+from elastic_cp.tensor.source import InputFile, InputOptions, Numerals, Schema, Seen
 
 
 class LocalInput:
@@ -81,10 +84,28 @@ class LocalInput:
         form = RowFormat.for_keys(self._schema, resources.cores(), self._piece_count, self._rows)
         builders = [BlockBuilder(form, block) for block in range(form.grid.blocks)]
 
+        signs = set[Numerals]()
+
         def scatter(piece: Piece) -> None:
             for placed in self._all_rows(piece, form.schema):
+                signs.update(placed.batch.seen.numerals)
                 for block, chunk in split([placed], form).items():
                     builders[block].add(chunk)
 
         list(self._pool.map(scatter, self.pieces))
+        if self._options.reader_edition >= 7:
+            self._refuse_respelled_keys(Seen(numerals=frozenset(signs)))
         return Superseded.union(self._pool.map(BlockBuilder.superseded, builders))
+
+    def _refuse_respelled_keys(self, seen: Seen) -> None:
+        def seen_in(piece: Piece) -> Seen:
+            return reduce(or_, (own.batch.seen for own in self._all_rows(piece, self._schema)), Seen())
+
+        def step(search: Search, probes: Probes | None, piece: Piece) -> Probes:
+            return probed(search, (own.batch.keys for own in self._all_rows(piece, self._schema)), probes)
+
+        if of_the_key(self._schema, seen):  # Only the modes' signs tell whether `07` and `7` are two labels.
+            seen = reduce(or_, self._pool.map(seen_in, self.pieces))
+        if search := of_the_key(self._schema, seen):
+            probes = reduce(or_, self._pool.map(partial(step, search, None), self.pieces))
+            list(self._pool.map(partial(step, search, probes), self.pieces))

@@ -14,7 +14,7 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.tensor.labelling.dictionary import Dictionary
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.labelling.numerals import PairSearch
+from elastic_cp.tensor.labelling.pairs import PROBES_AT_HAND, Probes, searches
 from elastic_cp.tensor.source import Schema, Seen
 
 
@@ -46,16 +46,22 @@ async def refuse_two_spellings(view: View, schema: Schema, seen: Seen, dictionar
 async def refuse_pairs_among(
     view: View, schema: Schema, seen: Seen, fetch: Callable[[], AsyncIterator[tuple[int, Labels]]]
 ) -> None:
-    """Fetches the modes' labels, in parts, only if what the readers saw allows two for one number."""
-    searches = {
-        index: search
-        for index, mode in enumerate(schema.modes)
-        if (search := PairSearch(mode, seen)).is_needed
+    """Fetches the modes' labels, in parts, only if what the readers saw allows two spellings of one."""
+    by_mode = {
+        search.mode: search for search in searches(schema, seen, PROBES_AT_HAND) if search.mode is not None
     }
-    for step in (PairSearch.collect, PairSearch.refuse) if searches else ():
+    probes, compute = dict.fromkeys(by_mode, Probes()), view.cluster.host.threads.compute
+
+    def collect(mode: int, labels: Labels) -> None:
+        probes[mode] |= by_mode[mode].collect([labels.to_arrow()])
+
+    def refuse(mode: int, labels: Labels) -> None:
+        by_mode[mode].refuse(probes[mode], [labels.to_arrow()])
+
+    for step in (collect, refuse) if by_mode else ():
         async for mode, labels in fetch():
-            if mode in searches:
-                await view.cluster.host.threads.compute(partial(step, searches[mode], labels))
+            if mode in by_mode:
+                await compute(partial(step, mode, labels))
 
 
 async def _fetch(view: View, dictionaries: Folder, shard: int) -> Dictionary:

@@ -12,10 +12,11 @@ from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import rewrites, shuffling
 from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
+from elastic_cp.protocol.load.spellings import refuse_respelled_keys
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.repeats.counts import Equals
-from elastic_cp.tensor.scatter.receipts import Receipts
+from elastic_cp.tensor.scatter.receipts import Receipts, Unsent
 
 
 def earlier_receipts(view: View, grid: Grid) -> list[Receipts]:
@@ -43,7 +44,10 @@ async def require_one_state(view: View, inputs: Inputs, earlier: Sequence[Receip
         raise Recover
 
 
-async def refuse_repeats(view: View, inputs: Inputs, equals: Equals) -> None:
+async def refuse_repeats(view: View, inputs: Inputs, equals: Equals, unsent: Unsent | None = None) -> None:
+    """`unsent` is of all the files. With it, a key in two spellings is refused too."""
+    if unsent and view.spec.options.reader_edition >= 5:
+        await refuse_respelled_keys(view, inputs, unsent.seen)
     sources, schema, options = shuffling.in_order(inputs), inputs.schema, view.spec.options
     files, nodes = [source.file for source in sources], {node.address: node for node in view.members}
     # A job is asked only what the release that accepted it would have asked.

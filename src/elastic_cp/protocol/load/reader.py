@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
+import pyarrow as pa
 import xxhash
 from msgspec.structs import replace
 
@@ -25,12 +26,14 @@ from elastic_cp.protocol.listing.reads import WatchedReads, fault_text
 from elastic_cp.protocol.load.messages import HashFiles, Lent, ReadOrder
 from elastic_cp.protocol.load.notes import Notes
 from elastic_cp.protocol.load.repeats import SampleRows
+from elastic_cp.protocol.load.spellings import SearchKeys
 from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows.local import local_batches
 from elastic_cp.protocol.windows.parts import Cancelled
 from elastic_cp.tensor.input import access, files, manifests, reading, small_files
 from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, open_stored
+from elastic_cp.tensor.labelling.pairs import Probes, probed
 from elastic_cp.tensor.repeats.whole_rows import RowSample, sample_of
 from elastic_cp.tensor.scatter.placed import Placed, of_piece
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
@@ -125,6 +128,22 @@ class Reader(WatchedReads):
         for source in sources:
             await self.check_upload(source)
         return await self.watched("the input", lambda on_step: list(samples(on_step)))
+
+    async def search_keys(self, request: SearchKeys) -> Probes:
+        def keys(on_step: OnStep) -> Iterator[Sequence[pa.Array]]:
+            for source, piece in request.pieces:
+                on_step(source.name)
+                with self._opened(source) as file:
+                    read = reading.read_piece(file, piece, request.schema, request.options, _any_value)
+                    yield from (batch.keys for batch in _in_steps(read, source, on_step))
+
+        sources = list({source.name: source for source, _ in request.pieces}.values())
+        self.refuse_if_hung(sources)
+        for source in sources:
+            await self.check_upload(source)
+        return await self.watched(
+            "the input", lambda step: probed(request.search, keys(step), request.probes)
+        )
 
     async def check_upload(self, source: Source) -> object:
         """The readers go to the disk directly, so a damaged upload has to be caught first.

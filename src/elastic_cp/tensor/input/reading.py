@@ -80,7 +80,12 @@ def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Sch
         schema = choose_schema(table, options)
         cells = _first_cells(table)
         is_whole = all(len(own) == sum(lines) for own in cells.values())
-        if schema and is_whole and not schema.doubt and not any(map(_needs_each_file, schema.modes)):
+        if (
+            schema
+            and is_whole
+            and not schema.doubt
+            and not any(map(_needs_each_file, (*schema.modes, *schema.key)))
+        ):
             return _with_others(schema, table, cells)
     return None
 

@@ -173,6 +173,15 @@ def numeral_lengths(texts: pa.Array) -> tuple[int, int]:
     return int(lengths[0]), int(lengths[1])
 
 
+def byte_kinds(texts: pa.Array) -> np.ndarray:
+    """For each set of the kinds of byte in `styles.py`, a bit for each length that its texts have."""
+    lengths = np.zeros(512, np.uint64)
+    if len(text := text_bytes(texts)):
+        offsets = _offsets(texts)
+        call("styles_find_kinds", offsets, address(text) - int(offsets[0]), len(texts), lengths)
+    return lengths
+
+
 def among(texts: pa.Array, words: Sequence[str]) -> np.ndarray:
     """Which cells are null, empty or one of the words. Only those short enough are looked up."""
     longest = max((len(word.encode()) for word in words), default=0)

@@ -242,6 +242,10 @@ def _merge_key(views: _Views, options: InputOptions) -> Mode:
             raise InputError(
                 f"--key {mode.source}: {timed[0].path} has timestamps in that column, and {file.path} has not"
             )
+    if len({mode.undated for _, mode in views}) > 1 and timed:
+        raise InputError(
+            f"--key {views[0][1].source}: some files have dates in that column, and others only times"
+        )
     return _merge_mode(views, options)
 
 

@@ -20,6 +20,7 @@ from elastic_cp.tensor.input.columns.timestamps import (
     fits_format,
     has_clock,
     has_times_of_day,
+    holds_clocks,
     holds_dates,
     holds_timestamps,
     lacks_dates,
@@ -201,11 +202,14 @@ def _key_columns(table: Table, options: InputOptions) -> list[str]:
 
 
 def _key_mode(table: Table, name: str, sample: dict[str, pa.Array], options: InputOptions) -> Mode:
-    """Timestamps count in full. Any other column is read as it would be as a mode."""
+    """Timestamps and times of day count in full. Any other column is read as it would be as a mode."""
     name = name if name in table.types else name.strip()
     cells = samples.filled(sample[own := table.find(name)], options)
     _refuse_unusable(table, own, cells, is_value=False)
-    if holds_timestamps(cells) or (is_text(cells.type) and holds_dates(cells[:1]) and has_clock(cells)):
+    is_time = holds_timestamps(cells) or (is_text(cells.type) and holds_dates(cells[:1]) and has_clock(cells))
+    if is_time or (
+        options.reader_edition >= 7 and (holds_clocks(cells, options) or fits_format(cells, options))
+    ):
         mode = _time_mode(table, name, own, "date", cells, options)
         return replace(mode, kind="integer", label_type="int64", time_part=INSTANT)
     return replace(_mode(table, _Asked(name), name, sample, options, 0), declared=None)

@@ -11,21 +11,22 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.arrays import as_arrow, is_bytes, is_text
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
 from elastic_cp.tensor.input.columns import cells, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
-    instants,
     local_seconds,
     on_service_days,
+    read_instants,
+    repeated_quarters,
     time_labels,
     with_clock,
 )
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labelling.labels import TRIAL_LABELS, coded_if_repeated
-from elastic_cp.tensor.labelling.numerals import signs_in
+from elastic_cp.tensor.labelling.numerals import of_key, signs_in
 from elastic_cp.tensor.labelling.spellings import (
     is_bare,
     tidied,
@@ -33,7 +34,8 @@ from elastic_cp.tensor.labelling.spellings import (
     without_odd_zeros,
     words_of,
 )
-from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Schema, Seen
+from elastic_cp.tensor.labelling.styles import of_repeated_quarter
+from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Numerals, Schema, Seen
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
 """A loss's data check: the position of the first value that it does not allow, and why."""
@@ -100,6 +102,7 @@ class _Rows:
         self._seconds: dict[str, np.ndarray] = {}
         self._known_labels: dict[Mode, pa.Array] = {}
         self._known_times: dict[object, np.ndarray] = {}
+        self._zoned: dict[str, bool] = {}
         self._bare: set[str] = set()
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
@@ -110,12 +113,15 @@ class _Rows:
             list(map(self._labels, schema.key)) if self._count else _no_labels(schema.key),
             self._kept,
         )
+        seen = Seen()
+        for column in schema.key if self._count else ():
+            seen |= self._signs(column, of_key(column))
         if (options.since or options.until) and (dated := schema.dated_mode):
             # First, so that flaws in the rows of other days stop nobody.
             self._drop_incomplete(dated.sources, None)
             if self._count:
                 self._keep(selection.within_period(self._times(replace(dated, time_part="date")), options))
-        seen = self._filter(schema) if schema.filters and self._count else Seen()
+        seen |= self._filter(schema) if schema.filters and self._count else Seen()
         self._drop_incomplete(self._columns, schema.value)
         lists = (
             name
@@ -135,14 +141,8 @@ class _Rows:
             ]
         )
         values = self._values(schema.value, first_bad)
-        signs = (
-            signs_in(mode, labels[at], is_bare=mode.source in self._bare)
-            for at, mode in enumerate(schema.modes)
-            if self._wary
-            and mode.kind == "text"
-            and not (mode.time_part or mode.as_hex or options.exact_labels)
-        )
-        seen |= Seen(numerals=frozenset(filter(None, signs)))
+        for mode in schema.modes:
+            seen |= self._signs(mode, mode.name)
         dated_by = schema.dated_mode.name if schema.dated_mode else None
         return Batch(labels, values, *dropped, seen, self._seconds, keys, keyed_at, dated_by)
 
@@ -150,6 +150,21 @@ class _Rows:
         """Of a column of the chunk."""
         own = column[self._start : self._start + BATCH_ROWS]
         return own if self._kept is None else own.take(as_arrow(self._kept))
+
+    def _signs(self, mode: Mode, name: str) -> Seen:
+        if mode.time_part == INSTANT and self._options.timezone and not mode.undated:
+            quarters = repeated_quarters(as_numpy(self._labels(mode)), self._options.timezone)
+            styles = (of_repeated_quarter(*own, zoned=self._zoned[mode.source]) for own in quarters)
+            return Seen(numerals=frozenset(Numerals(name, style=style) for style in styles))
+        if (
+            not self._wary
+            or mode.kind != "text"
+            or mode.time_part
+            or mode.as_hex
+            or self._options.exact_labels
+        ):
+            return Seen()
+        return Seen(numerals=signs_in(name, self._labels(mode), is_bare=mode.source in self._bare))
 
     def _tidy(self, modes: Sequence[Mode]) -> None:
         for name in {mode.source for mode in modes if not (mode.time_part or mode.as_hex)}:
@@ -311,7 +326,9 @@ class _Rows:
     def _read_labels(self, mode: Mode) -> pa.Array:
         with self._column(mode.source) as column:
             if mode.time_part == INSTANT:
-                return as_arrow(instants(column, mode.date_order, self._options))
+                read = read_instants(column, mode.date_order, self._options, undated=mode.undated)
+                self._zoned[mode.source] = read.zoned
+                return as_arrow(read.nanoseconds)
             if mode.time_part is not None:
                 return time_labels(self._clocked(mode), mode.time_part)
             if self._wary and mode.as_hex and not is_bytes(self._table.types[self._table.find(mode.source)]):

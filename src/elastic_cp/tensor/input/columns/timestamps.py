@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
 from functools import partial
+from typing import NamedTuple
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import numpy as np
@@ -26,6 +27,7 @@ from elastic_cp.tensor.input.columns.time_spellings import (
     day_number,
     is_day,
 )
+from elastic_cp.tensor.labelling.styles import QUARTER_NS
 from elastic_cp.tensor.source import InputOptions
 
 HOUR_S, DAY_S = 3600, 86400
@@ -82,20 +84,59 @@ def written_seconds(column: pa.Array, order: DateOrder | None, options: InputOpt
     return _checked_seconds(decoded(column), "date", order, replace(options, timezone="UTC"))
 
 
+class Instants(NamedTuple):
+    nanoseconds: np.ndarray
+    """Since 1970, or for times of day since midnight. They wrap around."""
+    zoned: bool
+
+
 def instants(column: pa.Array, order: DateOrder | None, options: InputOptions) -> np.ndarray:
-    """Nanoseconds since 1970, which wrap around. With `--timezone` local times become UTC's."""
+    return read_instants(column, order, options).nanoseconds
+
+
+def read_instants(
+    column: pa.Array, order: DateOrder | None, options: InputOptions, *, undated: bool = False
+) -> Instants:
+    """With `--timezone` local times become UTC's. One that the clocks skipped equals no other."""
     column = decoded(column)
     if is_text(column.type) and not options.time_format and (stamps := _iso(column)) is not None:
         column = stamps
-    seconds, zoned = _checked_seconds(column, "date", order, options)
-    if options.timezone and not zoned:
-        seconds = _as_utc(seconds, ZoneInfo(options.timezone))
-    if pa.types.is_timestamp(column.type):
+    written, zoned = _checked_seconds(column, "hour" if undated else "date", order, options)
+    nanoseconds = written * 10**9 + _nanoseconds(column, options)
+    if options.timezone and not (zoned or undated):
+        seconds = _as_utc(written, zone := ZoneInfo(options.timezone))
+        nanoseconds -= (offsets := written - seconds) * 10**9
+        if options.reader_edition >= 7:
+            nanoseconds[_offsets(seconds, zone) != offsets] ^= np.iinfo(np.int64).min
+    return Instants(nanoseconds, zoned)
+
+
+def repeated_quarters(nanoseconds: np.ndarray, timezone: str) -> set[tuple[int, int]]:
+    """Of local times among these that occur twice: the first quarter hour, and the seconds to the other."""
+    found, zone = set(), ZoneInfo(timezone)
+    for quarter in pc.unique(as_arrow(nanoseconds // QUARTER_NS)).to_pylist():
+        local = (_EPOCH + timedelta(minutes=15 * quarter)).astimezone(zone)
+        first, second = (int(local.replace(fold=fold).timestamp()) for fold in (0, 1))
+        if 0 < first < second:
+            found.add((first * 10**9 // QUARTER_NS, second - first))
+    return found
+
+
+def _nanoseconds(column: pa.Array, options: InputOptions) -> np.ndarray:
+    """Past the second."""
+    if pa.types.is_timestamp(column.type) or pa.types.is_time(column.type):
         ticks = _TICKS_A_SECOND[column.type.unit]
-        return np.asarray(seconds * 10**9 + as_numpy(column.view(pa.int64())) % ticks * (10**9 // ticks))
-    found = pc.extract_regex(column.cast(pa.string()), _FRACTION)
-    fraction = pc.utf8_rpad(found.field("fraction"), 9, "0").cast(pa.int64())
-    return np.asarray(seconds * 10**9 + as_numpy(fraction))
+        counted = as_numpy(column.view(pa.int64() if column.type.bit_width == 64 else pa.int32()))
+        return np.asarray(counted % ticks * (10**9 // ticks))
+    pattern, given = _FRACTION, options.time_format or ""
+    if (
+        "%f" in given
+        and options.reader_edition >= 7
+        and _matches(column, spellings.spelling_of(given).pattern)
+    ):
+        pattern = spellings.spelling_of(given).pattern
+    digits = pc.extract_regex(column.cast(pa.string()), pattern).field("fraction")
+    return as_numpy(pc.utf8_rpad(digits, 9, "0").cast(pa.int64()))
 
 
 def _checked_seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> _Seconds:
@@ -157,6 +198,13 @@ def holds_timestamps(column: pa.Array) -> bool:
         return bool(pa.types.is_timestamp(column.type))
     cells = [cell for cell in pc.extract_regex(column, STAMP.pattern).to_pylist() if cell]
     return bool(cells and cells[0]["hour"]) and is_day(cells[0]["day"])
+
+
+def holds_clocks(cells: pa.Array, options: InputOptions) -> bool:
+    """Whether all cells are times of day."""
+    if is_text(cells.type) and not options.exact_labels:
+        return bool(pc.all(pc.match_substring_regex(cells, TIME_OF_DAY.pattern)).as_py())
+    return bool(pa.types.is_time(cells.type))
 
 
 def fits_format(cells: pa.Array, options: InputOptions) -> bool:
