@@ -42,6 +42,7 @@ from elastic_cp.protocol.access.fetching import warm_rows
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord, Manifest
 from elastic_cp.tensor.days.calendar import EPOCH, weekday_bounds
+from elastic_cp.tensor.stored import precedence
 from elastic_cp.version import __version__
 
 
@@ -171,6 +172,10 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
     files = [source.file for source in inputs.sources] if inputs else []
     history = [saved for saved in history_of(record) if saved.rank == manifest.rank]
     found, before = record.searches.get(manifest.rank, Found()), spec.earlier.weights if spec.earlier else ()
+    stored = layout.dataset
+    reading = (
+        precedence.options_of_result(spec.options, stored.options, stored.schema) if stored else spec.options
+    )
     return Summary(
         format=FORMAT,
         software_version=__version__,
@@ -215,7 +220,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         copies_on_one_host=record.one_host,
         options={
             **msgspec.to_builtins(spec.settings),
-            **msgspec.to_builtins(spec.options),
+            **msgspec.to_builtins(reading),
             "rank": manifest.rank,
             "grid": spec.grid,
             "partition": spec.partition,
