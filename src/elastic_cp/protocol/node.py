@@ -42,6 +42,7 @@ from elastic_cp.protocol.load.opener import OpenWindow, open_window
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.repeats import SampleRows
 from elastic_cp.protocol.load.shuffler import Shuffler
+from elastic_cp.protocol.load.spellings import SearchKeys
 from elastic_cp.protocol.nodes.following import Following
 from elastic_cp.protocol.nodes.greeting import keep_greeting
 from elastic_cp.protocol.nodes.heartbeats import Heartbeat, Probe, Rouse
@@ -236,6 +237,7 @@ class Node:
             listing.FindFiles: self._lister.find_files,
             listing.Describe: self._reader.describe,
             SampleRows: self._reader.sample_rows,
+            SearchKeys: self._reader.search_keys,
             SumBy: Summer(host, self._peers, self._reader, of_sums).sum_by,
             keys.ScatterKeys: of_sums.scatter,
             keys.GetKeys: of_sums.get_keys,
