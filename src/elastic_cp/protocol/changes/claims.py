@@ -9,6 +9,7 @@ from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
 from elastic_cp.protocol.core.records import JobRecord, State
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.epochs.durability import NewFiles
 from elastic_cp.protocol.epochs.view import QUEUE_PHASE, JobWriter, Recover, Superseded, View
 
 LOOK_EVERY_S = 0.25
@@ -81,8 +82,17 @@ async def claim(view: View, name: str) -> DatasetRecord:
 
 
 async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed) -> None:
+    earlier = {each.name for each in claimed.current_files()}
+    saved = NewFiles(
+        view, {each.name: each.stored for each in new.current_files() if each.name not in earlier}
+    )
+    await saved.secure()
+    new = replace(new.with_holders(saved.with_more_holders()), retired=new.retired)
+
     def change(dataset: DatasetRecord) -> DatasetRecord:
         if (dataset.claim_folder, dataset.claimed_by) != (claimed.claim_folder, view.epoch):
+            raise Recover
+        if not saved.are_saved():
             raise Recover
         # Repairs may have given the files other holders meanwhile.
         now = {each.name: each for each in dataset.current_files()}
@@ -99,7 +109,6 @@ async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed
         changes = (*dataset.changes[-REMEMBERED_CHANGES + 1 :], changed)
         return dataset.followed_by(replace(own, tile_files=tuple(files), changes=changes))
 
-    await view.confirm()
     # A job that was cancelled or taken over learns it by this write.
     await view.writer.write(replace)
     await view.cluster.registry.update_dataset(claimed.name, change)

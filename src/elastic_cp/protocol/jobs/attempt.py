@@ -15,10 +15,9 @@ from elastic_cp.protocol.changes.changing import Changing
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, Layout, State
 from elastic_cp.protocol.core.tasks import both, every, first, now
-from elastic_cp.protocol.core.zones import only_zone
 from elastic_cp.protocol.dealing import deal as dealing
 from elastic_cp.protocol.dealing.pacing import Pacing
-from elastic_cp.protocol.epochs import time_shares
+from elastic_cp.protocol.epochs import durability, time_shares
 from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
 from elastic_cp.protocol.epochs.stragglers import HANDING_OVER_S
 from elastic_cp.protocol.epochs.view import (
@@ -36,8 +35,6 @@ from elastic_cp.protocol.train.versions import Versions
 from elastic_cp.protocol.windows.versions import job_inputs
 
 MOST_FRUITLESS_EPOCHS = 10
-_ZONES = "zones: "
-_SPREAD = f"{_ZONES}files are saved in two again"
 
 log = logging.getLogger(__name__)
 
@@ -107,7 +104,7 @@ class Attempt:
 
     async def _fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
         view, writer = self.view, self._writer
-        await self._note_zones()
+        await durability.note_zones(view, view.topology.only_zone)
         await view.cluster.last_copies.give_way()
         if self._changing:
             async with self._past_blind_machines():
@@ -129,16 +126,6 @@ class Attempt:
             is_due = searching.is_due(view, layout)
             deal = None if self.inputs else await dealing.place(view, layout, is_searching=is_due)
             await self._search_and_train(layout, deal, earned, on_running)
-
-    async def _note_zones(self) -> None:
-        """Before the job saves anything within one zone, and when it no longer has to."""
-        zone, writer = self.view.topology.only_zone, self._writer
-        if only_zone(self.view.cluster.members.known()):
-            return
-        text = f"{_ZONES}only {zone} can be used, so files are saved within it" if zone else _SPREAD
-        said = [_SPREAD, *(event.text for event in writer.record.events if event.text.startswith(_ZONES))]
-        if text != said[-1]:
-            await writer.write(lambda record: writer.noted(record, text))
 
     @contextlib.asynccontextmanager
     async def _past_blind_machines(self) -> AsyncIterator[None]:

@@ -111,7 +111,7 @@ class Drains:
         if self._looked_at != self._members.drain_serial or not self._members.settled():
             return {node.machine: (LOOKING,) for node in drained}
         usable = set(self._members.usable())
-        copies, others = placement.copy_count(list(usable)), {node.machine for node in usable}
+        copies, others = placement.copy_count(self._members.staying()), {node.machine for node in usable}
         jobs: dict[str, dict[tuple[str, str], list[str]]] = {
             node.machine: defaultdict(list) for node in drained
         }

@@ -24,7 +24,7 @@ from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import Scope, every, first
-from elastic_cp.protocol.core.zones import Topology
+from elastic_cp.protocol.core.zones import Topology, only_zone
 from elastic_cp.protocol.epochs.view import Cluster
 from elastic_cp.protocol.jobs import scrubbing
 from elastic_cp.protocol.jobs.catalog import Catalog
@@ -207,6 +207,12 @@ class Upkeep:
         """Whether the last count of some job found too few, or was made before a node was lost."""
         short = self.short_of_copies | self.being_copied
         return any(each.id in short for each in self.kept()) or self.whole_in() < self._lost_in
+
+    def owed_copies(self) -> set[Member]:
+        """The nodes that are set aside, if files lack a third copy or a second zone without them."""
+        staying, usable = self._members.staying(), self._members.usable()
+        wanted, possible = ((placement.copy_count(each), only_zone(each)) for each in (staying, usable))
+        return set(staying).difference(usable) if wanted != possible and self.kept() else set()
 
     def uploads_in_the_way(self) -> list[str]:
         """Jobs that keep a node catching up, since their files cannot be counted before all are sent."""

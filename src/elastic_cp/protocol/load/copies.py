@@ -16,7 +16,7 @@ from elastic_cp.protocol.core.ports import Member, Refused, Request
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import UNSAVED, Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, both, every, first
-from elastic_cp.protocol.epochs import thin_links
+from elastic_cp.protocol.epochs import durability, thin_links
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, some
 from elastic_cp.protocol.listing.readers import is_at_hand, note_blind
 from elastic_cp.protocol.load import gridding, loading, room, shuffling
@@ -299,6 +299,7 @@ async def _say_loaded(view: View) -> None:
         if complete:
             break
         await asyncio.sleep(COPY_AGAIN_S)
+    await members.changed.until(lambda: not durability.can_be_raised(view))  # Or the next epoch says it.
     text = f"loaded: every block is on {placement.copy_count(keepers)} machines"
     await view.writer.write(
         lambda record: view.writer.noted(

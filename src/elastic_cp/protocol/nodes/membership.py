@@ -68,7 +68,7 @@ class Presence:
     voucher: str = ""
     """The address from which it was last heard of."""
     joined_in: int = 0
-    """The generation that began when it last came, returned, or had its drain undone."""
+    """The generation that began when it last came, returned, or could be used again."""
     gone_at: float = -math.inf
     losses: list[float] = field(default_factory=list)
     aside_until: float = 0.0
@@ -280,6 +280,7 @@ class Membership:
             if 0 < presence.aside_until <= self.clock:
                 presence.aside_until = 0.0
                 self._change()
+                presence.joined_in = self.generation
         self._judge_strangers()
         if (suspects := self.suspects()) != self._suspects:
             log.info("suspected of being down: %s", " ".join(member.id for member in suspects) or "none")
@@ -378,9 +379,13 @@ class Membership:
     def absent(self) -> tuple[str, ...]:
         return tuple(node for node in sorted(self.nodes) if self.nodes[node].alive is False)
 
+    def staying(self) -> list[Member]:
+        """The live nodes that are not drained. They say how many copies a file should have, and where."""
+        return [member for member in self.alive() if not self.roster.is_drained(member)]
+
     def usable(self) -> list[Member]:
         """Nodes that may be given work and copies. Those set aside count only if too few others remain."""
-        allowed = [member for member in self.alive() if not self.roster.is_drained(member)]
+        allowed = self.staying()
         trusted = [member for member in allowed if not self.is_aside(member)]
         enough = len({member.machine for member in trusted}) >= 2 and any(member.works for member in trusted)
         return trusted if enough else allowed
@@ -561,6 +566,7 @@ class Membership:
         for member in filter(self.is_aside, better):
             self.nodes[member.id].aside_until = self.nodes[member.id].aside_for_s = 0.0
             self._change()
+            self.nodes[member.id].joined_in = self.generation
         if better == others and not self.is_aside(worst):
             self._blame(worst)
 
@@ -592,6 +598,7 @@ class Membership:
         log.info("%s is given up: %s", presence.member.id, why)
         if presence.alive:
             self.on_lost(presence.member)
+        if presence.alive and presence.member.incarnation not in self.roster.leaving:  # That is no failure.
             recent = [time for time in presence.losses if self.clock - time < FLAKY_WINDOW_S]
             presence.losses = [*recent, self.clock]
             if len(presence.losses) >= FLAKY_LOSSES:

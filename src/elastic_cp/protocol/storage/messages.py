@@ -118,6 +118,16 @@ class AwaitCopies(Request[list[str]], frozen=True):
     """Answer now, with the ids of the keepers that have yet to confirm one."""
 
 
+class CountCopies(Request[dict[str, dict[str, bool | None]]], frozen=True):
+    """For the files that the node has lately saved in these folders: whether each keeper has taken its copy.
+
+    None is for one that is still on its way after `within_s`. A keeper that was out of reach is left out.
+    """
+
+    paths: tuple[str, ...]
+    within_s: float
+
+
 class ListFolders(Request[dict[str, list[str]]], frozen=True):
     paths: tuple[str, ...]
     readable_only: bool = False

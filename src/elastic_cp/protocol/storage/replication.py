@@ -4,13 +4,13 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 
 from elastic_cp.protocol.core.ports import Refused, Unreachable
 from elastic_cp.protocol.core.tasks import Scope, Signal
-from elastic_cp.protocol.core.zones import only_zone
+from elastic_cp.protocol.core.zones import Zoned, only_zone
 from elastic_cp.protocol.storage.messages import Keeper
 
 SAVED_AT_COPIES = 2
 
 
-def is_saved(holders: Collection[Keeper], keepers: Collection[Keeper]) -> bool:
+def is_saved(holders: Collection[Zoned], keepers: Collection[Zoned]) -> bool:
     """On two machines, which share a zone only if all the keepers do."""
     return len(holders) >= SAVED_AT_COPIES and only_zone(holders) == only_zone(keepers)
 

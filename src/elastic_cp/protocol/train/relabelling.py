@@ -12,6 +12,7 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.epochs import durability
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, by_node
 from elastic_cp.protocol.listing.readers import check_readers, note_blind, readers
 from elastic_cp.protocol.load import copies, loading
@@ -65,5 +66,4 @@ async def _from_input(view: View, layout: Layout, inputs: Inputs) -> Folder:
 
     _, saved = await both(view.each(blocks, build), view.each(shards, save))
     made = view.folder(path, ({shard: each.stored for shard, each in own.items()} for own in saved.values()))
-    await view.confirm()
-    return made
+    return await durability.secured(view, made)

@@ -26,13 +26,12 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.dealing.deal import Deal, is_scored_whole
-from elastic_cp.protocol.epochs import thin_links
+from elastic_cp.protocol.epochs import durability, thin_links
 from elastic_cp.protocol.epochs.fairness import SHARE_BESIDE_PRIORITY
 from elastic_cp.protocol.epochs.messages import Confirm
 from elastic_cp.protocol.epochs.view import REPEATED_ANSWER_S, View, some
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.messages import AwaitCopies
-from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import predicting, rank_scores, ranks, whole_scores
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
@@ -50,8 +49,6 @@ LONGEST_GAP_S = 120.0
 SAVE_AGAIN_S = 1.0
 SLOWEST_SAVE_BYTES_PER_S = 0.25e6
 """Of a host's rows. They cross its link twice, which other jobs may be filling."""
-THIRD_COPIES_S = 1.0
-"""How long a version waits for them. A slower disk must not keep a job from saving."""
 SLOWEST_SAVE_BASE_S = 20.0
 SAME_REST = 0.005
 """Objectives within this part of the gain on the null model belong to one optimum. "Converged" allows 1%."""
@@ -190,10 +187,10 @@ class Versions:
 
     async def _write(self, pin: Pin) -> Manifest:
         view, layout = self._view, self._layout
-        path = self._path(pin)
+        path, began = self._path(pin), now()
         scoring = asyncio.ensure_future(self._score(pin))
         try:
-            saved = await self._save_shards(pin, path)
+            saved, took_s = await self._save_shards(pin, path), now() - began
             sums, squares = np.array([saved.norms[mode] for mode in sorted(saved.norms)]).swapaxes(0, 1)
             if not np.isfinite(squares).all():
                 raise Diverged
@@ -210,10 +207,10 @@ class Versions:
         held_out_score = None
         if pin.verdict in FINAL_STATES:
             held_out_score = await rank_scores.held_out_score(view, layout, pin.step, score.loss)
-        ends_the_job = pin.verdict in FINAL_STATES and len(view.writer.record.ranks) == 1
-        if not ends_the_job and placement.copy_count(view.members) > SAVED_AT_COPIES:
-            await self._await_third_copies(path)
-        await view.confirm()
+        # The job depends on a version from its commit on, so that waits for the third copies too.
+        began = now()
+        shards = await durability.secured(view, shards, view.owners, took_s)
+        self._idle_s = now() - began
         latest, found = view.writer.record.latest, view.writer.record.searches.get(len(sums[0]), Found())
         return Manifest(
             version=(view.writer.record.version or 0) + 1,
@@ -234,13 +231,6 @@ class Versions:
             undone_exchanges=latest.undone_exchanges if latest else 0.0,
             stability=(latest or found).stability,
         )
-
-    async def _await_third_copies(self, path: str) -> None:
-        """The job depends on a version from its commit on. Training goes on meanwhile, unless a rank ends."""
-        view, began = self._view, now()
-        owners = dict.fromkeys(view.owners)
-        await every(ask(view.down, node.address, AwaitCopies((path,)), THIRD_COPIES_S) for node in owners)
-        self._idle_s = now() - began
 
     async def _save_shards(self, pin: Pin, path: str) -> m.SavedShards:
         view = self._view

@@ -1,0 +1,184 @@
+"""The one rule for committing new files, whether of a job's version or of a dataset's.
+
+An epoch's keepers are fixed at its start, and a node answers a save as soon as two have the file. A zone or
+a third machine may have come up since. So the coordinator judges the copies again just before it commits,
+among the nodes that can be used then, and has those made that lack. See journal/judging-at-the-commit.md.
+"""
+
+import asyncio
+import functools
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.stored import Folder, Stored
+from elastic_cp.protocol.core.tasks import Scope, Signal, first
+from elastic_cp.protocol.core.zones import only_zone
+from elastic_cp.protocol.epochs.view import Recover, View
+from elastic_cp.protocol.storage.inventory import InTurn, copy_to, folders_of, scattered
+from elastic_cp.protocol.storage.messages import AwaitCopies, CountCopies, Located
+from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, is_saved
+
+SLOW_COPY_S = 1.0
+"""After this long a second machine is asked beside the first, and each further one after twice as long."""
+MOST_TRIED = 8
+"""Machines, for one file, beside the keepers of the node that saved it."""
+FILES_AT_ONCE = 256
+
+_ZONES = "zones: "
+_SPREAD = f"{_ZONES}files are saved in two again"
+
+
+async def note_zones(view: View, zone: str) -> None:
+    """Before the job saves anything within this one zone, and with "" when it no longer has to."""
+    writer = view.writer
+    if only_zone(view.cluster.members.known()):
+        return
+    text = f"{_ZONES}only {zone} can be used, so files are saved within it" if zone else _SPREAD
+    said = [_SPREAD, *(event.text for event in writer.record.events if event.text.startswith(_ZONES))]
+    if text != said[-1]:
+        await writer.write(lambda record: writer.noted(record, text))
+
+
+def can_be_raised(view: View) -> bool:
+    """Whether nodes have come up in this epoch that could keep a third copy, or one in a second zone."""
+    usable = view.cluster.members.usable()
+    spreads = bool(view.topology.only_zone) and not only_zone(usable)
+    return spreads or placement.copy_count(usable) > placement.copy_count(view.usable)
+
+
+async def secured(view: View, folder: Folder, senders: Sequence[Member] = (), took_s: float = 0.0) -> Folder:
+    """A job's new folder, ready for its commit. The arguments are those of `NewFiles`."""
+    new = NewFiles(view, folder.saved(), senders, took_s)
+    await new.secure()
+    return replace(folder, files=tuple((folder.saved() | new.with_more_holders()).values()))
+
+
+class NewFiles:
+    """Files that the view's nodes have saved, and that the ledger is about to name."""
+
+    def __init__(
+        self, view: View, files: Mapping[str, Stored], senders: Sequence[Member] = (), took_s: float = 0.0
+    ) -> None:
+        """With the `senders` that saved them, in `took_s`, they also get their third copies first.
+
+        Those are waited for until every machine that was asked has refused.
+        """
+        self._view, self._members, self._files = view, view.cluster.members, files
+        self._senders, self._patience_s = senders, max(SLOW_COPY_S, took_s)
+        self._holders = {name: frozenset(map(view.by_id.__getitem__, f.holders)) for name, f in files.items()}
+        self._sent_to: dict[str, set[str]] = defaultdict(set)
+        self._tried: dict[str, set[str]] = defaultdict(set)
+        """By file, the machines that its sender has asked, and those that were asked from here."""
+        self._are_sending = False
+        self._under_way = 0
+        self._ended, self._caller = Signal(), InTurn(view.cluster.peers)
+
+    def are_saved(self) -> bool:
+        return not self._short(self._files, SAVED_AT_COPIES)
+
+    def with_more_holders(self) -> dict[str, Stored]:
+        """Those that are now in a second zone. The repair enters mere third copies."""
+        return {
+            name: replace(file, holders=tuple(sorted(node.id for node in self._holders[name])))
+            for name in self._tried
+            if only_zone(map(self._view.by_id.__getitem__, (file := self._files[name]).holders))
+        }
+
+    async def secure(self) -> None:
+        """Ends the epoch if another zone can be used and takes no copy. The next one has keepers there."""
+        scope = Scope()
+        try:
+            if self._wanting(self._files):
+                await self._ask_senders(self._patience_s)
+            await self._view.confirm()
+            while self._wanting(self._files) and await self._copy_more(scope):
+                await self._ask_senders(0.0)
+                await self._view.confirm()
+        finally:
+            scope.close()
+        if not self.are_saved():
+            raise Recover("a second zone can be used again, and has not taken its copies")
+        if zone := only_zone(self._members.usable()):
+            await note_zones(self._view, zone)
+
+    def _wanting(self, names: Iterable[str]) -> list[str]:
+        copies = placement.copy_count(self._members.usable()) if self._senders else SAVED_AT_COPIES
+        return self._short(names, copies)
+
+    def _short(self, names: Iterable[str], copies: int) -> list[str]:
+        """A copy outside the view counts while its node can be used, since no drain would wait for it."""
+        usable = self._members.usable()
+        counted, zones = {*usable, *self._view.members}, {node.zone: node for node in usable}.values()
+
+        @functools.cache
+        def are_enough(holders: frozenset[Member]) -> bool:
+            machines = {node.machine: node for node in holders & counted}.values()
+            return len(machines) >= copies and is_saved(machines, [*machines, *zones])
+
+        return [name for name in names if not are_enough(self._holders[name])]
+
+    async def _ask_senders(self, within_s: float) -> None:
+        asking, by_id = CountCopies(self._paths, within_s), self._view.by_id
+        answers = await self._view.each(self._senders, lambda _: asking) if self._senders else {}
+        self._are_sending = False
+        for name, outcomes in itertools.chain.from_iterable(each.items() for each in answers.values()):
+            self._holders[name] |= {by_id[keeper] for keeper, has_it in outcomes.items() if has_it}
+            self._sent_to[name] = {by_id[keeper].machine for keeper in outcomes}
+            self._are_sending |= None in outcomes.values()
+
+    @functools.cached_property
+    def _paths(self) -> tuple[str, ...]:
+        return tuple(folders_of(self._files))
+
+    async def _copy_more(self, scope: Scope) -> bool:
+        """Asks one more machine for files that lack a copy, and waits a while. False if none is coming."""
+        members = self._members
+        generation, usable = members.generation, members.usable()
+        names = sorted(self._wanting(self._files), key=lambda name: len(self._tried[name]))[:FILES_AT_ONCE]
+        for name in names:
+            if target := self._target(name, usable):
+                self._tried[name].add(target.machine)
+                self._under_way += 1
+                scope.spawn(self._copy(name, target))
+        if not (self._under_way or self._are_sending):
+            return False
+        waits = [self._lose_patience(), members.changed.until(lambda: members.generation != generation)]
+        if self._under_way:
+            waits.append(self._ended.until(lambda: not self._under_way or not self._wanting(names)))
+        if self._are_sending:
+            waits.append(self._await_senders())
+        await first(*waits)
+        return True
+
+    async def _lose_patience(self) -> None:
+        await asyncio.sleep(self._patience_s)
+        self._patience_s *= 2
+
+    async def _await_senders(self) -> None:
+        await self._view.each(self._senders, lambda _: AwaitCopies(self._paths))
+
+    def _target(self, name: str, usable: Sequence[Member]) -> Member | None:
+        holders, tried = self._holders[name], self._tried[name]
+        if len(tried) >= MOST_TRIED:
+            return None
+        asked = tried | self._sent_to[name] | {node.machine for node in holders}
+        crowded = "" if only_zone(usable) else only_zone(n for n in holders if self._members.is_alive(n))
+        others = (
+            node for node in itertools.chain(scattered(name, usable), usable) if node.machine not in asked
+        )
+        return next((node for node in others if not crowded or node.zone != crowded), None)
+
+    async def _copy(self, name: str, target: Member) -> None:
+        addresses = tuple(sorted(node.address for node in self._holders[name]))
+        copying = copy_to(self._caller, target, Located(name, self._files[name].checksum, addresses), set())
+        try:
+            if await self._members.while_alive(target, copying):
+                self._holders[name] |= {target}
+        finally:
+            self._under_way -= 1
+            self._ended.notify()
