@@ -126,6 +126,20 @@ def test_earlier_files_in_a_folder_that_node_has_refused_replace_no_backup(tmp_p
     assert earlier.items() <= archived(backup).items()
 
 
+@pytest.mark.parametrize("point", ["", "data", "data/etcd", "data/nodes", "data/nodes/0"])
+def test_earlier_files_under_a_point_that_fstab_names_replace_no_backup(tmp_path, point):
+    """Also before `node` has started there."""
+    data, backup, fstab = tmp_path / "data", tmp_path / "backup.tgz", tmp_path / "fstab"
+    write_all(data, CONTENTS)
+    fstab.write_text(f"UUID=1 / ext4 defaults 0 1\nUUID=2 {tmp_path / point} ext4 noauto 0 2\n")
+    follow(0, DATA=data, BACKUP=backup, LIBMOUNT_FSTAB=fstab)
+    write_all(data, {"nodes/0/files/earlier": b"hidden"})
+    fstab.write_text(f"UUID=2 {tmp_path / point} ext4 nofail 0 2\n")
+    with pytest.raises(subprocess.CalledProcessError):
+        follow(0, DATA=data, BACKUP=backup, LIBMOUNT_FSTAB=fstab)
+    assert archived(backup) == CONTENTS
+
+
 @pytest.mark.parametrize(
     "contents",
     [

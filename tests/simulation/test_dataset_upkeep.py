@@ -8,7 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.access.datasets import dataset_states, delete_dataset, keep_files
+from elastic_cp.protocol.access.backups import keep_files
+from elastic_cp.protocol.access.datasets import dataset_states, delete_dataset
 from elastic_cp.protocol.access.forgetting import forget
 from elastic_cp.protocol.access.overview import delete_job, unended_jobs
 from elastic_cp.protocol.core.dataset_states import Pending

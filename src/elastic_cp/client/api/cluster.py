@@ -31,7 +31,7 @@ from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.errors import InputError, require_local
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.access import datasets, forgetting
+from elastic_cp.protocol.access import backups, datasets, forgetting
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.access.patience import Patience
@@ -206,7 +206,7 @@ class Cluster:
 
     def keep_dataset_files(self, *, undo: bool = False) -> None:
         """Until it is undone no dataset's file leaves a disk, so that running machines can be backed up."""
-        self._run(datasets.keep_files(self._control, undo=undo))
+        self._run(backups.keep_files(self._control, undo=undo))
 
     def job(self, id: str, *, stall_timeout: float | None = None) -> Job:
         """Raises InputError if there is no such job. A ledger that is away gets `stall_timeout`, or 30 s."""

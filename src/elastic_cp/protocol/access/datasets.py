@@ -36,16 +36,13 @@ async def delete_dataset(control: Control, name: str) -> None:
     await control.registry.update_dataset(name, lambda record: _existing(name, record).emptied())
 
 
-async def keep_files(control: Control, *, undo: bool = False) -> None:
-    """Until it is undone, no dataset's file leaves a disk, so machines can be backed up one after another."""
-    await control.registry.update_datasets(lambda old: replace(old, keeps_files=not undo))
-
-
 async def _from_the_ledger(control: Control, records: list[DatasetRecord]) -> list[DatasetState]:
     (jobs, _), nodes = await control.registry.readable_jobs(), await control.nodes()
     known, alive = [node.member for node in nodes], [node.member for node in nodes if node.alive]
     known += (await control.registry.roster()).unwiped.values()
-    return [state_of(each, jobs.values(), known, alive, Copies.recorded(each, alive)) for each in records]
+    states = (state_of(each, jobs.values(), known, alive, Copies.recorded(each, alive)) for each in records)
+    kept = await control.registry.files_kept()
+    return [replace(state, keeps_files=kept.is_in_force(records)) for state in states]
 
 
 def _existing(name: str, record: DatasetRecord | None) -> DatasetRecord:

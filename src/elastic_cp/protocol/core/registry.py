@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.core import bounds, long_lists
+from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import FolderRecord
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
@@ -230,6 +231,13 @@ class Registry:
     async def update_rollback(self, change: Callable[[Rollback], Rollback]) -> Rollback:
         """`change` may be applied twice, so it must be idempotent."""
         return await self._swap("rollback", Rollback, lambda found: change(found or Rollback()))
+
+    async def files_kept(self) -> FilesKept:
+        return await self._read("kept", FilesKept) or FilesKept()
+
+    async def update_files_kept(self, change: Callable[[FilesKept], FilesKept]) -> FilesKept:
+        """`change` may be applied twice, so it must be idempotent."""
+        return await self._swap("kept", FilesKept, lambda found: change(found or FilesKept()))
 
     async def folders(self) -> FolderRecord:
         return await self._read("folders", FolderRecord) or FolderRecord()

@@ -104,7 +104,7 @@ class Balancing:
 
     async def _take_turn(self, name: str) -> bool:
         members, record = self._members, self._catalog.datasets[name]
-        if record.keeps_files or self._catalog.rollback.lost:
+        if self._catalog.keeps_files or self._catalog.rollback.lost:
             return False
         generation = members.generation
         moved = await first(
@@ -139,9 +139,9 @@ class Balancing:
             each.file.name: replace(each.file.stored, holders=tuple(node.id for node in each.homes))
             for each in moved
         }
-        written = await self._catalog.update_dataset(record.name, lambda old: old.with_holders(holders))
+        await self._catalog.update_dataset(record.name, lambda old: old.with_holders(holders))
         await self._catalog.scan()  # It ends this leader if the ledger has gone back.
-        if written.keeps_files:
+        if self._catalog.keeps_files:
             return set()
         await every(
             ask(down, node.address, DropSpares(mark, names), REMOVE_TIMEOUT_S)

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import ID_PREFIX, DatasetRecord
 from elastic_cp.protocol.core.ports import Epoch, Refused
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, RENEW_HOLD_S, SUCCEEDED, Hold, JobRecord
@@ -69,7 +70,8 @@ class Catalog:
         self.went_back: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         """With what the ledger lacks."""
         self.rollback = Rollback()
-        """As of the last scan."""
+        self.files_kept = FilesKept()
+        """These two as of the last scan."""
         self.changed = Signal()
         self._registry, self._members, self._term = registry, members, term
         self._written_at: dict[str, float] = {}
@@ -157,6 +159,14 @@ class Catalog:
         self._learn_dataset(record := await self._registry.update_dataset(name, change))
         return record
 
+    @property
+    def keeps_files(self) -> bool:
+        return self.files_kept.is_in_force(self.datasets.values())
+
+    async def update_files_kept(self, change: Callable[[FilesKept], FilesKept]) -> None:
+        await self._registry.update_files_kept(change)
+        await self.scan()
+
     def _learn_dataset(self, record: DatasetRecord) -> None:
         if (known := self.datasets.get(record.name)) is None and self.is_whole:
             self.on_new(record.id, self._scan_began_in)
@@ -185,6 +195,8 @@ class Catalog:
                 [registry.readable_jobs(), registry.rollback(), registry.readable_datasets()]
             )
             (found, self.unreadable), rollback, (datasets, self.unreadable_datasets) = read
+            if datasets:  # After them, so that no sweep acts on a record that is younger than `keep-files`.
+                self.files_kept = await registry.files_kept()
             await self._compare("job", before, found, self.unreadable)
             await self._compare("dataset", datasets_before, datasets, self.unreadable_datasets)
             if rollback.lost and self.is_whole and not self.rollback.lost:  # Another node has noticed it.

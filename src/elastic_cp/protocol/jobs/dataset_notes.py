@@ -7,21 +7,29 @@ from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.jobs.backups import is_as_restored
 
 
 def of(
-    record: DatasetRecord, jobs: Iterable[JobRecord], known: Iterable[Member], alive: Iterable[Member]
+    record: DatasetRecord,
+    jobs: Iterable[JobRecord],
+    known: Iterable[Member],
+    alive: Iterable[Member],
+    *,
+    keeps_files: bool,
 ) -> Iterator[str]:
     if waits := pending(record, jobs, known, alive):
         causes = (("job", waits.jobs), ("machine", waits.machines))
         on = " and".join(f" on {kind} {some(names)}" for kind, names in causes if names)
         yield f"the {'erasure' if record.erased_in else 'deletion'} of dataset {record.name} is pending{on}"
-    if record.keeps_files and (record.exists or waits):
+    if keeps_files and (record.exists or waits):
         yield (
             f"dataset {record.name} keeps all its files for a backup; "
             "end that with `elastic-cp dataset keep-files --undo`"
         )
-    if record.exists and record.restored_in == record.version:
+    if is_as_restored(record) and not record.exists:
+        yield f"the restored backup has no dataset {record.name}; if it should exist, add its files again"
+    if is_as_restored(record) and record.exists:
         yield (
             f"dataset {record.name} has gone back to version {record.version}. Later erasures cannot be "
             "applied, since the ledger no longer has them: repeat them, and any later adds and drops"

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.ports import Member, Request
 
@@ -46,6 +47,12 @@ class Overview(msgspec.Struct, frozen=True):
 
 class GetOverview(Request[Overview], frozen=True):
     """Spares a client the reading of every job that has ever run."""
+
+
+class GetBackupFlaws(Request[list[str] | None], frozen=True):
+    """Answered with why a backup would not be whole, and with None until that is known."""
+
+    kept: FilesKept
 
 
 class Progress(msgspec.Struct, frozen=True, kw_only=True):

@@ -22,6 +22,7 @@ from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tasks import Scope, every
 from elastic_cp.protocol.jobs import saved_records
+from elastic_cp.protocol.jobs.backups import Backups, is_as_restored
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.duties import Duties, Rota
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, STOCK_TIMEOUT_S, TURN_S, Upkeep
@@ -31,12 +32,13 @@ from elastic_cp.protocol.storage.messages import ListAll, Remove
 
 AGAIN_S = 30.0
 REMOVE_TIMEOUT_S = 120.0
-RESTORED = "restored"
-"""The folder that a restore leaves in each dataset's. See docs/backup.md."""
 
 
 class Purging:
-    def __init__(self, members: Membership, catalog: Catalog, upkeep: Upkeep, duties: Duties) -> None:
+    def __init__(
+        self, members: Membership, catalog: Catalog, upkeep: Upkeep, backups: Backups, duties: Duties
+    ) -> None:
+        self._backups = backups
         self._members, self._catalog, self._upkeep = members, catalog, upkeep
         self._rota = Rota(duties, lambda: members.clock, AGAIN_S)
 
@@ -51,8 +53,9 @@ class Purging:
                 await asyncio.wait([scope.spawn(turn)], timeout=TURN_S)
 
     def _occasion(self, record: DatasetRecord) -> object:
-        own = self._oldest_read(record), self._ended_claims(record), record.keeps_files
-        return self._members.generation, self._upkeep.stock(record), own
+        own = self._oldest_read(record), self._ended_claims(record), record.version, record.restored_in
+        kept = self._catalog.files_kept, self._catalog.keeps_files
+        return self._members.generation, self._upkeep.stock(record), own, kept
 
     def _oldest_read(self, record: DatasetRecord) -> int:
         """The version before which no job reads any. One whose record cannot be decoded may read all."""
@@ -74,11 +77,9 @@ class Purging:
         """Returns when to look again without a new occasion."""
         await self._let_go(name)
         listed, littered = await self._sweep(name)
-        if has_removed := bool(littered):
+        if has_removed := bool(littered) and not self._catalog.keeps_files:
             listed, littered = await self._sweep(name)
-        if self._catalog.datasets[name].keeps_files:
-            return math.inf
-        if littered or len(listed) < len(self._members.alive()):
+        if littered or len(listed) < len(self._members.alive()) or self._catalog.keeps_files:
             return AGAIN_S
         # If a late copy of a removed file arrives, the audit finds the same as before.
         return AUDIT_EVERY_S if has_removed else math.inf
@@ -104,7 +105,7 @@ class Purging:
     async def _sweep(self, name: str) -> tuple[set[str], set[str]]:
         """Returns the nodes that have listed their disks, and those of them that had something to remove."""
         members, catalog, down = self._members, self._catalog, self._upkeep.down()
-        before, alive = catalog.datasets[name], members.alive()
+        before, kept, alive = catalog.datasets[name], catalog.files_kept, members.alive()
         answers = await every(
             members.while_alive(node, ask(down, node.address, ListAll(before.id), STOCK_TIMEOUT_S))
             for node in alive
@@ -115,29 +116,30 @@ class Purging:
             if each is not None and not node.lacks_disk
         }
         await catalog.scan()
-        marks = {node.id: f"{before.id}/{RESTORED}" in each for node, each in listings.items()}
-        if catalog.datasets[name].with_marks(marks, members.nodes) is not catalog.datasets[name]:
-            await catalog.update_dataset(name, lambda old: old.with_marks(marks, members.nodes))
-        record = catalog.datasets[name]
-        saved = {node: each.get(f"{record.id}/{saved_records.FOLDER}", []) for node, each in listings.items()}
+        await self._backups.note_restore(before, listings)
+        record, keeps_files = catalog.datasets[name], catalog.keeps_files
+        saved = saved_records.copies_in(record, listings)
         present = set[str]()
         for listing in listings.values():
             present.update(f"{path}/{each}" for path, names in listing.items() for each in names)
             await asyncio.sleep(0)
-        if not saved_records.is_whole(before, present):
-            if later := await saved_records.later(down, before, saved, present):
-                await catalog.update_dataset(
-                    name, functools.partial(saved_records.taken_up, later, before.version)
-                )
-            if later or not record.is_purging:
-                return {node.id for node in listings}, set()
+        is_whole = saved_records.is_whole(before, present)
+        if not is_whole and record.version == before.version:
+            await self._backups.make_whole(record, listings, present)
+        if keeps_files:
+            copies = await saved_records.save(down, record, saved, members.usable()) if is_whole else None
+            await self._backups.keep(record, kept, listings, copies)
+        else:
+            await self._backups.release(record, kept, listings, is_whole=is_whole)
+        if not is_whole and (is_as_restored(catalog.datasets[name]) or not record.is_purging):
+            return {node.id for node in listings}, set()
         files, litter = record.files(), dict[Member, tuple[str, ...]]()
         folders = set(folders_of(files))
         for node, listing in listings.items():
             if names := tuple(_litter(record, files, folders, listing)):
                 litter[node] = names
             await asyncio.sleep(0)
-        if not record.keeps_files:
+        if not keeps_files:
             await saved_records.save(down, record, saved, members.usable())
             await every(
                 members.while_alive(

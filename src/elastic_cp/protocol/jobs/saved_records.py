@@ -1,14 +1,14 @@
 """Copies of a dataset's record on the nodes, for when the ledger goes back to a version whose files are gone.
 
 Each is saved before the files of earlier versions are removed. It is taken up only if the ledger's version
-lacks files, and the copy comes from that version and lacks none.
+lacks files, and the copy is of the same history and lacks none.
 """
 
 import asyncio
 import contextlib
 import functools
 import itertools
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from typing import TypeAlias
 
 from msgspec.structs import replace
@@ -39,8 +39,8 @@ def is_of(name: str, record: DatasetRecord) -> bool:
     return record.exists and name.rpartition("-")[0] == _stem(record)
 
 
-async def save(caller: Caller, record: DatasetRecord, copies: Copies, usable: Sequence[Member]) -> None:
-    """As far as the disks allow. Full ones must not hold up the sweep that would empty them."""
+async def save(caller: Caller, record: DatasetRecord, copies: Copies, usable: Sequence[Member]) -> int:
+    """Returns how many nodes have it. Full disks must not hold up the sweep that would empty them."""
     kept = [node for node in usable if any(is_of(name, record) for name in copies.get(node, ()))]
     nodes = targets(kept, usable, placement.copy_count(usable), Topology(usable))
     encoded = functools.cache(lambda: packing.as_array(registry.encode(record)))
@@ -51,24 +51,47 @@ async def save(caller: Caller, record: DatasetRecord, copies: Copies, usable: Se
             async with asyncio.timeout(TIMEOUT_S):
                 await caller.call(node.address, Put(node.incarnation, name, checksum, encoded()))
             kept.append(node)
+    return len(kept)
+
+
+def copies_in(record: DatasetRecord, listings: Mapping[Member, Mapping[str, list[str]]]) -> Copies:
+    return {node: each.get(f"{record.id}/{FOLDER}", []) for node, each in listings.items()}
 
 
 async def later(
     caller: Caller, record: DatasetRecord, copies: Copies, present: Container[str]
 ) -> DatasetRecord | None:
     """The latest that comes from `record`, and whose files are all present."""
-    found = [
-        (name, node.address)
-        for node, names in copies.items()
-        for name in names
-        if version_in(name) > record.version
-    ]
-    for name, address in sorted(found, reverse=True):
+    for name in _names(copies, lambda version: version > record.version):
+        saved = await _read(caller, record, name, copies)
+        if saved and record.changes[-1] in saved.changes and is_whole(saved, present):
+            return saved
+    return None
+
+
+async def earlier(
+    caller: Caller, record: DatasetRecord, copies: Copies, present: Container[str]
+) -> DatasetRecord | None:
+    """The latest from which `record` comes, as far as it remembers, and whose files are all present."""
+    for name in _names(copies, lambda version: version < record.version):
+        saved = await _read(caller, record, name, copies)
+        is_forgotten = version_in(name) <= record.changes[0].version
+        if saved and (is_forgotten or saved.changes[-1] in record.changes) and is_whole(saved, present):
+            return saved
+    return None
+
+
+def _names(copies: Copies, is_wanted: Callable[[int], bool]) -> list[str]:
+    return sorted(
+        {name for own in copies.values() for name in own if is_wanted(version_in(name))}, reverse=True
+    )
+
+
+async def _read(caller: Caller, record: DatasetRecord, name: str, copies: Copies) -> DatasetRecord | None:
+    for node in (node for node, names in copies.items() if name in names and version_in(name)):
         request = Get(f"{record.id}/{FOLDER}/{name}", int(name.rpartition("-")[2], 16))
-        if (data := await ask(caller, address, request, TIMEOUT_S)) is not None:
-            saved = registry.decode(Entry(data.tobytes(), 0), DatasetRecord)
-            if record.changes[-1] in saved.changes and is_whole(saved, present):
-                return saved
+        if (data := await ask(caller, node.address, request, TIMEOUT_S)) is not None:
+            return registry.decode(Entry(data.tobytes(), 0), DatasetRecord)
     return None
 
 
@@ -80,7 +103,9 @@ def taken_up(saved: DatasetRecord, version: int, record: DatasetRecord) -> Datas
     """In place of that version. Yet later ones may be lost, so it counts as restored."""
     if record.version != version:
         return record
-    return replace(saved, claim=max(saved.claim, record.claim), claimed_by=None).restored()
+    return replace(
+        saved, claim=max(saved.claim, record.claim), claimed_by=None, marked=record.marked
+    ).restored()
 
 
 def _stem(record: DatasetRecord) -> str:

@@ -1,0 +1,155 @@
+"""The leader's part in a backup of running machines, and in its restore.
+
+Rules:
+- `keep-files` returns only once each dataset is whole, and its record is saved on the nodes. From then on no
+  file and no saved record leaves a disk, so the backups hold that version in whatever order they are taken.
+- The restored log may be later than some machines' backups, and name files that none of them has. The
+  dataset then goes back to the latest saved record whose files are all there.
+- The manual's scripts meet the leader in two folders of each dataset: `KEPT` and `RESTORED`.
+
+See journal/backups-beside-changes.md.
+"""
+
+import functools
+from collections.abc import Callable, Container, Mapping
+from typing import TypeAlias
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.backups import FilesKept
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.peers import Caller, ask
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.jobs import saved_records
+from elastic_cp.protocol.jobs.catalog import Catalog
+from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.protocol.storage.messages import Put, Remove
+from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
+
+KEPT = "kept"
+"""Has a file for each `keep-files` in force, while the dataset is whole. It goes before any other file."""
+RESTORED = "restored"
+"""Is left by a restore."""
+TIMEOUT_S = 30.0
+
+Listings: TypeAlias = Mapping[Member, Mapping[str, list[str]]]
+"""For the nodes that have answered, the names in each folder of one dataset."""
+
+
+class Backups:
+    def __init__(self, members: Membership, catalog: Catalog, down: Callable[[], Caller]) -> None:
+        self._members, self._catalog, self._down = members, catalog, down
+        self._flaws: dict[str, tuple[FilesKept, str]] = {}
+        """By dataset: why no backup of it could be whole, or "", and under which `keep-files`."""
+
+    def flaws(self, kept: FilesKept) -> list[str] | None:
+        """None until every dataset has been looked at under this `keep-files`."""
+        found = [self._flaws.get(name, (None, "")) for name in sorted(self._catalog.datasets)]
+        if any(under != kept for under, _ in found):
+            return None
+        unreadable = (
+            f"the record of dataset {name} cannot be read" for name in self._catalog.unreadable_datasets
+        )
+        return [*unreadable, *(flaw for _, flaw in found if flaw)]
+
+    async def keep(
+        self, record: DatasetRecord, kept: FilesKept, listings: Listings, saved_copies: int | None
+    ) -> None:
+        """In place of a sweep. `saved_copies` are the record's, and None if its version lacks files."""
+        flaw = ""
+        if saved_copies is None:
+            flaw = f"dataset {record.name} has files that are on no running node"
+        elif record.exists and saved_copies < SAVED_AT_COPIES:
+            flaw = f"the record of dataset {record.name} cannot be saved on two machines"
+        await self._remove_marks(record, listings, RESTORED)
+        if flaw:
+            await self._remove_marks(record, listings, KEPT)
+        elif kept.token:
+            folder, data = f"{record.id}/{KEPT}", packing.as_array(kept.token.encode())
+            await every(
+                self._ask(node, Put(node.incarnation, f"{folder}/{kept.token}", packing.checksum(data), data))
+                for node, each in listings.items()
+                if kept.token not in each.get(folder, ())
+            )
+        self._flaws[record.name] = kept, flaw
+
+    async def release(
+        self, record: DatasetRecord, kept: FilesKept, listings: Listings, *, is_whole: bool
+    ) -> None:
+        """Before each sweep."""
+        await self._remove_marks(record, listings, KEPT)
+        if is_whole and kept.datasets is not None and not kept.token:
+            self._flaws[record.name] = kept, ""
+            if self.flaws(kept) == []:
+                await self._catalog.update_files_kept(lambda old: FilesKept() if old == kept else old)
+
+    async def _remove_marks(self, record: DatasetRecord, listings: Listings, kind: str) -> None:
+        folder = f"{record.id}/{kind}"
+        marked = (node for node, each in listings.items() if folder in each)
+        await every(self._ask(node, Remove(node.incarnation, (folder,))) for node in marked)
+
+    async def note_restore(self, listed: DatasetRecord, listings: Listings) -> None:
+        """Marks every dataset as restored, if these disks show that the ledger has been."""
+        catalog, name = self._catalog, listed.name
+        record = catalog.datasets[name]
+        marked = {node for node, each in listings.items() if f"{record.id}/{RESTORED}" in each}
+        is_news = any(node.id not in record.marked for node in marked)
+        if (is_news and not _is_vouched_for(record, listings, marked)) or self._is_nowhere(listed, listings):
+            known = tuple(sorted(self._members.nodes))
+            await catalog.update_files_kept(lambda old: replace(old, token="") if old.token else old)
+            for each in sorted(catalog.datasets, key=name.__eq__):  # Its own last, in case the leader ends.
+                await catalog.update_dataset(each, lambda old: replace(old.restored(), marked=known))
+        clean = {node.id for node in listings.keys() - marked}
+        if clean.intersection(catalog.datasets[name].marked):
+            await catalog.update_dataset(
+                name, lambda old: replace(old, marked=tuple(sorted({*old.marked} - clean)))
+            )
+
+    async def make_whole(self, record: DatasetRecord, listings: Listings, present: Container[str]) -> None:
+        """Replaces a version that lacks files by one that the disks have, where no promise forbids it."""
+        down, saved = self._down(), saved_records.copies_in(record, listings)
+        other = await saved_records.later(down, record, saved, present)
+        if other is None and is_as_restored(record) and self._lacks_a_file(record, listings, present):
+            other = await saved_records.earlier(down, record, saved, present)
+            if other is None and self._was_begun_meanwhile(record, listings):
+                other = record.emptied()
+        if other:
+            taken_up = functools.partial(saved_records.taken_up, other, record.version)
+            await self._catalog.update_dataset(record.name, taken_up)
+
+    async def _ask(self, node: Member, request: Put | Remove) -> None:
+        await self._members.while_alive(node, ask(self._down(), node.address, request, TIMEOUT_S))
+
+    def _lacks_a_file(self, record: DatasetRecord, listings: Listings, present: Container[str]) -> bool:
+        """For good, and not merely because its holders have yet to start."""
+        awaited = self._members.nodes.keys() - {node.id for node in listings}
+        return any(
+            file.name not in present and awaited.isdisjoint(file.stored.holders)
+            for file in record.current_files()
+        )
+
+    def _was_begun_meanwhile(self, record: DatasetRecord, listings: Listings) -> bool:
+        """Whether it is younger than `keep-files`, and no node is left that could have more of it."""
+        are_all = self._members.nodes.keys() <= {node.id for node in listings}
+        return are_all and record.exists and self._catalog.files_kept.began_before(record.name)
+
+    def _is_nowhere(self, record: DatasetRecord, listings: Listings) -> bool:
+        """If only the log's backup came after a dataset's first add, a restore has no folder to mark."""
+        folders = {path for each in listings.values() for path in each} - {f"{record.id}/{KEPT}"}
+        return not (folders or is_as_restored(record)) and self._was_begun_meanwhile(record, listings)
+
+
+def is_as_restored(record: DatasetRecord) -> bool:
+    return 0 < record.restored_in == record.version
+
+
+def _is_vouched_for(record: DatasetRecord, listings: Listings, marked: Container[Member]) -> bool:
+    """Whether only some machines were restored. Any ledger host that was not has kept the newest log.
+
+    A saved record tells such a disk from an empty one, which gets none before the marks are judged.
+    """
+    holders = [node for node, names in saved_records.copies_in(record, listings).items() if names]
+    others = [node for node in holders if node not in marked]
+    return any(node.on_ledger_host or 2 * len(others) >= len(holders) for node in others)

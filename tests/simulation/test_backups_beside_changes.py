@@ -1,0 +1,185 @@
+"""Backups of running machines, taken one by one while a dataset changes, and restored in another world."""
+
+import asyncio
+from datetime import date
+
+import pytest
+
+from elastic_cp.errors import ElasticError
+from elastic_cp.protocol.access.backups import keep_files
+from elastic_cp.protocol.access.datasets import dataset_states
+from tests.simulation import users
+from tests.simulation.checkers import rest
+from tests.simulation.checkers.datasets import version_files
+from tests.simulation.dataset_users import Taps
+from tests.simulation.scenarios import finished, followers, holders, scenario
+from tests.simulation.stored_datasets import NAME, add, erase, held_by, names_of, record_of, state_of
+from tests.simulation.test_dataset_upkeep import notes
+from tests.simulation.world import World
+
+MACHINES = 6
+
+
+def put_back(place, files):
+    """As the manual's script does."""
+    marks = {f"{name.split('/')[0]}/restored/mark": b"" for name in files if name.startswith("dataset-")}
+    place.platter.become({})
+    for name, data in (files | marks).items():
+        place.platter.sync(place.platter.put(name, data))
+
+
+def contents(place):
+    return {name: file.data for name, file in place.platter.files.items()}
+
+
+class Backup:
+    def __init__(self, seed, *, is_new=False, ledger_last=False):
+        self.disks, self.versions = {}, {}
+        self._taps = Taps(world := World(seed, MACHINES))
+        self._paths, self._draw = list(self._taps.feed.files), world.random("backup")
+        self._added = 0
+        world.run(lambda world: self._take(world, is_new, ledger_last))
+
+    async def _take(self, world, is_new, ledger_last):
+        await users.assembled(world)
+        if not is_new:
+            await self._change(world, "add")
+        await keep_files(world.control)
+        order = self._draw.sample(world.places, MACHINES)
+        order.insert(MACHINES if ledger_last else self._draw.randrange(MACHINES + 1), None)
+        for place in order:
+            if not ledger_last:
+                await self._change(world, self._draw.choice(["add", "add", "drop", "erase", "repair", ""]))
+            elif place is None:
+                await self._change(world, "add")
+                await self._change(world, "erase")
+            await asyncio.sleep(self._draw.choice([0, 10]))
+            if place:
+                self.disks[place.id] = contents(place)
+            else:
+                self.ledger = {key: each.value for key, each in world.ledger.entries.items()}
+
+    async def _change(self, world, kind):
+        taps, draw = self._taps, self._draw
+        if kind == "add":
+            self._added += 2
+            await finished(world, await taps.add(self._paths[: self._added]))
+        elif kind == "drop" and self._added:
+            await finished(world, await taps.drop(date(2025, 3, draw.randrange(4, 7))))
+        elif kind == "erase" and self._added:
+            await finished(world, await taps.erase([draw.choice(taps.feed.files[self._paths[0]]).rider]))
+        elif kind == "repair":
+            (wiped := draw.choice(world.places)).kill()
+            wiped.platter.become({})
+            wiped.start()
+            await asyncio.sleep(20)
+        if taps.record:
+            self.versions[taps.record.version] = version_files(taps.record).keys(), taps.record.rows_by_day
+
+    def restore(self, story, *, late=()):
+        world = World(0, MACHINES)
+        world.datasets.wrote = lambda record: world.datasets.records.update({record.name: record})
+        world.datasets.deleting = lambda _: None
+        for key, value in self.ledger.items():
+            if not key.startswith("jobs/"):
+                world.ledger.swap(key, 0, value, world.client)
+        for place in world.places:
+            put_back(place, self.disks[place.id])
+
+        async def whole(world):
+            for node in late:
+                world.place(node).kill()
+            await asyncio.sleep(60)
+            await story(world)
+
+        world.run(whole)
+
+    async def check(self, world):
+        record = world.datasets.records.get(NAME)
+        if record and record.exists:
+            assert (version_files(record).keys(), record.rows_by_day) == self.versions[record.version]
+            assert not rest.lost(world, version_files(record))
+            state = await state_of(world)
+            assert (state.copies.fewest, state.keeps_files, state.erasure) == (3, False, None)
+            assert f"has gone back to version {record.version}" in await notes(world)
+        return record and record.exists
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_restore_has_a_whole_confirmed_version_in_whatever_order_the_backups_were_taken(seed):
+    async def story(world):
+        assert await backup.check(world) or is_new
+
+    (backup := Backup(seed, is_new=(is_new := seed % 3 == 0))).restore(story)
+
+
+@pytest.mark.parametrize("late", [(), ("m0.0", "m2.0", "m5.0")])
+def test_a_log_that_is_later_than_every_disk_goes_back_to_the_version_that_was_kept(late):
+    async def story(world):
+        for node in late:
+            world.place(node).start()
+        await asyncio.sleep(60)
+        assert await backup.check(world) and record_of(world).version == 1
+
+    (backup := Backup(0, ledger_last=True)).restore(story, late=late)
+
+
+def test_a_dataset_that_only_the_log_has_is_not_restored_and_status_says_so():
+    async def story(world):
+        assert await dataset_states(world.control) == []
+        assert await notes(world) == (
+            "the restored backup has no dataset taps; if it should exist, add its files again"
+        )
+
+    Backup(0, is_new=True, ledger_last=True).restore(story)
+
+
+@scenario()
+async def test_a_dataset_that_begins_during_a_backup_keeps_its_files(world):
+    await keep_files(world.control)
+    await add(world)
+    before = {place: held_by(place) for place in world.places}
+    await erase(world)
+    await asyncio.sleep(60)
+    assert all(held <= held_by(place) for place, held in before.items())
+    assert (await state_of(world)).keeps_files
+    await keep_files(world.control, undo=True)
+
+
+@scenario(machines=3)
+async def test_one_restored_machine_is_no_rollback_and_ends_no_backup(world):
+    await add(world)
+    await asyncio.sleep(10)
+    backups = {place: contents(place) for place in world.places}
+    await erase(world)
+    await asyncio.sleep(10)
+    await keep_files(world.control)
+    for place in world.places:
+        place.kill()
+        put_back(place, backups[place])
+        place.start()
+        await asyncio.sleep(30)
+        assert ((state := await state_of(world)).restored_in, state.keeps_files) == (None, True)
+    await keep_files(world.control, undo=True)
+
+
+@scenario(machines=9)
+async def test_keep_files_fails_while_a_dataset_lacks_files_and_lets_no_backup_begin(world):
+    def marks():
+        return sum(any("/kept/" in name for name in place.platter.files) for place in world.places)
+
+    await add(world)
+    held = (holders(world, name) for name in sorted(names_of(world)))
+    for place in (lost := next(each for each in held if {*each} <= {*followers(world)})):
+        place.kill()
+    await asyncio.sleep(10)
+    with pytest.raises(ElasticError, match="would not be whole: dataset taps has files that are on no"):
+        await keep_files(world.control)
+    assert marks() == 0
+    for place in lost:
+        place.start()
+    await asyncio.sleep(5)
+    await keep_files(world.control)
+    assert marks() == 9
+    await keep_files(world.control, undo=True)
+    await users.until(world, lambda: not marks(), 15)
