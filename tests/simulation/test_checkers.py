@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.access.parts import Parts
 from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.epochs.durability import NewFiles
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.membership import Membership
@@ -131,6 +132,10 @@ def test_a_version_saved_on_one_machine(plant):
             own, name, value, [store.Keeper.of(own._host.me)] if "version" in name else keepers, *rest
         )
 
+    @plant(NewFiles, "_short")
+    def unjudged(*_):
+        return []
+
     assert_caught("P1: version 1 is committed, and was never durable on two machines")
 
 
@@ -162,6 +167,10 @@ def test_acknowledgements_that_outlive_a_restart(plant):
     @plant(View, "confirm")
     async def skipped(*_):
         pass
+
+    @plant(NewFiles, "_short")
+    def unjudged(*_):
+        return []
 
     assert_caught("P1: version 2 is committed", lose_a_holder_before_the_commit, machines=3)
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.access.datasets import delete_dataset
 from elastic_cp.protocol.changes import claims, notes
 from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.epochs.durability import NewFiles
 from elastic_cp.protocol.jobs import balancing, purging
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows.parts import Parts
@@ -204,6 +205,10 @@ def test_a_file_that_is_saved_in_one_zone(plant):
     async def nearby(save, own, name, data, keepers, copies, scope):
         near = [replace(each, zone="other") for each in keepers if each.zone == own._host.me.zone]
         return await save(own, name, data, near, 2, scope)
+
+    @plant(NewFiles, "_short")
+    def unjudged(*_):
+        return []
 
     assert_caught("D1: .* never durable outside zone", zones="aabb")
 

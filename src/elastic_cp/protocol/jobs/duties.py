@@ -44,11 +44,14 @@ class Rota:
         return key not in self._under_way and (last != occasion or self._clock() >= due_at)
 
     def make_due(self, key: str) -> None:
+        """Also after a turn that is under way, which may have looked too early."""
         self._last.pop(key, None)
 
     async def turn(self, key: str, occasion: object, duty: str, work: Callable[[], Awaitable[float]]) -> None:
         """The work returns when it is due without a new occasion."""
         self._under_way.add(key)
+        self._last[key] = occasion, 0.0
         wait_s = await self._duties.turn(duty, work())
         self._under_way.discard(key)
-        self._last[key] = occasion, self._clock() + (self._again_s if wait_s is None else wait_s)
+        if key in self._last:
+            self._last[key] = occasion, self._clock() + (self._again_s if wait_s is None else wait_s)
