@@ -63,10 +63,10 @@ class LocalInput:
 
         def sample(order: Order) -> tuple[Order, RowSample]:
             file = self.files[order.file]
-            batches = reading.read_piece(file, order.piece, schema, options, self._first_bad, schema.others)
-            return order, sample_of(batches, schema, order)
+            read = partial(reading.read_piece, file, order.piece, schema, options, self._first_bad)
+            return order, sample_of(read, schema, options, order)
 
-        equals = CellSample.union(self.samples).equals(share_of(self._rows))
+        equals = CellSample.union(self.samples).equals()
         orders = verdict.orders(self.files, equals, schema, options)
         while orders:
             orders = verdict.refuse_repeats(self.files, list(self._pool.map(sample, orders)), schema)

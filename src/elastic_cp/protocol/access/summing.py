@@ -203,7 +203,7 @@ async def _sum_unless_repeated(
     share = share_of(sum(file.rows for file in files))
     request = replace(request, sampled_share=share * verdict.is_needed(schema, options))
     margin, cells = await control.network.call(request.shares[0].address, request)
-    orders = verdict.orders(files, cells.equals(share), schema, options)
+    orders = verdict.orders(files, cells.equals(), schema, options)
     while orders:
         sampling = SampleRows(tuple((sources[order.file], order) for order in orders), schema, options)
         found = await sample_rows(sampling, lambda source: [readers[source.name]], control.network.call)

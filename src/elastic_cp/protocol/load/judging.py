@@ -48,6 +48,7 @@ async def refuse_repeats(view: View, inputs: Inputs, equals: Equals, unsent: Uns
     """`unsent` is of all the files. With it, a key in two spellings is refused too."""
     if unsent and view.spec.options.reader_edition >= 5:
         await refuse_respelled_keys(view, inputs, unsent.seen)
+    equals = replace(equals, dropped=unsent.dropped) if unsent else equals
     sources, schema, options = shuffling.in_order(inputs), inputs.schema, view.spec.options
     files, nodes = [source.file for source in sources], {node.address: node for node in view.members}
     # A job is asked only what the release that accepted it would have asked.

@@ -34,7 +34,7 @@ from elastic_cp.protocol.windows.parts import Cancelled
 from elastic_cp.tensor.input import access, files, manifests, reading, small_files
 from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, open_stored
 from elastic_cp.tensor.labelling.pairs import Probes, probed
-from elastic_cp.tensor.repeats.whole_rows import RowSample, sample_of
+from elastic_cp.tensor.repeats.whole_rows import Order, RowSample, sample_of
 from elastic_cp.tensor.scatter.placed import Placed, of_piece
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
 from elastic_cp.tensor.stored.reading import NO_ROWS
@@ -112,22 +112,21 @@ class Reader(WatchedReads):
         await self.watched("the input", check)
 
     async def sample_rows(self, request: SampleRows) -> list[RowSample]:
-        schema = request.schema
+        schema, options = request.schema, request.options
 
-        def samples(on_step: OnStep) -> Iterator[RowSample]:
-            for source, order in request.orders:
-                on_step(source.name)
-                with self._opened(source) as file:
-                    read = reading.read_piece(
-                        file, order.piece, schema, request.options, _any_value, schema.others
-                    )
-                    yield sample_of(_in_steps(read, source, on_step), schema, order)
+        def sample(source: Source, order: Order, on_step: OnStep) -> RowSample:
+            on_step(source.name)
+            with self._opened(source) as file:
+                read = partial(reading.read_piece, file, order.piece, schema, options, _any_value)
+                return sample_of(lambda also: _in_steps(read(also), source, on_step), schema, options, order)
 
         sources = list({source.name: source for source, _ in request.orders}.values())
         self.refuse_if_hung(sources)
         for source in sources:
             await self.check_upload(source)
-        return await self.watched("the input", lambda on_step: list(samples(on_step)))
+        return await self.watched(
+            "the input", lambda on_step: [sample(*own, on_step) for own in request.orders]
+        )
 
     async def search_keys(self, request: SearchKeys) -> Probes:
         def keys(on_step: OnStep) -> Iterator[Sequence[pa.Array]]:

@@ -1,53 +1,108 @@
 """Hashes of the cells of a column that is not fitted, which survive a table's conversion to another format.
 
-A time counts as its instant, a number as its whole part, since exports round fractions, and text in any case.
-Nobody has said how to read such a column, so no cell is an error: what cannot be read counts as written.
+A time counts as its instant, a number as its whole part, since exports round fractions, and other text in its
+loosest form. Nobody has said how to read such a column, so no cell is an error: what cannot be read counts as
+written.
 """
 
 import contextlib
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_hex, as_numpy, decoded, is_bytes, text_array
-from elastic_cp.tensor.input.columns import timestamps
+from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, text_array
+from elastic_cp.tensor.input.columns import time_spellings, timestamps
 from elastic_cp.tensor.input.columns.cells import BadCell
+from elastic_cp.tensor.input.columns.time_spellings import DateOrder
+from elastic_cp.tensor.labelling.forms import loosest
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.labelling.spellings import among, is_bare
+from elastic_cp.tensor.source import MISSING, InputOptions
 
-_AS_WRITTEN = InputOptions.for_new_job({"timezone": "UTC"})
+Kind = Literal["dates", "times", "clocks", "plain", "guessed"] | DateOrder
+"""What a column has: dates, those with times of day, or such times alone. And the order of its days and
+months: they need none, show none, or show that one."""
+
 _UNREADABLE = (BadCell, UnicodeDecodeError, pa.ArrowInvalid, pa.ArrowNotImplementedError)
 _DAY_NS = timestamps.DAY_S * 10**9
+_LIKE_A_DATE = (
+    r"^(\w+, )?(\d{1,4}[-/. ](\d\d?|[A-Za-z]{3,9})[-/. ]\d{1,4}|[A-Za-z]{3,9} \d\d?,? \d{4})($|[ T,])"
+)
+_WITH_EXPONENT = r"^-?\d(\.\d+[eE][-+]?|[eE][-+])\d\d?$"
 
 
-def cell_hashes(cells: pa.Array) -> tuple[Array, Literal["times", "dates", "other"]]:
-    cells, blank = decoded(cells), text_array([""])
-    if pa.types.is_integer(cells.type):
-        return row_hashes([pc.coalesce(cells.cast(pa.string()), blank[0])]), "other"
-    if not (is_time := pa.types.is_timestamp(cells.type) or pa.types.is_date(cells.type)):
-        cells = pc.coalesce(_as_text(cells), blank[0])
-    is_filled = cells.is_valid() if is_time else pc.not_equal(cells, blank[0])
-    with contextlib.suppress(*_UNREADABLE):
-        filled = cells.filter(is_filled)
-        if len(filled) and (
-            is_time or timestamps.holds_timestamps(filled) or timestamps.holds_dates(filled[:1])
-        ):
-            order = timestamps.shown_date_order(filled, [filled], _AS_WRITTEN) or "dmy"
-            instants = timestamps.instants(filled, order, _AS_WRITTEN)
-            hashes = np.repeat(row_hashes([blank]), len(cells))
-            hashes[as_numpy(is_filled)] = Labels(instants).hashes()
-            return hashes, "times" if (instants % _DAY_NS).any() else "dates"
-    words = pc.ascii_lower(pc.coalesce(_as_text(cells), blank[0]) if is_time else cells)
-    if (letters := Labels.from_arrow(words).text) is not None and ord(".") in letters:
-        words = pc.replace_substring_regex(words, r"^(-?\d+)\.\d*$", r"\1")
-    return row_hashes([words]), "other"
+class Hashed(NamedTuple):
+    hashes: Array
+    kinds: set[Kind]
 
 
-def _as_text(cells: pa.Array) -> pa.Array:
+def cell_hashes(cells: pa.Array, options: InputOptions) -> Hashed:
+    """`options` are the job's, with the `date_order` for dates that show none."""
+    cells, options = decoded(cells), replace(options, timezone=options.timezone or "UTC")
+    hashes, kinds = np.repeat(row_hashes([text_array([""])]), len(cells)), set[Kind]()
+    if pa.types.is_timestamp(cells.type) or pa.types.is_date(cells.type):
+        is_left = as_numpy(cells.is_valid())
+        timed = [is_left]
+    else:
+        cells = pc.coalesce(pc.ascii_trim_whitespace(as_text(cells)), text_array([""])[0])
+        is_left = ~among(cells, (*MISSING, *options.markers))
+        timed = [_matching(cells, pattern) for pattern in _time_patterns(options)]
+    for is_time in timed:
+        with contextlib.suppress(*_UNREADABLE):
+            if (is_time := is_time & is_left).any():
+                hashes[is_time], own = _of_times(cells.filter(as_arrow(is_time)), options)
+                is_left, kinds = is_left & ~is_time, kinds | own
+    if is_left.any():
+        hashes[is_left] = row_hashes([_loose(words := as_text(cells.filter(as_arrow(is_left))))])
+        if _matching(words[:100], time_spellings.TIME_OF_DAY.pattern).all():
+            kinds.add("clocks")
+    return Hashed(hashes, kinds)
+
+
+def as_text(cells: pa.Array) -> pa.Array:
     try:
-        return as_hex(cells) if is_bytes(cells.type) else pc.ascii_trim_whitespace(cells.cast(pa.string()))
+        if pa.types.is_duration(cells.type):
+            texts = timestamps.clock_text(cells.drop_null())
+            return pc.replace_with_mask(pa.nulls(len(cells), pa.string()), cells.is_valid(), texts)
+        return as_hex(cells) if is_bytes(cells.type) else cells.cast(pa.string())
     except _UNREADABLE:
         return pa.nulls(len(cells), pa.string())
+
+
+def _time_patterns(options: InputOptions) -> list[str]:
+    if options.time_format in (None, *time_spellings.NUMBER_FORMATS):
+        return [_LIKE_A_DATE]
+    return [time_spellings.spelling_of(options.time_format).pattern, _LIKE_A_DATE]
+
+
+def _of_times(cells: pa.Array, options: InputOptions) -> Hashed:
+    if options.time_format and not timestamps.fits_format(cells, options):
+        options = replace(options, time_format=None)
+    shown = timestamps.shown_date_order(cells, [cells], options)
+    instants = timestamps.instants(cells, shown or options.date_order, options)
+    needs_order = not pa.types.is_temporal(cells.type) and _matching(cells[:1], r"^\d\d?[-/]\d\d?[-/]").any()
+    kinds: set[Kind] = {"dates", shown or ("guessed" if needs_order else "plain")}
+    if (instants % _DAY_NS).any() and timestamps.has_times_of_day(
+        cells, shown or options.date_order, options
+    ):
+        kinds.add("times")
+    return Hashed(Labels(instants).hashes(), kinds)
+
+
+def _loose(words: pa.Array) -> pa.Array:
+    with contextlib.suppress(*_UNREADABLE):
+        if (found := pc.match_substring_regex(words, _WITH_EXPONENT)).true_count:
+            numbers = as_numpy(words.filter(found).cast(pa.float64())).tolist()
+            words = pc.replace_with_mask(words, found, text_array([str(int(own)) for own in numbers]))
+        if not is_bare(words):
+            words = pc.replace_substring_regex(words, r"^(-?\d+)(\.\d*|,\d\d?|,\d{4,})$", r"\1")
+        return loosest(words)
+    return words
+
+
+def _matching(texts: pa.Array, pattern: str) -> Array:
+    return as_numpy(pc.match_substring_regex(texts, pattern))

@@ -27,6 +27,8 @@ class Equals(msgspec.Struct, frozen=True, eq=False):
     with_equals: np.ndarray
     are_shared: np.ndarray
     """Whether some of the equals are in other files."""
+    dropped: int | None = None
+    """The rows of all files that were left out, if that is known."""
 
     @staticmethod
     def by_piece(rows: int, with_equals: Array, are_shared: Array) -> "Equals":
@@ -44,10 +46,15 @@ class Equals(msgspec.Struct, frozen=True, eq=False):
 class CellSample(msgspec.Struct, frozen=True, eq=False):
     hashes: np.ndarray
     files: np.ndarray
+    share: float = 1.0
+    """Of the kept rows."""
+    dropped: int = 0
 
     @staticmethod
     def of(placed: Placed, schema: Schema, share: float) -> "CellSample":
-        hashes = fitted_hashes(placed.batch, schema)
+        """`share` is of the rows that were read."""
+        hashes, dropped = fitted_hashes(placed.batch, schema), placed.batch.dropped
+        share = min(1.0, share * placed.batch.rows_read / len(hashes)) if len(hashes) else 1.0
         at = sampled(hashes, share)
         if is_crowded(hashes, at, share):
             # Such rows stand as one cell, which has their files compared whatever the sample holds.
@@ -57,24 +64,28 @@ class CellSample(msgspec.Struct, frozen=True, eq=False):
         else:
             hashes = hashes[at]
         if isinstance(placed.file, int):
-            return CellSample(hashes, np.full(len(at), placed.file, np.int32))
-        return CellSample(
-            hashes, placed.file[at if placed.batch.kept_at is None else placed.batch.kept_at[at]]
-        )
+            return CellSample(hashes, np.full(len(at), placed.file, np.int32), share, dropped)
+        places = at if placed.batch.kept_at is None else placed.batch.kept_at[at]
+        return CellSample(hashes, placed.file[places], share, dropped)
 
     @staticmethod
     def union(parts: Iterable["CellSample"]) -> "CellSample":
         parts = [CellSample(np.empty(0, np.uint64), np.empty(0, np.int32)), *parts]
-        return CellSample(np.concatenate([p.hashes for p in parts]), np.concatenate([p.files for p in parts]))
+        hashes, files = np.concatenate([p.hashes for p in parts]), np.concatenate([p.files for p in parts])
+        at = sampled(hashes, share := min(part.share for part in parts))
+        return CellSample(hashes[at], files[at], share, sum(part.dropped for part in parts))
 
-    def equals(self, share: float) -> Equals:
-        """An estimate for the whole input, of which it has that share."""
+    def equals(self) -> Equals:
+        """An estimate for the whole input."""
         _, firsts, groups, sizes = np.unique(
             self.hashes, return_index=True, return_inverse=True, return_counts=True
         )
         is_mixed = np.bincount(groups, self.files != self.files[firsts][groups]) > 0
         counts, shared = (np.bincount(self.files, each[groups]) for each in (sizes > 1, is_mixed))
-        return Equals.by_piece(round((len(groups) - len(sizes)) / share), counts / share, shared > 0)
+        found = Equals.by_piece(
+            round((len(groups) - len(sizes)) / self.share), counts / self.share, shared > 0
+        )
+        return msgspec.structs.replace(found, dropped=self.dropped)
 
 
 def share_of(rows: int) -> float:

@@ -4,26 +4,22 @@ Rows are chosen by their fitted columns. Where those crowd them into few cells, 
 the other columns that tell its rows apart, and is asked again to choose by those too.
 """
 
-import contextlib
-import dataclasses
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded
+from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
-from elastic_cp.tensor.repeats.cells import cell_hashes
+from elastic_cp.tensor.repeats.cells import Hashed, Kind, cell_hashes
 from elastic_cp.tensor.repeats.counts import count_distinct, fitted_hashes, is_crowded, sampled
-from elastic_cp.tensor.source import Batch, Schema
-
-ROWS_SEARCHED_FOR_IDS = 1 << 18
-FEWEST_ROWS_WITH_IDS = 20
-NEARLY_UNIQUE = 0.95
-"""An id is not quite unique among the distinct rows of a feed that also sends corrections."""
+from elastic_cp.tensor.repeats.ids import Distinct, whole_numbers
+from elastic_cp.tensor.source import Batch, InputOptions, Schema
 
 
 class Spread(NamedTuple):
@@ -33,8 +29,17 @@ class Spread(NamedTuple):
     by_value: bool
     distinct_share: float
     """Of the rows, in all of those."""
-    ignored: tuple[str, ...] = ()
-    """The columns that number each file's rows."""
+
+
+class Roles(NamedTuple):
+    """What whole files have shown of the unfitted columns."""
+
+    ids: tuple[str, ...]
+    row_numbers: tuple[str, ...]
+    """They count each file's rows from 0 or 1."""
+    counters: tuple[str, ...]
+    """They count each file's rows from another number, or only its first rows. They may be ids or not."""
+    ids_beside_counters: tuple[str, ...]
 
 
 class Order(NamedTuple):
@@ -43,15 +48,36 @@ class Order(NamedTuple):
     file: int
     piece: int
     share: float
-    seeks_ids: bool
+    with_equals: float = 0
+    """The file's rows that make it a suspect."""
+    share_for_ids: float = 0
+    roles: Roles | None = None
+    """None in the first round, which finds them."""
     spread: Spread | None = None
+    date_order: DateOrder | None = None
+    """For unfitted dates that show none, in place of `likely_date_order`."""
 
 
-class Numbering(msgspec.Struct, frozen=True, eq=False):
-    """A column that goes up by one from each row to the next."""
+class Census(msgspec.Struct, frozen=True, eq=False):
+    """Of consecutive rows of a file, kept or not."""
 
-    first: int
-    terms: np.ndarray
+    read: int = 0
+    kept: int = 0
+    firsts: dict[str, int] | None = None
+    """The columns that go up by one, each with the first row's number. None if no row was looked at."""
+    distinct: Distinct = Distinct()
+
+    @staticmethod
+    def joined(parts: Sequence["Census"]) -> "Census":
+        read, runs = 0, []
+        for part in parts:
+            if part.firsts is not None:
+                runs.append({(name, first - read) for name, first in part.firsts.items()})
+            read += part.read
+        firsts = dict(sorted(set.intersection(*runs))) if runs else None
+        return Census(
+            read, sum(own.kept for own in parts), firsts, Distinct.union(own.distinct for own in parts)
+        )
 
 
 class RowSample(msgspec.Struct, frozen=True, eq=False):
@@ -64,14 +90,12 @@ class RowSample(msgspec.Struct, frozen=True, eq=False):
     """How many rows each stands for. Equal rows may still be listed apart."""
     constants: dict[str, int] = {}
     """The terms of the columns that have one cell in all these rows."""
-    times: tuple[str, ...] = ()
-    """The columns that are not fitted, and have dates with times of day."""
-    dates: tuple[str, ...] = ()
-    """Those that have dates, with times or without."""
-    ids: tuple[str, ...] | None = None
-    """The columns that are unique but for repeated rows, where that was looked into."""
-    numberings: dict[str, Numbering] | None = None
-    """None if no row was kept."""
+    kinds: frozenset[tuple[str, str]] = frozenset()
+    """The columns that are not fitted, with each `Kind` that they have."""
+    terms: dict[str, np.ndarray] = {}
+    """Of the columns that may number the rows."""
+    census: Census = Census()
+    """Of one piece."""
     wanted: Spread | None = None
     """Set if the piece's cells are crowded. The sample is then unfinished."""
 
@@ -79,50 +103,33 @@ class RowSample(msgspec.Struct, frozen=True, eq=False):
     def size(self) -> int:
         return int(self.counts.sum())
 
+    def having(self, *kinds: Kind) -> set[str]:
+        return {name for name, kind in self.kinds if kind in kinds}
+
     @staticmethod
-    def union(parts: Iterable["RowSample"]) -> "RowSample":
-        none = np.empty(0, np.uint64)
-        parts = [RowSample(none, np.empty(0), none, np.empty(0, np.uint32)), *parts]
-        constants = [set(part.constants.items()) for part in parts if len(part.rows)]
-        ids = [set(part.ids) for part in parts if part.ids is not None]
-        numbered = [part.numberings for part in parts if part.numberings is not None]
-        numberings = {
-            name: Numbering(
-                min(own[name].first for own in numbered),
-                np.concatenate([own[name].terms for own in numbered]),
-            )
-            for name in (numbered[0] if numbered else ())
-            if all(name in own for own in numbered)
-        }
+    def union(samples: Iterable["RowSample"]) -> "RowSample":
+        none, samples = np.empty(0, np.uint64), list(samples)
+        kinds = frozenset(pair for part in samples for pair in part.kinds)
+        if not (parts := [part for part in samples if len(part.rows)]):
+            return RowSample(none, np.empty(0), none, np.empty(0, np.uint32), kinds=kinds)
+        numbered = sorted(set.intersection(*(set(part.terms) for part in parts)))
         return RowSample(
             np.concatenate([part.rows for part in parts]),
             np.concatenate([part.values for part in parts]),
             np.concatenate([part.cells for part in parts]),
             np.concatenate([part.counts for part in parts]),
-            dict(sorted(set.intersection(*constants))) if constants else {},
-            tuple(sorted({name for part in parts for name in part.times})),
-            tuple(sorted({name for part in parts for name in part.dates})),
-            tuple(sorted(set.intersection(*ids))) if ids else None,
-            numberings if numbered else None,
+            dict(sorted(set.intersection(*(set(part.constants.items()) for part in parts)))),
+            kinds,
+            {name: np.concatenate([part.terms[name] for part in parts]) for name in numbered},
         )
-
-    def row_numbers(self) -> dict[str, Array]:
-        """Of a whole file: the terms of the columns that count its rows from 0 or 1."""
-        return {name: own.terms for name, own in (self.numberings or {}).items() if own.first in (0, 1)}
 
     def without(self, constant: Collection[str], numbering: Collection[str]) -> "RowSample":
         """It still lists the constants' terms."""
-        term = np.uint64(sum(self.constants[name] for name in constant) % 2**64)
-        rows = self.rows - term
-        for name in numbering:
-            rows -= self.row_numbers()[name]
-        return msgspec.structs.replace(
-            self,
-            rows=rows,
-            numberings=None,
-            times=tuple(name for name in self.times if name not in constant),
-            dates=tuple(name for name in self.dates if name not in constant),
-        )
+        rows = self.rows - np.uint64(sum(self.constants[name] for name in constant) % 2**64)
+        for name in self.terms.keys() & set(numbering).difference(constant):
+            rows -= self.terms[name]
+        kinds = frozenset(pair for pair in self.kinds if pair[0] not in constant)
+        return replace(self, rows=rows, terms={}, kinds=kinds)
 
     def has_each_cell_once(self) -> bool:
         return count_distinct(self.cells) == self.size
@@ -131,112 +138,105 @@ class RowSample(msgspec.Struct, frozen=True, eq=False):
         return row_hashes([as_arrow(each.view(np.int64)) for each in (self.rows, self.values)])
 
 
-def sample_of(batches: Iterable[Batch], schema: Schema, order: Order) -> RowSample:
-    """The batches have the columns that are not fitted as their `others`."""
-    parts, searched, wanted = [], [], None
-    unsearched = ROWS_SEARCHED_FOR_IDS if order.seeks_ids else 0
-    for batch in (_without(each, order.spread) for each in batches if len(each.values)):
-        hashes = fitted_hashes(batch, schema)
-        at = sampled(_spread_hashes(batch, hashes, order.spread) if order.spread else hashes, order.share)
-        runs = {} if order.spread else dict(_runs(batch))
+def likely_date_order(schema: Schema) -> DateOrder:
+    return next((mode.date_order for mode in (*schema.modes, *schema.filters) if mode.date_order), "dmy")
+
+
+def sample_of(
+    read: Callable[[Sequence[str]], Iterable[Batch]], schema: Schema, options: InputOptions, order: Order
+) -> RowSample:
+    """`read` gives the piece's batches, with the named columns as their `others`."""
+    options = replace(options, date_order=order.date_order or options.date_order or likely_date_order(schema))
+    ignored = order.roles.row_numbers if order.roles else ()
+    unfitted = [name for name in schema.others if name not in ignored]
+    fitted = {name.lower() for mode in schema.modes for name in (*mode.sources, schema.value) if name}
+    parts, censuses, wanted = [], [], None
+    for batch in read([*unfitted, *(fitted if unfitted and not order.roles else ())]):
+        censuses.append(census := _census(batch, unfitted, order))
+        if wanted or not len(batch.values):
+            continue
+        counters = order.roles.counters if order.roles else {*(census.firsts or ()), *schema.numbering}
+        rows, hashes = _Kept(batch, unfitted, options), fitted_hashes(batch, schema)
+        at = sampled(rows.spread_hashes(hashes, order.spread) if order.spread else hashes, order.share)
         if not order.spread and is_crowded(hashes, at, order.share):
-            at, wanted = at[:0], _spread_for(batch, hashes, runs)
-        part, terms = _sample(batch, at, hashes[at])
-        numberings = {name: Numbering(first, terms.get(name, part.rows)) for name, first in runs.items()}
-        parts.append(msgspec.structs.replace(_tallied(part) if order.spread else part, numberings=numberings))
-        if wanted:
-            break
-        if unsearched > 0:
-            searched.append(_sample(batch, np.arange(len(hashes))[:unsearched], hashes[:unsearched]))
-            unsearched -= len(hashes)
-    return msgspec.structs.replace(RowSample.union(parts), ids=_ids(searched), wanted=wanted)
+            at, wanted = np.arange(len(hashes))[:100], rows.spread_for(hashes, counters)
+        part = rows.sample(at, hashes[at], counters)
+        parts.append(_tallied(part) if order.spread else part)
+    return replace(RowSample.union(parts), census=Census.joined(censuses), wanted=wanted)
 
 
-def _without(batch: Batch, spread: Spread | None) -> Batch:
-    ignored = spread.ignored if spread else ()
-    return dataclasses.replace(
-        batch, others={name: own for name, own in batch.others.items() if name not in ignored}
-    )
+def _census(batch: Batch, unfitted: Collection[str], order: Order) -> Census:
+    if order.roles or not batch.others:
+        return Census(batch.rows_read, len(batch.values))
+    firsts = {name: first for name in unfitted if (first := _first_of_run(batch.others[name])) is not None}
+    distinct = Distinct.of(batch.others, unfitted, order.share_for_ids)
+    return Census(batch.rows_read, len(batch.values), firsts, distinct)
 
 
-def _spread_for(batch: Batch, hashes: Array, runs: Collection[str]) -> Spread:
-    """Takes columns until most rows differ. Only whole files show whether `runs` may be taken."""
-    columns, distinct = [], count_distinct(hashes)
-    for name in (name for name in batch.others if name not in runs):
-        finer = hashes + _terms(name, batch.others[name])[0]
-        if (more := count_distinct(finer)) > distinct:
-            columns.append(name)
-            hashes, distinct = finer, more
-        if 2 * distinct > len(hashes):
-            return Spread(tuple(columns), False, 1.0)
-    more = count_distinct(hashes + _value_terms(batch))
-    return Spread(tuple(columns), more > distinct, more / len(hashes))
+def _first_of_run(column: pa.Array) -> int | None:
+    """If the column goes up by one. A few rows rule out most."""
+    for some in (column[:3], column):
+        if (numbers := whole_numbers(some)) is None or (np.diff(numbers) != 1).any():
+            return None
+        first = int(numbers[0])
+    return first
 
 
-def _spread_hashes(batch: Batch, hashes: Array, spread: Spread) -> Array:
-    hashes = sum((_terms(name, batch.others[name])[0] for name in spread.columns), hashes)
-    return hashes + _value_terms(batch) if spread.by_value else hashes
+class _Kept:
+    """The unfitted columns of a batch's kept rows."""
+
+    def __init__(self, batch: Batch, unfitted: Collection[str], options: InputOptions) -> None:
+        self._batch, self._options = batch, options
+        self._columns: Mapping[str, pa.Array] = {name: batch.others[name] for name in unfitted}
+        self._places = np.arange(len(batch.values)) if batch.kept_at is None else batch.kept_at
+
+    def sample(self, at: Array, hashes: Array, counters: Collection[str]) -> RowSample:
+        read = {name: self._terms(name, at) for name in self._columns} if len(at) else {}
+        terms = {name: own.hashes for name, own in read.items()}
+        return RowSample(
+            sum(terms.values(), hashes),
+            _rounded(self._batch.values[at]),
+            hashes,
+            np.ones(len(at), np.uint32),
+            {name: int(own[0]) for name, own in terms.items() if (own == own[0]).all()},
+            frozenset((name, kind) for name, own in read.items() for kind in own.kinds),
+            {name: own for name, own in terms.items() if name in counters},
+        )
+
+    def spread_for(self, hashes: Array, counters: Collection[str]) -> Spread:
+        """Takes columns until most rows differ. Only whole files show whether `counters` may be taken."""
+        columns, distinct = [], count_distinct(hashes)
+        for name in (name for name in self._columns if name not in counters):
+            finer = hashes + self._terms(name).hashes
+            if (more := count_distinct(finer)) > distinct:
+                columns.append(name)
+                hashes, distinct = finer, more
+            if 2 * distinct > len(hashes):
+                return Spread(tuple(columns), False, 1.0)
+        more = count_distinct(hashes + self._value_terms())
+        return Spread(tuple(columns), more > distinct, more / len(hashes))
+
+    def spread_hashes(self, hashes: Array, spread: Spread) -> Array:
+        hashes = sum((self._terms(name).hashes for name in spread.columns), hashes)
+        return hashes + self._value_terms() if spread.by_value else hashes
+
+    def _terms(self, name: str, at: Array | slice = slice(None)) -> Hashed:
+        cells, kinds = cell_hashes(self._columns[name].take(as_arrow(self._places[at])), self._options)
+        return Hashed(Labels((cells ^ Labels.from_strings([name]).hashes()).view(np.int64)).hashes(), kinds)
+
+    def _value_terms(self) -> Array:
+        return Labels(_rounded(self._batch.values).view(np.int64)).hashes()
 
 
 def _tallied(sample: RowSample) -> RowSample:
     _, at, counts = np.unique(sample.with_values(), return_index=True, return_counts=True)
     rows, values, cells = (each[at] for each in (sample.rows, sample.values, sample.cells))
-    return msgspec.structs.replace(
-        sample, rows=rows, values=values, cells=cells, counts=counts.astype(np.uint32)
+    terms = {name: own[at] for name, own in sample.terms.items()}
+    return replace(
+        sample, rows=rows, values=values, cells=cells, counts=counts.astype(np.uint32), terms=terms
     )
-
-
-def _terms(name: str, column: pa.Array) -> tuple[Array, str]:
-    cells, kind = cell_hashes(column)
-    return Labels((cells ^ Labels.from_strings([name]).hashes()).view(np.int64)).hashes(), kind
 
 
 def _rounded(values: Array) -> Array:
     """One copy may have had fewer digits."""
     return values.astype(np.float32).astype(np.float64)
-
-
-def _value_terms(batch: Batch) -> Array:
-    return Labels(_rounded(batch.values).view(np.int64)).hashes()
-
-
-def _sample(batch: Batch, at: Array, hashes: Array) -> tuple[RowSample, dict[str, Array]]:
-    terms, kinds = {}, {}
-    for name, column in batch.others.items() if len(at) else ():
-        terms[name], kinds[name] = _terms(name, column.take(as_arrow(at)))
-    constants = {name: int(own[0]) for name, own in terms.items() if (own == own[0]).all()}
-    times = tuple(name for name, kind in kinds.items() if kind == "times")
-    dates = tuple(name for name, kind in kinds.items() if kind != "other")
-    rows, ones = sum(terms.values(), hashes), np.ones(len(at), np.uint32)
-    return RowSample(rows, _rounded(batch.values[at]), hashes, ones, constants, times, dates), terms
-
-
-def _runs(batch: Batch) -> Iterator[tuple[str, int]]:
-    """The columns that go up by one, each with its number for the first row that was read."""
-    places = np.arange(len(batch.values)) if batch.kept_at is None else batch.kept_at
-    for name, column in batch.others.items():
-        # A few rows rule out most columns.
-        if all(len(firsts := _firsts(column[:stop], places[:stop])) == 1 for stop in (3, len(places))):
-            yield name, firsts.pop()
-
-
-def _firsts(column: pa.Array, places: Array) -> set[int]:
-    with contextlib.suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
-        if not (numbers := decoded(column).cast(pa.int64())).null_count:
-            firsts = as_numpy(numbers) - places
-            return {int(firsts.min()), int(firsts.max())}
-    return set()
-
-
-def _ids(searched: Sequence[tuple[RowSample, Mapping[str, Array]]]) -> tuple[str, ...] | None:
-    """Times are none, since a few meet by chance, and a key of them would remove real rows."""
-    whole = RowSample.union(sample for sample, _ in searched)
-    if (distinct := count_distinct(whole.with_values())) < FEWEST_ROWS_WITH_IDS:
-        return None
-    terms = [own for _, own in searched if own]
-    return tuple(
-        name
-        for name in (terms[0] if terms else ())
-        if name not in whole.dates
-        and count_distinct(np.concatenate([own[name] for own in terms])) >= NEARLY_UNIQUE * distinct
-    )

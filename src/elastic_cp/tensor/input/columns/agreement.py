@@ -77,8 +77,7 @@ def merge_schemas(
         )
     key = (_merge_key([(file, own.key[at]) for file, own in found], options) for at in range(len(first.key)))
     others = set.intersection(*(set(own.others) for _, own in found))
-    if len(found) > 1:
-        others -= set.intersection(*(set(own.numbering) for _, own in found))
+    numbering = others.intersection(*(own.numbering for _, own in found))
     filters = [
         _merge_key([(file, own.filters[at]) for file, own in found], options)
         for at in range(len(first.filters))
@@ -99,6 +98,7 @@ def merge_schemas(
         value=first.value,
         key=tuple(key),
         others=tuple(sorted(others)),
+        numbering=tuple(sorted(numbering)),
         is_one_table=all(own.is_one_table for _, own in found),
     )
     return dating.settled(merged, options)

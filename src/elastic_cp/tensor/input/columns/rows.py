@@ -49,7 +49,7 @@ def batches(
     first_bad: FirstBad,
     also: Sequence[str] = (),
 ) -> Iterator[Batch]:
-    """`also` names the columns for `Batch.others`."""
+    """`also` names the columns for `Batch.others`, which has the dropped rows too."""
     names = [name for mode in (*schema.modes, *schema.key, *schema.filters) for name in mode.sources]
     names += [schema.value] if schema.value else []
     own = {name: table.find(name) for name in names}
@@ -65,7 +65,7 @@ def batches(
             some = _Rows(table, named, start, options)
             batch = some.batch(schema, first_bad)
             yield dataclasses.replace(
-                batch, others={name: some.kept_of(chunk.columns[others[name]]) for name in also}
+                batch, others={name: chunk.columns[others[name]][start : start + BATCH_ROWS] for name in also}
             )
             del some, batch
         del chunk, named  # The next can then take their memory.
@@ -145,11 +145,6 @@ class _Rows:
             seen |= self._signs(mode, mode.name)
         dated_by = schema.dated_mode.name if schema.dated_mode else None
         return Batch(labels, values, *dropped, seen, self._seconds, keys, keyed_at, dated_by)
-
-    def kept_of(self, column: pa.Array) -> pa.Array:
-        """Of a column of the chunk."""
-        own = column[self._start : self._start + BATCH_ROWS]
-        return own if self._kept is None else own.take(as_arrow(self._kept))
 
     def _signs(self, mode: Mode, name: str) -> Seen:
         if mode.time_part == INSTANT and self._options.timezone and not mode.undated:
