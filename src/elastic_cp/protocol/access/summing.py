@@ -174,6 +174,7 @@ async def _sum_window(
     request = SumBy(shares, schema, window.options, len(by), clock)
     margin, _ = await control.network.call(shares[0].address, request)
     margin.seen |= Seen(days=frozenset(map(day_of, window.options.closed or ())))
+    margin.unknown = window.options.unknown
     return margin
 
 

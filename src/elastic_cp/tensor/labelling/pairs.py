@@ -61,7 +61,9 @@ class Probes(msgspec.Struct, frozen=True, eq=False):
         at = at[np.lexsort((forms[at], shapes[at]))]
         at = at[np.arange(len(at)) - np.searchsorted(shapes[at], shapes[at]) < self.most]
         at = at[np.argsort(forms[at], kind="stable")]
-        return Probes(tuple(own[at] for own in self.hashes), tuple(own.take(at) for own in self.cells))
+        return Probes(
+            tuple(own[at] for own in self.hashes), tuple(own.take(at) for own in self.cells), self.most
+        )
 
 
 class Doubt(msgspec.Struct, frozen=True):

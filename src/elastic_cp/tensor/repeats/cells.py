@@ -23,15 +23,17 @@ from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.labelling.spellings import among, is_bare
 from elastic_cp.tensor.source import MISSING, InputOptions
 
-Kind = Literal["dates", "times", "clocks", "plain", "guessed"] | DateOrder
+Kind = Literal["dates", "times", "clocks", "plain", "guessed", "long", "rounded"] | DateOrder
 """What a column has: dates, those with times of day, or such times alone. And the order of its days and
-months: they need none, show none, or show that one."""
+months: they need none, show none, or show that one. Or long numbers, with all their digits or without."""
 
 _UNREADABLE = (BadCell, UnicodeDecodeError, pa.ArrowInvalid, pa.ArrowNotImplementedError)
 _DAY_NS = timestamps.DAY_S * 10**9
 _LIKE_A_DATE = (
     r"^(\w+, )?(\d{1,4}[-/. ](\d\d?|[A-Za-z]{3,9})[-/. ]\d{1,4}|[A-Za-z]{3,9} \d\d?,? \d{4})($|[ T,])"
 )
+_ROUNDED = r"^(\d([.,]\d+)?[eE]\+?[1-3]\d|\d{15}0+|\d{16,}\.0)$"
+_FEWEST_ROUNDED = 5
 _WITH_EXPONENT = r"^-?\d(\.\d+[eE][-+]?|[eE][-+])\d\d?$"
 
 
@@ -60,6 +62,10 @@ def cell_hashes(cells: pa.Array, options: InputOptions) -> Hashed:
         hashes[is_left] = row_hashes([_loose(words := as_text(cells.filter(as_arrow(is_left))))])
         if _matching(words[:100], time_spellings.TIME_OF_DAY.pattern).all():
             kinds.add("clocks")
+        if len(some := words[:100]) >= _FEWEST_ROUNDED and _matching(some, _ROUNDED).all():
+            kinds.add("rounded")
+        elif _matching(some, r"^\d{12,}$").all():
+            kinds.add("long")
     return Hashed(hashes, kinds)
 
 

@@ -84,7 +84,7 @@ def whole_numbers(column: pa.Array) -> Array | None:
 
 def _mostly_counts(column: pa.Array) -> bool:
     numbers = whole_numbers(column[:1000])
-    return numbers is not None and 2 * np.count_nonzero(np.diff(numbers) == 1) >= len(numbers)
+    return numbers is not None and 2 * int(np.count_nonzero(np.diff(numbers) == 1)) >= len(numbers)
 
 
 def _sample(hashes: Array, share: float) -> Array:

@@ -8,7 +8,7 @@ Rules:
 - Cells may recur in tables of counts. So with a value, nearly all cells that both have must agree in it.
 - Where a column would be unique but for the repeats, they need no such proof, and one file is refused too.
 - Rows are sampled again if they crowd into few cells, if filters left few, if unfitted dates may have been
-  misread, or if the sample is too thin to judge two files.
+  misread, if some ids lost digits, or if the sample is too thin to judge two files.
 """
 
 import math
@@ -99,6 +99,9 @@ def refuse_repeats(files: Sequence[InputFile], found: Found, schema: Schema) -> 
         return [order._replace(share=share) for order in again]
     if not last.date_order and (other := _other_date_order(whole, shown, schema)):
         return [order._replace(date_order=other) for order in again]
+    if spoilt := whole.having("rounded") & whole.having("long") - set(roles.row_numbers):
+        roles = Roles((), (*roles.row_numbers, *sorted(spoilt)), roles.counters, ())
+        return [order._replace(roles=roles) for order in again]
     return _closer_look(excesses, found, roles)
 
 

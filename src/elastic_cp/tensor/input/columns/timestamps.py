@@ -60,10 +60,10 @@ def with_clock(dates: pa.Array, clock: pa.Array) -> pa.Array:
     """Two columns as the text of one. A database's dates often carry a midnight of their own."""
     coded = decoded(dates).dictionary_encode()
     days = pc.replace_substring_regex(coded.dictionary.cast(pa.string()), spellings.MIDNIGHT, "")
-    return _joined([days.take(coded.indices), _clock_text(decoded(clock))])
+    return _joined([days.take(coded.indices), clock_text(decoded(clock))])
 
 
-def _clock_text(clock: pa.Array) -> pa.Array:
+def clock_text(clock: pa.Array) -> pa.Array:
     """A duration is the time since midnight, as pandas keeps the hours of a service day."""
     if not pa.types.is_duration(clock.type):
         return clock.cast(pa.string())
