@@ -79,7 +79,7 @@ async def load(view: View, inputs: Inputs) -> None:
     period = checked_period(days, spec.options, masked.named_days, unsent.seen)
     equals = Equals.total([tally.equals for tally in tallies])
     if not inputs.dataset:  # Its rows were judged when they were added.
-        await judging.refuse_repeats(view, inputs, equals)
+        await judging.refuse_repeats(view, inputs, equals, unsent)
     seen = inputs.dataset.seen if inputs.dataset else unsent.seen
     await refuse_two_spellings(view, inputs.schema, seen, dictionaries)
     problem = await admitted(view, problem, inputs.schema, dictionaries, masked.dark_cells)

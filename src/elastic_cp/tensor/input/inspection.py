@@ -29,7 +29,7 @@ from elastic_cp.tensor.input.reading import (
     read_schemas,
 )
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.labelling.numerals import refuse_pairs
+from elastic_cp.tensor.labelling.pairs import refuse_pairs
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import choose_grid, threads_for
 from elastic_cp.tensor.layout.survey import (
