@@ -4,8 +4,6 @@ Two spellings of one label may be read on different machines, or in different ad
 signs, and `pairs.py` searches the labels only if all signs together allow a pair.
 """
 
-from typing import Any
-
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -42,9 +40,3 @@ def signs_in(name: str, column: pa.Array, *, is_bare: bool = False) -> frozenset
         are_apart = len(pc.unique(pc.ascii_ltrim(near, "0"))) < len(near)
     numbers = [Numerals(name, shortest, longest, idle, are_apart)] if shortest or idle else []
     return frozenset([*numbers, *(Numerals(name, style=style) for style in styles_in(words))])
-
-
-def refuse_pairs(*arguments: Any) -> None:
-    from elastic_cp.tensor.labelling import pairs
-
-    pairs.refuse_pairs(*arguments)
