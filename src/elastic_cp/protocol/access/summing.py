@@ -169,7 +169,9 @@ async def _sum_window(
     control: Control, window: FoundWindow, by: Sequence[str], clock: Clock | None, shares: tuple[Share, ...]
 ) -> Margin:
     """Keys and repeats were settled when the rows were added."""
-    filters = InputOptions(allow_overlap=True, leave_out=window.options.leave_out)
+    filters = InputOptions(
+        allow_overlap=True, leave_out=window.options.leave_out, unknown=window.options.unknown
+    )
     schema = margins.schema_for(clock.modes if clock else by, window.inputs.schema, filters)
     request = SumBy(shares, schema, window.options, len(by), clock)
     margin, _ = await control.network.call(shares[0].address, request)

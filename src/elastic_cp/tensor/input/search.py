@@ -1,6 +1,7 @@
 """Which files a user's files, folders and globs name."""
 
 import glob
+import json
 import os
 import re
 from collections import defaultdict
@@ -64,6 +65,7 @@ class Search:
         self._real = cache(os.path.realpath)
         self._on_folder, self._on_manifest = on_folder, on_manifest
         self._asked_for_manifest: set[str] = set()
+        self._listed_folders: dict[str, set[str]] = {}
         self._commits = lakes.Commits(_names_in, _content)
 
     def expand(self, pattern: str) -> Iterator[str]:
@@ -177,10 +179,20 @@ class Search:
                 yield from self._walk(entry.path, (*above, real)) if is_a_folder else [entry.path]
 
     def _take_manifests_above(self, path: str, is_there: Callable[[str], bool], *, is_file: bool) -> None:
-        """One file or one partition of an export is described by the export's manifest."""
+        """An export's manifest describes each of its files and partitions, and each folder that it lists."""
         while is_file or "=" in os.path.basename(path):
             path, is_file = os.path.dirname(path), False
             self._take_manifest(path, lambda each: is_allowed(each, self._allowed) and is_there(each))
+        folder = path = path.rstrip("/")
+        while self._on_manifest and not _is_top(folder):
+            folder = os.path.dirname(folder)
+            if folder not in self._listed_folders:
+                self._listed_folders[folder], manifest = set(), os.path.join(folder, MANIFEST)
+                with suppress(InputError):  # What lies above the input need not be open to us.
+                    if is_allowed(manifest, self._allowed) and is_there(manifest):
+                        self._listed_folders[folder] = _folders_in(_content(manifest))
+            if path[len(folder) :].strip("/") in self._listed_folders[folder]:
+                self._take_manifest(folder, lambda _: True)
 
     def _take_manifest(self, folder: str, is_there: Callable[[str], bool]) -> None:
         if self._on_manifest and folder not in self._asked_for_manifest:
@@ -244,6 +256,23 @@ def unmatched(patterns: Iterable[str], paths: Collection[str]) -> list[str]:
 
 def matching(patterns: Sequence[str], paths: Iterable[str]) -> list[str]:
     return [path for path in paths if any(matches(pattern, path) for pattern in patterns)]
+
+
+def _is_top(folder: str) -> bool:
+    if objects.is_url(folder):
+        return folder.count("/") <= len("//")
+    return folder == os.path.dirname(folder) or os.path.ismount(folder)
+
+
+def _folders_in(manifest: bytes) -> set[str]:
+    """Those on the way to any path in it. It may be cut off, or another tool's."""
+    folders = set()
+    for text in re.findall(rb'"(?:[^"\\]|\\.)*"', manifest):
+        with suppress(ValueError):
+            path = os.path.normpath(json.loads(text)) if b"/" in text else ""
+            while (path := os.path.dirname(path)).strip("/") and path not in folders:
+                folders.add(path)
+    return folders
 
 
 def _names_in(folder: str) -> list[str]:

@@ -128,12 +128,10 @@ def _nanoseconds(column: pa.Array, options: InputOptions) -> np.ndarray:
         ticks = _TICKS_A_SECOND[column.type.unit]
         counted = as_numpy(column.view(pa.int64() if column.type.bit_width == 64 else pa.int32()))
         return np.asarray(counted % ticks * (10**9 // ticks))
-    pattern, given = _FRACTION, options.time_format or ""
-    if (
-        "%f" in given
-        and options.reader_edition >= 7
-        and _matches(column, spellings.spelling_of(given).pattern)
-    ):
+    pattern, given = _FRACTION, options.time_format
+    if given and options.reader_edition >= 7 and fits_format(column, options):
+        if "%f" not in given:
+            return np.zeros(len(column), np.int64)
         pattern = spellings.spelling_of(given).pattern
     digits = pc.extract_regex(column.cast(pa.string()), pattern).field("fraction")
     return as_numpy(pc.utf8_rpad(digits, 9, "0").cast(pa.int64()))
