@@ -1,6 +1,7 @@
 # A loaded job did not outlive two machines just after a save
 
-Status: narrowed. What is left is stated with the promise.
+Status: fixed.
+Cases: promises A1, cluster 23. The last section has the present fix.
 
 **How it showed.** A change in the loader's timing put the first version just before `loaded` in a simulated test. Its third copy was slow, the two other holders lost power, and the job stalled until they were back.
 
@@ -24,3 +25,15 @@ The wait does not slow a clean job, or one with a paused node. With a slow disk,
 | Is paused until the end | 24.5–25.1 s | 24.6–25.7 s | 16–17, 16–17 |
 | Takes 0.5 s a write | 21.5–23.3 s | 20.9–22.1 s | 10, 16–17 |
 | Has a hung disk | 21.0–22.5 s | 21.5–22.2 s | 10, 16–17 |
+
+## The exception is gone
+
+**Found by** a reading of the promises against those of 6a687fa (model-run): the wait of one second had turned a released promise into one with an exception, and the final version did not wait at all.
+
+**The wrong guess** was that one must choose between waiting for the slow disk and doing without a third copy. A fourth machine can take the copy.
+
+**Fix.** Every version, the final one too, is [committed on three machines](../judging-at-the-commit.md) where three can be used. After a second the coordinator asks another machine beside the slow one. It goes on with two only when every machine that it asked has refused the file.
+
+**Test.** `test_every_version_of_a_loaded_job_is_committed_on_three_machines` in `tests/simulation/test_commits.py`: three and five machines, with one disk late by 0.4, 3 and 15 s. All six failed before. `test_a_hung_disk_does_not_stop_the_saves` is unchanged.
+
+**Cost.** On exactly three machines a save takes as long as the slowest disk, and a hung one holds it up until that disk refuses, after 60 s. Training goes on meanwhile, but the job's end waits.
