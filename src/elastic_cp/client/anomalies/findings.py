@@ -1,6 +1,7 @@
 """Lays a margin of the input beside the earlier periods', and lists the cells that are far apart."""
 
 import dataclasses
+import math
 import warnings
 from collections.abc import Sequence
 from typing import Any
@@ -17,7 +18,9 @@ from elastic_cp.client.anomalies.question import WEEKDAY, Question
 from elastic_cp.client.anomalies.scores import CLOSED, LEAST_DAY_SCORE
 from elastic_cp.client.anomalies.units import common_unit, label_units, require_like_value
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.modes import has_the_dates
+from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, doubts_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
@@ -40,18 +43,22 @@ class Anomaly(msgspec.Struct, frozen=True):
 
 def findings(
     asked: Question,
+    wider: Question,
     margin: Margin,
     results: Sequence[ResultFolder],
     inputs: Sequence[Margin | None],
     options: InputOptions,
 ) -> list[Anomaly]:
-    """Worst first. `inputs` has the margin of each result's own input, where that could be read."""
+    """Worst first. `inputs` has the margin of each result's own input, where that could be read.
+
+    The margins are those of the `wider` question.
+    """
     if not margin.sums.any():
         raise InputError("the input has no entries")
     for baseline in results[1:]:
         require_like_value(baseline, options)
-    clock, labels = asked.clock, (each.to_arrow() for each in margin.labels)
-    axes = [Axis.of(results[0], mode, seen) for mode, seen in zip(asked.modes, labels, strict=False)]
+    clock, labels = wider.clock, (each.to_arrow() for each in margin.labels)
+    axes = [Axis.of(results[0], mode, seen) for mode, seen in zip(wider.modes, labels, strict=False)]
     unit = common_unit(margin)
 
     def count(own: Margin, options: InputOptions) -> Period:
@@ -61,25 +68,38 @@ def findings(
         return counted(own, axes, options, unit)
 
     now, models, earlier = count(margin, options), list[Period](), list[Period]()
+    known = []
     for summed, result in zip(inputs, results, strict=True):
         ratio = 1.0 if clock else length_ratio(margin, options, result)
         fitted = modelled(result, axes, clock, now, unit)
-        true = fitted
-        if summed:  # The model fills in for the earlier period's outages.
+        true, is_known = fitted, outages.known(result, axes, clock, fitted)
+        if summed:  # The model fills in for the earlier period's shorter outages.
             true = count(summed, its := msgspec.convert(result.summary.options, InputOptions))
-            lost = (1 - outages.observed(result, its, summed, axes, fitted)) * fitted.cells
-            true = dataclasses.replace(true, cells=true.cells + lost)
+            lost = 1 - outages.observed(result, its, summed, axes, fitted)
+            true = dataclasses.replace(true, cells=true.cells + lost * fitted.cells)
+            is_known = is_known & (lost <= UNOBSERVED / WHOLE)
+        known.append(is_known)
         for periods, each in ((models, fitted), (earlier, true)):
             periods.append(each if ratio == 1 else dataclasses.replace(each, cells=ratio * each.cells))
     is_judged, are_whole = _whole_days(now, earlier)
     if clock and clock.slots == 1:  # A counted period cannot be cut to the input's days.
         pairs = zip(earlier, models, strict=True)
         earlier = [own if _has_the_days_of(own, now) else model for own, model in pairs]
-    seen = now.cells * is_judged[:, None]
-    exposure = is_judged[:, None] * outages.observed(results[0], options, margin, axes, models[0])
-    expected, model = (_median(each, are_whole, now) * exposure for each in (earlier, models))
+    is_compared = is_judged[:, None] & np.any(known, axis=0)
+    _name_the_unknown(now.cells * is_judged[:, None], is_compared, results[0])
+    seen = now.cells * is_compared
+    exposure = is_compared * outages.observed(results[0], options, margin, axes, models[0])
+    expected, model = (_median(each, known, are_whole, now) * exposure for each in (earlier, models))
     has_counts = [each.is_counted for each in earlier]
     units = label_units([margin, *filter(None, inputs)], axes, seen, expected)
+    if (more := math.prod(len(axis.labels) for axis in axes[len(asked.modes) :])) > 1:
+        sizes = (seen + expected).sum(axis=(1, 2), keepdims=True) + 1e-30
+        seen, expected, model, units, sizes = (
+            each.reshape(-1, more, *each.shape[1:]).sum(axis=1)
+            for each in (seen, expected, model, units * sizes, sizes)
+        )
+        units = units / sizes
+    axes = axes[: len(asked.modes)]
     judged = judge(
         asked,
         seen / units,
@@ -116,6 +136,16 @@ def findings(
 def _rounded(amount: float) -> float:
     """So that whole cents are whole again after their way through the unit."""
     return float(f"{amount:.14g}")
+
+
+def _name_the_unknown(cells: Array, is_compared: Array, result: ResultFolder) -> None:
+    if not (part := cells[~is_compared].sum() / cells.sum()):
+        return
+    names = ", ".join(gaps(result, doubts_of(result), result.summary.weekdays) or ["its declared outages"])
+    note = f"{part:.1%} of the input lies where the earlier period observed too little ({names})"
+    if not cells[is_compared].any():
+        raise InputError(f"{note}; compare it with another period")
+    warnings.warn(f"{note}, and is not judged; add an ordinary week with --baseline", CellsLeftOut, 4)
 
 
 def _name_the_doubts(judged: Judged) -> None:
@@ -196,17 +226,21 @@ def _has_the_days_of(period: Period, now: Period) -> bool:
     return days[0] == days[1] and bool((calendar_scales(now.weekdays, period.weekdays) == 1).all())
 
 
-def _median(periods: Sequence[Period], are_whole: Array, now: Period) -> Array:
-    """For each day over those that have it whole, at the input's number of such days."""
+def _median(periods: Sequence[Period], known: Sequence[Array], are_whole: Array, now: Period) -> Array:
+    """For each day over those that have it whole, at the input's number of such days.
+
+    Where one does not know a cell, it has the mean of those that do.
+    """
     days = []
     for day, votes in enumerate(are_whole.T):
-        own = [
-            each.cells[:, day]
-            * (calendar_scales(now.weekdays, each.weekdays)[day] if len(are_whole.T) > 1 else 1)
-            for each, is_whole in zip(periods, votes, strict=True)
-            if is_whole
+        scales = [
+            calendar_scales(now.weekdays, each.weekdays)[day] if len(are_whole.T) > 1 else 1
+            for each in periods
         ]
-        days.append(_median_day(np.array(own or [0 * now.cells[:, day]])))
+        own = np.array([each.cells[:, day] * scale for each, scale in zip(periods, scales, strict=True)])
+        if not (is_known := np.array([each[:, day] for each in known])).all():
+            own = np.where(is_known, own, (own * is_known).sum(axis=0) / is_known.sum(axis=0).clip(1))
+        days.append(_median_day(own[votes] if votes.any() else 0 * own))
     return np.stack(days, axis=1)
 
 

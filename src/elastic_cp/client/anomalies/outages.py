@@ -8,13 +8,16 @@ from msgspec.structs import replace
 
 from elastic_cp.client.anomalies.periods import Axis, Period
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.modes import has_the_dates
+from elastic_cp.client.results.observed import UNOBSERVED, own_doubts_at
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import decoded
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
+from elastic_cp.tensor.days.period import day_shares, period_of
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.unknown.folding import Folding
 from elastic_cp.tensor.input.unknown.matching import matched, modes_of_time
-from elastic_cp.tensor.margins import Margin
+from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
 
 _WEEK = "(the week's hours)"
@@ -24,10 +27,13 @@ def observed(
     result: ResultFolder, options: InputOptions, margin: Margin, axes: Sequence[Axis], like: Period
 ) -> Array:
     """In the shape of the cells of `like`, the result's model. Other modes' labels weigh as they do there."""
-    if options.unknown is None:
+    if (options := replace(options, unknown=margin.unknown or options.unknown)).unknown is None:
         return np.ones((1, 1, 1))
-    schema = _schema(result, options)
-    folding = Folding(schema, options, list(dict(margin.days)))
+    schema, parts = (
+        _schema(result, options),
+        day_shares(margin.days, period_of(margin.days, options, margin.seen)),
+    )
+    folding = Folding(schema, options, list(dict(margin.days)), parts)
     if not folding.modes:
         return np.ones((1, 1, 1))
     numbers, clock = {axis.mode: number for number, axis in enumerate(axes)}, margin.clock
@@ -65,6 +71,29 @@ def observed(
         shares, tuple(indices.get(axis, np.zeros(len(lost), int)) for axis in range(len(shape))), lost
     )
     return _as_cells(shares.clip(0), shape, like)
+
+
+def known(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, like: Period) -> Array:
+    """Whether each cell of `like` lies outside the labels and the weekdays that the result did not observe."""
+    shape = [*(len(axis.labels) for axis in axes), DAYS_A_WEEK, HOURS_A_DAY]
+    labels, week = np.ones(1, bool), np.ones(shape[-2:], bool)
+    for axis in axes:
+        labels = np.outer(labels, own_doubts_at(result, axis.mode, axis.texts) < UNOBSERVED).ravel()
+    times: dict[str | None, Time] = {clock.hours: "hour", clock.days: clock.time} if clock else {}
+    for mode in (mode for mode in result.exported_modes if mode in times):
+        if (hours := hours_of(own := result.labels(mode), times[mode])) is not None:
+            days, hours = np.divmod(
+                hours[own_doubts_at(result, mode, own) >= UNOBSERVED] % HOURS_A_WEEK, HOURS_A_DAY
+            )
+            week[
+                slice(None) if times[mode] == "hour" else days,
+                hours if "hour" in times[mode] else slice(None),
+            ] = False
+    if clock and result.summary.weekdays and has_the_dates(result, clock.days):
+        week[np.array(result.summary.weekdays) == 0] = False
+    if like.cells.shape[2] == 1:
+        week = week.all(axis=1, keepdims=True) if like.cells.shape[1] > 1 else np.ones((1, 1), bool)
+    return np.asarray(labels[:, None, None] & week)
 
 
 def _as_cells(shares: Array, shape: list[int], like: Period) -> Array:

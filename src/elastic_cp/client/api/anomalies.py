@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.anomalies.findings import Anomaly, findings
-from elastic_cp.client.anomalies.question import Question, question
+from elastic_cp.client.anomalies.question import Question, question, to_be_summed
 from elastic_cp.client.anomalies.units import require_kind_of_value
 from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.margins import later_reading, margin_of, sum_here
@@ -59,6 +59,7 @@ def anomalies(
     asked = question(result, several(by))
     for each in results:
         asked.check(each)
+    summed = to_be_summed(asked, results)
     stated = Options(since=since, until=until, closed=closed, unknown=unknown, value_is=value_is)
     options = later_reading(result, stated, multiline)
     require_kind_of_value(options)
@@ -66,7 +67,7 @@ def anomalies(
         paths = stack.enter_context(as_paths(data))
         named = cluster or cluster_of_dataset(data) or cluster_of_dataset(earlier)
         cluster = stack.enter_context(connected(named)) if named else None
-        margin = margin_of(result, paths, options, asked, cluster)
+        margin = margin_of(result, paths, options, summed, cluster)
         places = [paths] if earlier is None else [stack.enter_context(as_paths(earlier))]
         is_stored = result.summary.dataset or dataset_in(earlier)
         if earlier is not None and not (is_stored or _own_files(result, places[0])):
@@ -76,13 +77,13 @@ def anomalies(
             _own_margin(
                 each,
                 places * (earlier is not None or not each.summary.dataset),
-                asked,
+                summed,
                 options.value_is,
                 cluster,
             )
             for each in results
         ]
-        return findings(asked, margin, results, inputs, options)
+        return findings(asked, summed, margin, results, inputs, options)
 
 
 def _own_files(result: ResultFolder, paths: list[str]) -> list[InputFile]:

@@ -16,8 +16,11 @@ from elastic_cp.client.api.margins import later_reading, margin_of
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.gaps import gaps
+from elastic_cp.client.results.label_tables import looked_up
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.modes import has_the_dates, mode_of_days, time_of
+from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days, time_of
+from elastic_cp.client.results.observed import WHOLE, Doubts, doubts_of
 from elastic_cp.client.results.sums import MOST_SORTED, Scales, summed
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
 from elastic_cp.client.tables import as_paths
@@ -25,7 +28,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, hours_of
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, days_of, hours_of, weekdays_of
 from elastic_cp.tensor.margins import MOST_CELLS, Margin, check_size
 
 EXPECTED, OBSERVED = "expected", "observed"
@@ -66,6 +69,11 @@ def expected(
     names = [result.summary.names.called(name) or name.strip() for name in names]
     axes, path = _axes(result, names), None if out is None else check_table_file(out, EXPECTED)
     modes, observed = [axis.mode for axis in axes], None
+    if lacking := gaps(result, doubts_of(result), result.summary.weekdays * per_week):
+        note = f"{result.location} observed too little of {', '.join(lacking)} to tell what is expected there"
+        warnings.warn(
+            f"{note}; a sum over that is too low, and what is wholly unknown is left empty", stacklevel=2
+        )
     scale, scales = _for_one_week(result) if per_week else (1.0, {})
     sums = summed(result, modes, scales)
     if beside is not None:
@@ -75,7 +83,7 @@ def expected(
         options = later_reading(result, {"since": since, "until": until, "closed": closed}, multiline)
         with as_paths(beside) as paths:
             margin = margin_of(result, paths, options, Question(modes, modes, None, None), cluster)
-        observed = _on_own_labels(result, modes, margin)
+        observed = _on_own_labels(result, axes, margin)
     elif any(each is not None for each in (since, until, closed)):
         raise InputError("--since, --until and --closed are for the input of --beside, and none is given")
     tables = (
@@ -135,8 +143,9 @@ def _for_one_week(result: ResultFolder) -> tuple[float, Scales]:
     return 1.0, {days: 1 / counts.clip(1)[hours // HOURS_A_DAY % DAYS_A_WEEK]}
 
 
-def _on_own_labels(result: ResultFolder, modes: list[str], margin: Margin) -> Array:
+def _on_own_labels(result: ResultFolder, axes: list[_Axis], margin: Margin) -> Array:
     """The input's sums, in the order of the model's."""
+    modes = [axis.mode for axis in axes]
     is_long = result.shape[result.mode_index(modes[0])] > MOST_SORTED
     labels = [
         result.stored(modes[0]).labels() if is_long else result.labels(modes[0]),
@@ -146,6 +155,12 @@ def _on_own_labels(result: ResultFolder, modes: list[str], margin: Margin) -> Ar
     if not margin.sums.size:
         return sums
     rows = [rows_among(theirs.to_arrow(), own) for theirs, own in zip(margin.labels, labels, strict=True)]
+    if axes[-1].parts and time_of(result, modes[-1]) == "date":
+        rows[-1] = _of_like_weekdays(margin.labels[-1].to_arrow(), labels[-1])
+    elif any(
+        is_of_dates(result, mode) and (own == ABSENT).all() for mode, own in zip(modes, rows, strict=True)
+    ):
+        raise InputError("the input of --beside has none of the result's dates; say weekday for them in --by")
     known = margin.sums[np.ix_(*(each != ABSENT for each in rows))]
     np.add.at(sums, np.ix_(*(each[each != ABSENT] for each in rows)), known)
     if lacking := [mode for mode, each in zip(modes, rows, strict=True) if ABSENT in each]:
@@ -153,6 +168,21 @@ def _on_own_labels(result: ResultFolder, modes: list[str], margin: Margin) -> Ar
         note = f"{OBSERVED} leaves out {left:,.0f} at labels of {', '.join(lacking)} that the result lacks"
         warnings.warn(note, stacklevel=3)
     return sums
+
+
+def _of_like_weekdays(dates: pa.Array, own: pa.Array) -> Array:
+    """For each date, the row of one of the result's that is on its weekday."""
+    if (theirs := days_of(dates)) is None or (ours := days_of(own)) is None:
+        raise InputError("the input of --beside has labels that are no dates where the result has dates")
+    rows = np.full(DAYS_A_WEEK, ABSENT)
+    rows[weekdays_of(ours)] = np.arange(len(ours))
+    return np.asarray(rows[weekdays_of(theirs)])
+
+
+def _are_unknown(axis: _Axis, labels: pa.Array, doubts: Doubts) -> Array:
+    """By label, or by group."""
+    is_known = looked_up(labels, doubts.get(axis.mode)) < WHOLE
+    return np.asarray(~is_known if axis.groups is None else np.bincount(axis.groups, is_known) == 0)
 
 
 def _tables(
@@ -163,6 +193,7 @@ def _tables(
     observed: Array | None,
 ) -> Iterator[pa.Table]:
     inner, done = [result.labels(axis.mode) for axis in axes[1:]], 0
+    doubts = doubts_of(result)
     if axes[0].parts:
         labels, values = zip(*sums, strict=True)
         sums = iter([(pa.concat_arrays(labels), np.concatenate(values))])
@@ -174,8 +205,13 @@ def _tables(
         if (groups := axes[-1].groups) is not None:
             figures = {name: each @ np.eye(groups.max() + 1)[groups] for name, each in figures.items()}
         columns, places = dict[str, pa.Array](), np.indices(figures[EXPECTED].shape, np.int32)
+        is_unknown = np.zeros(places[0].shape, bool)
         for axis, own_labels, place in zip(axes, [leading, *inner], places, strict=True):
+            is_unknown |= axis.mode in doubts and _are_unknown(axis, own_labels, doubts)[place]
             named = {name: as_arrow(each) for name, each in axis.parts.items()} or {axis.mode: own_labels}
             columns |= {name: each.take(as_arrow(place.ravel())) for name, each in named.items()}
-        yield pa.table(columns | {name: as_arrow(each.ravel()) for name, each in figures.items()})
+        columns |= {name: as_arrow(each.ravel()) for name, each in figures.items()}
+        if is_unknown.any():
+            columns[EXPECTED] = pa.array(figures[EXPECTED].ravel(), mask=is_unknown.ravel())
+        yield pa.table(columns)
     result.check_unchanged()

@@ -14,11 +14,12 @@ import msgspec
 
 from elastic_cp.client.api import public, warm_start
 from elastic_cp.client.api.label_facts import with_label_facts
-from elastic_cp.client.api.previous import keep_previous, with_earlier_labels, with_earlier_shares
+from elastic_cp.client.api.previous import keep_previous, with_earlier_labels
 from elastic_cp.client.results.changes import with_told_changes
 from elastic_cp.client.results.comparison import with_similarities
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import FACTORS, WANTED
+from elastic_cp.client.results.readings import with_reading_compared
 from elastic_cp.client.results.summary import (
     FORMAT,
     LEAST_PREDICTIVE_FIT,
@@ -81,9 +82,8 @@ async def export_into(
         inputs = await patience.during(patience.with_ledger(partial(control.inputs, record)))
         if inputs and not inputs.sources:
             raise InputError(f"job {job} was deleted during its export")
-        summary = _summary(exported, inputs)
+        summary = public.recorded(_summary(exported, inputs), record)
         summary = await patience.during(with_label_facts(summary, control, record, patience))
-        summary = public.recorded(summary, record)
         summary = summary.without(omit) if omit else summary
         if record.warm_start:
             long, size = summary.modes[summary.slice_mode], summary.shape[summary.slice_mode]
@@ -91,8 +91,8 @@ async def export_into(
             kept = [name for name in summary.modes if name not in omit and (name != long or has_long)]
             rows = await patience.during(warm_rows(control, record, patience)) if kept else {}
             rows = {mode: own for mode, own in rows.items() if mode in kept}
-            summary = with_earlier_labels(summary, rows)
-            summary = with_earlier_shares(summary, keep_previous(record, rows, folder))
+            summary = with_reading_compared(with_earlier_labels(summary, rows))
+            keep_previous(record, rows, folder)
             summary.write(folder)
             summary = await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)))
 
@@ -239,6 +239,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         dated_by=dated.name if (dated := layout.schema.dated_mode) else None,
         slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
         has_partial_days=bool(layout.partial_days),
+        day_shares=[(EPOCH + datetime.timedelta(day), share) for day, share in layout.day_shares],
         weekday_hours=layout.weekday_hours,
         weekday_bounds=weekday_bounds(layout.days, layout.slight_days, layout.partial_days),
         spread={

@@ -1,8 +1,11 @@
 """What only the load knew of a result's labels, from the dictionaries that its nodes keep."""
 
+import asyncio
+
 from msgspec.structs import replace
 
 from elastic_cp.client.results import label_tables
+from elastic_cp.client.results.observed import folding_of, worked_out
 from elastic_cp.client.results.privacy import may_be_riders
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.losses import loss_named
@@ -24,7 +27,11 @@ async def with_label_facts(
     assert layout is not None
     has_riders = may_be_riders(summary.names, names[summary.slice_mode])
     counted, short = layout.common_labels if has_riders else {}, _with_unused_rows(layout)
-    whole = await _dictionary(control, record.id, layout, {*counted, *short}, patience)
+    folding = await asyncio.to_thread(folding_of, summary)
+    masked = folding.modes if folding else ()
+    whole = await _dictionary(control, record.id, layout, {*counted, *short, *masked}, patience)
+    texts = {mode: whole.labels[mode].to_arrow() for mode in masked}
+    doubts = await asyncio.to_thread(worked_out, summary, folding, texts, whole.margins) if folding else {}
     unused = {names[mode]: whole.labels[mode].values[whole.margins[mode] == 0] for mode in short}
     common = {
         names[mode]: label_tables.table_of(whole.labels[mode].to_arrow(), users.unpacked(own))
@@ -34,6 +41,7 @@ async def with_label_facts(
         summary,
         unused_labels={name: sorted(labels.tolist()) for name, labels in unused.items() if len(labels)},
         common_labels=label_tables.packed(common),
+        doubts=label_tables.packed(doubts),
         has_personal_times=layout.has_personal_times,
     )
 

@@ -1,5 +1,6 @@
 """`track`: each component through a series of results, as a table and a page."""
 
+import warnings
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -7,14 +8,13 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.client.options import Location, several
-from elastic_cp.client.results.comparison import LEAST_SIMILARITY
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.layout import is_report
 from elastic_cp.client.results.lookup import ABSENT
 from elastic_cp.client.results.staging import check_file, write_whole
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
-from elastic_cp.client.results.tracking import Stage, followed
+from elastic_cp.client.results.tracking import Stage, caveats, drifted, followed
 from elastic_cp.errors import InputError, require_local
 
 DRIFTED = "drifted"
@@ -36,7 +36,9 @@ def track(results: Sequence[ResultFolder | Location], *, out: Sequence[Location]
     for path in pages:
         check_file(path, is_report, "page")
     stages = followed([each if isinstance(each, ResultFolder) else ResultFolder(each) for each in results])
-    table = pa.concat_tables(map(_rows, stages))
+    for note in caveats(stages, [stage.result.location for stage in stages]):
+        warnings.warn(note, stacklevel=2)
+    table = pa.concat_tables(_rows(stage, stages[0]) for stage in stages)
     table = table.take(np.arange(len(table)).reshape(len(stages), -1).T.ravel())
     for path in tables:
         write_table_file(path, [table], DRIFTED)
@@ -47,10 +49,10 @@ def track(results: Sequence[ResultFolder | Location], *, out: Sequence[Location]
     return table
 
 
-def _rows(stage: Stage) -> pa.Table:
+def _rows(stage: Stage, first: Stage) -> pa.Table:
     result, count, lacks = stage.result, len(stage.numbers), stage.numbers == ABSENT
     dates = sorted(result.summary.without_dates_of(hidden_modes(result)).dates)
-    figures = {"weight": stage.weights, "share": stage.shares, "similarity": stage.similarities}
+    sizes, figures = {"weight": stage.weights, "share": stage.shares}, {"similarity": stage.similarities}
     figures |= {f"similarity_{mode}": each.round(4) for mode, each in stage.cosines.items()}
     return pa.table(
         {
@@ -59,7 +61,8 @@ def _rows(stage: Stage) -> pa.Table:
             "since": pa.array([dates[0] if dates else None] * count, pa.date32()),
             "until": pa.array([dates[-1] if dates else None] * count, pa.date32()),
             "column": pa.array([result.components[number] for number in stage.numbers], mask=lacks),
+            **{name: pa.array(each, mask=~stage.has_sizes) for name, each in sizes.items()},
             **{name: pa.array(each, mask=lacks) for name, each in figures.items()},
-            DRIFTED: lacks | (stage.similarities < LEAST_SIMILARITY),
+            DRIFTED: drifted(stage, first),
         }
     )

@@ -14,6 +14,7 @@ from elastic_cp.client.results.changes import matters
 from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import mode_of_days, named, plural
+from elastic_cp.client.results.overlap import Overlap, overlap
 from elastic_cp.client.results.periods import Periods, extremes, periods
 from elastic_cp.client.results.summary import Origin, Summary
 from elastic_cp.model.block import Array
@@ -31,10 +32,12 @@ class Change:
     standard_error: float = 0.0
     scale: float = 1.0
     """What the earlier count was multiplied by, and its noise with it."""
+    filled: float = 0.0
+    """How much of the two counts may be the models' filling."""
 
     @property
     def matters(self) -> bool:
-        return bool(matters(self.now, self.before, self.scale, self.standard_error))
+        return bool(matters(self.now, self.before, self.scale, self.standard_error, self.filled))
 
     @property
     def by(self) -> float:
@@ -86,6 +89,7 @@ class Changes:
     uncompared: list[str]
     """In the plural."""
     earlier_period: str | None
+    overlap: Overlap
 
 
 def changes(result: ResultFolder, shown: Summary, compared: Sequence[Comparison]) -> Changes | None:
@@ -132,7 +136,12 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
         each for mode in compared for each in _turnover(mode, nouns[mode.mode], np.abs(now), np.abs(before))
     ]
     total, groups, uncompared = None, [], dict(nouns)
-    totals = summary.full_total or now.sum(), origin.total or before.sum()
+    both, wholes = overlap(result), (now.sum(), before.sum())
+    now, before = both.kept() * [now, before]
+    totals = [
+        (own or whole) * (part.sum() / (whole or 1))
+        for own, whole, part in zip((summary.full_total, origin.total), wholes, (now, before), strict=True)
+    ]
     counted = [
         Change(
             result.components[c.component],
@@ -149,20 +158,23 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
         groups.append(
             Group("Other components" if doubtful else "Components", _largest(counted), True, days.is_scaled)
         )
-    if summary.has_counts and origin.has_counts:
-        total = Change("", *totals)
+    if summary.has_counts and origin.has_counts and both.is_known and both.is_read_alike:
+        total = Change("", totals[0], totals[1], filled=both.doubts() @ now)
         for mode in compared:
+            filled = both.filled(mode, now, before * growth)
             if mode.mode == of_days and (hours := mode.hours()) is not None:
-                groups += _by_time(mode, hours, mode.now @ now, mode.before @ before, days)
+                groups += _by_time(mode, hours, mode.now @ now, mode.before @ before, filled, days)
             elif mode.are_all_new:
                 continue
             else:
-                found = _by_label(mode, mode.now @ now, mode.before @ (before * growth), mode.before @ before)
+                found = _by_label(
+                    mode, mode.now @ now, mode.before @ (before * growth), mode.before @ before, filled
+                )
                 groups.append(Group(_capital(nouns[mode.mode]), found, is_scaled=days.is_scaled))
             del uncompared[mode.mode]
     return Changes(
         total,
-        None not in (summary.total, origin.total) and summary.unknown_in is None,
+        None not in (summary.total, origin.total) and summary.unknown_in is None and not both.modes,
         days,
         {each.name: each.by for each in counted},
         doubtful,
@@ -171,6 +183,7 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
         [each.heading[0].lower() + each.heading[1:] for each in groups],
         [*["components"] * (not summary.changes), *uncompared.values()],
         period(origin.dates),
+        both,
     )
 
 
@@ -179,20 +192,22 @@ def _capital(noun: str) -> str:
     return noun[0].upper() + noun[1:]
 
 
-def _by_label(mode: Comparison, now: Array, before: Array, unscaled: Array) -> list[Change]:
-    rows = np.flatnonzero(matters(now, before, _ratios(before, unscaled)))
+def _by_label(mode: Comparison, now: Array, before: Array, unscaled: Array, filled: Array) -> list[Change]:
+    rows = np.flatnonzero(matters(now, before, _ratios(before, unscaled), filled=filled))
     rows = rows[np.argsort(-np.abs(now - before)[rows])]
     return [Change(named(mode.name(row), mode.mode), now[row], before[row]) for row in rows.tolist()]
 
 
-def _by_time(mode: Comparison, hours: Array, now: Array, before: Array, days: Periods) -> Iterator[Group]:
+def _by_time(
+    mode: Comparison, hours: Array, now: Array, before: Array, filled: Array, days: Periods
+) -> Iterator[Group]:
     weekdays = hours // HOURS_A_DAY % DAYS_A_WEEK
-    amounts = now, before * (days.now / days.before)[weekdays] if days.is_scaled else before, before
+    amounts = now, before * (days.now / days.before)[weekdays] if days.is_scaled else before, before, filled
 
     def largest(names: Sequence[str], places: Array) -> list[Change]:
-        now, before, unscaled = (np.bincount(places, each, len(names)) for each in amounts)
-        figures = zip(names, now, before, _ratios(before, unscaled), strict=True)
-        return _largest([Change(name, own, old, scale=scale) for name, own, old, scale in figures])
+        now, before, unscaled, filled = (np.bincount(places, each, len(names)) for each in amounts)
+        figures = zip(names, now, before, _ratios(before, unscaled), filled, strict=True)
+        return _largest([Change(name, own, old, 0.0, *rest) for name, own, old, *rest in figures])
 
     def for_one_date(change: Change) -> Change:
         """A weekday that one period lacks keeps its sum."""

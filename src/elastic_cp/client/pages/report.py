@@ -11,10 +11,12 @@ from elastic_cp.client.pages.index import LEAST_SHARE, index
 from elastic_cp.client.pages.profiles import Profile, profiles_by_component, signs_of
 from elastic_cp.client.pages.rendering import fit_curve, render
 from elastic_cp.client.pages.titles import leaders_of, names_of
-from elastic_cp.client.results import modes
+from elastic_cp.client.results import label_tables, modes
 from elastic_cp.client.results.comparison import LEAST_SIMILARITY, compare, with_similarities
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import notes_on_withheld
+from elastic_cp.client.results.observed import doubts_of, folding_of
 from elastic_cp.client.results.people import maybe_people
 from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.spread import spread_of
@@ -110,6 +112,9 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         unit=modes.unit(result),
         people=nouns[people] if people and spread else None,
         changes=changed,
+        is_filled=_is_filled(whole),
+        unobserved=gaps(whole, doubts_of(whole), (), hidden),
+        left_out=_left_out(whole, hidden),
         is_sampled=summary.nnz > COUNTED,
         coverage=coverage(result, shown, whole.summary.dates),
         filters=list(map(str, summary.filters_without(hidden))),
@@ -130,6 +135,23 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         most_events=MOST_EVENTS,
         days=modes.DAYS,
     )
+
+
+def _is_filled(result: ResultFolder) -> bool:
+    return folding_of(result.summary) is not None or any(doubts_of(result).values())
+
+
+def _left_out(result: ResultFolder, hidden: dict[str, str]) -> dict[str, list[str]]:
+    """By period: what it did not observe, and the other may have."""
+    if (origin := result.summary.warm_start) is None:
+        return {}
+    pairs = list(zip(result.summary.weekdays, origin.weekdays, strict=False))
+    now, before = [own or not old for own, old in pairs], [old or not own for own, old in pairs]
+    found = {
+        "this period": gaps(result, doubts_of(result), now, hidden),
+        "the earlier period": gaps(result, label_tables.unpacked(origin.doubts), before, hidden),
+    }
+    return {period: names for period, names in found.items() if names}
 
 
 def _few(spread: Spread, number: int, noun: str) -> str | None:

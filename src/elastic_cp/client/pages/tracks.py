@@ -14,7 +14,7 @@ from elastic_cp.client.results.comparison import LEAST_SIMILARITY
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.lookup import ABSENT
-from elastic_cp.client.results.tracking import Stage
+from elastic_cp.client.results.tracking import Stage, caveats, drifted
 
 MOST_TICKS = 6
 
@@ -54,12 +54,16 @@ def tracks_page(stages: Sequence[Stage]) -> str:
 
     def track(number: int) -> Track:
         own = {at: stage for at, stage in enumerate(stages) if stage.numbers[number] != ABSENT}
-        sizes = {at: float((stage.weights if unit else stage.shares)[number]) for at, stage in own.items()}
+        sizes = {
+            at: float((stage.weights if unit else stage.shares)[number])
+            for at, stage in own.items()
+            if stage.has_sizes[number]
+        }
         likenesses, latest = (
             {at: float(stage.similarities[number]) for at, stage in own.items()},
             own[max(own)],
         )
-        away = [at for at in range(len(stages)) if likenesses.get(at, 0) < LEAST_SIMILARITY]
+        away = [at for at, stage in enumerate(stages) if drifted(stage, stages[0])[number]]
         return Track(
             name=f"c{number}",
             title=first_titles[number],
@@ -69,7 +73,9 @@ def tracks_page(stages: Sequence[Stage]) -> str:
             least_alike=min(latest.cosines, key=lambda mode: latest.cosines[mode][number]),
             drifted_in=names[away[0]] if away else None,
             has_returned=len(stages) - 1 not in away,
-            sizes=chart(sizes, 0, _round_top(max(sizes.values())), _short if unit else "{:.1%}".format),
+            sizes=chart(
+                sizes, 0, _round_top(max(sizes.values(), default=0)), _short if unit else "{:.1%}".format
+            ),
             likenesses=chart(likenesses, 0.6 * (min(likenesses.values()) >= 0.6), 1, "{:.2f}".format),
         )
 
@@ -77,6 +83,7 @@ def tracks_page(stages: Sequence[Stage]) -> str:
         "tracks.html",
         tracks=list(map(track, range(stages[0].result.rank))),
         periods=names,
+        caveats=caveats(stages, names),
         are_dated=all(dates),
         lengths_differ=len({sum(stage.result.summary.weekdays) for stage in stages} - {0}) > 1,
         unconverged=[name for name, stage in zip(names, stages, strict=True) if not stage.result.converged],

@@ -2,7 +2,7 @@
 
 Rules:
 - A change matters if it is over 5% of what the calendar gives, and over five deviations.
-- One that matters cannot be told if the calendar could have made it.
+- One that matters cannot be told if the calendar could have made it, or what was not observed.
 - Beside a partial day, a fall must lie below the least that the calendar can give, and a rise above the most.
 """
 
@@ -16,13 +16,13 @@ from elastic_cp.client.results.comparison import compare
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import why_hidden
 from elastic_cp.client.results.modes import mode_of_days
+from elastic_cp.client.results.overlap import LEAST_CHANGE, Overlap, overlap
 from elastic_cp.client.results.periods import Periods, extremes, periods
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import MOST_DATES, rescaled
 
-LEAST_CHANGE = 0.05
 LEAST_DEVIATIONS = 5.0
 """Of a Poisson count and of its sampling. A change is worth a sentence only if it passes both."""
 
@@ -35,11 +35,15 @@ class _Verdict(NamedTuple):
 
 
 def matters(
-    now: Array | float, before: Array | float, scale: Array | float, error: Array | float = 0.0
+    now: Array | float,
+    before: Array | float,
+    scale: Array | float,
+    error: Array | float = 0.0,
+    filled: Array | float = 0.0,
 ) -> Array:
     """`scale` is what the earlier count was multiplied by, and its noise with it."""
     noise = LEAST_DEVIATIONS * np.sqrt(now + before * scale + error**2)
-    return np.asarray(np.abs(now - before) > np.maximum(LEAST_CHANGE * before, noise))
+    return np.asarray(np.abs(now - before) - filled > np.maximum(LEAST_CHANGE * before, noise))
 
 
 def with_told_changes(result: ResultFolder) -> Summary:
@@ -48,14 +52,29 @@ def with_told_changes(result: ResultFolder) -> Summary:
     if not summary.changes or _is_judged(summary):
         return summary
     try:
-        found = _verdict(_without_long_factor(result))
+        view = _without_long_factor(result)
+        both = overlap(view)
+        view.summary = summary = _for_what_was_observed(summary, both)
+        found = _verdict(view)
     except InputError:  # Whoever reads the damaged factor is told of it.
         return replace(summary, changes=[replace(each, after=None) for each in summary.changes])
     changes = [
-        replace(each, after=each.after if is_told else None, expected=float(expected))
+        replace(
+            each,
+            after=each.after if is_told and both.is_known and both.is_read_alike else None,
+            expected=float(expected),
+        )
         for each, is_told, expected in zip(summary.changes, found.is_told, found.expected, strict=True)
     ]
     return replace(summary, changes=changes)
+
+
+def _for_what_was_observed(summary: Summary, both: Overlap) -> Summary:
+    """The nodes counted nothing at labels that are dark, and had no pattern for those that are back."""
+    kept, back = both.kept_by_nodes(), float((1 - both.kept()[0]) @ summary.weights)
+    changes = [replace(each, before=each.before * float(kept[each.component])) for each in summary.changes]
+    is_new = both.is_known and both.is_read_alike and (summary.unexplained or 0) > 2 * back
+    return replace(summary, changes=changes, unexplained=summary.unexplained and is_new * summary.unexplained)
 
 
 def with_own_calendar(result: ResultFolder) -> Summary:
@@ -106,6 +125,10 @@ def _under(result: ResultFolder, days: Periods, *, is_rescaled: bool = False) ->
     before, after, errors = np.array(counted, np.float64).T
     expected = before * (growth := days.scales(result.rank))
     shifts = 0 if is_rescaled else _calendar_shifts(result, days) * expected
+    both = overlap(result)
+    now, earlier = both.kept()
+    unmatched = 1 - earlier / both.kept_by_nodes().clip(1e-12)
+    shifts = shifts + (both.doubts() + unmatched) * np.maximum(expected, after) + (1 - now) @ result.weights
     direction, least = (
         np.sign(counts - expected) * matters(counts, expected, growth, errors)
         for counts in (after, expected.clip(after - shifts, after + shifts))

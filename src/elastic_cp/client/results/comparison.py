@@ -6,11 +6,13 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.first_selves import as_stored_beside, first_selves, of_length_one
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import WITHHELD, are_shown
 from elastic_cp.client.results.lookup import rows_among
 from elastic_cp.client.results.modes import is_of_dates, label_text, time_of
+from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, doubts_at, own_doubts_at, weekdays_at
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
@@ -19,11 +21,15 @@ from elastic_cp.tensor.factor_files import LABEL
 
 LEAST_SIMILARITY = 0.9
 """Below it, a component has become something else."""
+LEAST_KEPT = 0.5
 
 
 @dataclasses.dataclass(frozen=True)
 class Comparison:
-    """A row for each label of either result, today's first. A label that one of them lacks is zero there."""
+    """A row for each label of either result, today's first. A label that one of them lacks is zero there.
+
+    One that either did not observe is zero in both, and the other rows are shares of what is left.
+    """
 
     mode: str
     labels: pa.Array
@@ -31,6 +37,13 @@ class Comparison:
     now: Array
     before: Array
     is_shown: Array
+    doubts: Array
+    """(2, rows): the part of each label's count that is filled in, now and before."""
+    is_left_out: Array
+    kept: Array
+    """(2, rank): the part of each component that is left, now and before."""
+    kept_by_nodes: Array
+    """Of each earlier component, the part that is not at unobserved labels which today's input lacks."""
     time: Time | None = None
     are_all_new: bool = False
     """The labels are dates, so a row says nothing of a change."""
@@ -64,6 +77,9 @@ def with_similarities(result: ResultFolder) -> Summary:
     means = np.mean(cosines, axis=0).round(4).tolist() if cosines else []
     firsts = np.mean([_cosines_with_first(result, each) for each in compared], axis=0) if compared else []
     changed = {number for number, mean in enumerate(np.minimum(means, firsts)) if mean < LEAST_SIMILARITY}
+    # What is left of one that lies mostly on what was not observed tells nothing of it.
+    kept = np.prod([np.ones((2, result.rank)), *(each.kept for each in compared)], axis=0).min(axis=0)
+    changed = {number for number in changed if kept[number] >= LEAST_KEPT}
     # A stripped result has lost the first selves that told these.
     own = result.summary
     changed |= {
@@ -78,7 +94,11 @@ def _cosines_with_first(result: ResultFolder, compared: Comparison) -> Array:
     if result.first_factor(compared.mode) is None:
         return np.asarray(np.abs(compared.cosines()))
     now = of_length_one(result.stored(compared.mode).matrix())
-    return np.asarray(np.abs((now * first_selves(result, compared.mode)).sum(axis=0)))
+    is_observed = own_doubts_at(result, compared.mode, result.stored(compared.mode).labels()) < UNOBSERVED
+    first = first_selves(result, compared.mode)
+    assert first is not None
+    length = np.sqrt((1 - np.square(first[~is_observed]).sum(axis=0)).clip(1e-4))
+    return np.asarray(np.abs((of_length_one(now[is_observed]) * first[is_observed]).sum(axis=0)) / length)
 
 
 def compare(result: ResultFolder, mode: str) -> Comparison | None:
@@ -105,4 +125,32 @@ def _aligned(result: ResultFolder, mode: str) -> Comparison | None:
     )
     gone = old_labels.filter(as_arrow(is_gone))
     is_shown = np.concatenate([are_shown(result, mode, each) for each in (labels, gone)])
-    return Comparison(mode, labels, gone, now, before, is_shown)
+    doubts, is_left_out = _doubts(result, mode, [labels, gone])
+    is_absent = is_left_out & (np.arange(len(now)) >= len(labels))
+    kept_by_nodes, kept = (
+        _part_outside(before, is_absent),
+        [_part_outside(own, is_left_out) for own in (now, before)],
+    )
+    for rows, part in zip((now, before), kept, strict=True):
+        rows[is_left_out] = 0
+        rows /= part.clip(1e-12)
+    return Comparison(
+        mode, labels, gone, now, before, is_shown, doubts, is_left_out, np.array(kept), kept_by_nodes
+    )
+
+
+def _doubts(result: ResultFolder, mode: str, labels: list[pa.Array]) -> tuple[Array, Array]:
+    origin = result.summary.warm_start
+    earlier = (label_tables.unpacked(origin.doubts), origin.weekdays) if origin else ({}, [])
+    doubts = np.hstack(
+        [[own_doubts_at(result, mode, own), doubts_at(result, mode, own, *earlier)] for own in labels]
+    )
+    is_left_out = doubts.max(axis=0) >= UNOBSERVED
+    if is_left_out.any() and is_of_dates(result, mode):  # Dates are compared by their weekdays.
+        days = weekdays_at(result, mode, pa.concat_arrays([own.cast(pa.large_string()) for own in labels]))
+        is_left_out = np.zeros_like(is_left_out) if days is None else np.isin(days, days[is_left_out])
+    return doubts / WHOLE, is_left_out
+
+
+def _part_outside(rows: Array, are_out: Array) -> Array:
+    return np.asarray(1 - np.abs(rows[are_out]).sum(axis=0) / np.abs(rows).sum(axis=0).clip(1e-300))

@@ -71,6 +71,9 @@ class Erasure:
             raise InputError(f"{result.location} has no other {mode}; delete the whole result")
         # The patterns stay as these people made them, so `strip` must judge them by the rows as they are now.
         spread = self._summary.spread | {mode: own for mode in self.held if (own := spread_of(result, mode))}
+        indices = self._summary.erased_indices | {
+            mode: span for mode in self.held if (span := result.indices(mode))
+        }
         with (
             staged(result.location, overwrite=True, replaces=result.as_opened) as staging,
             resources.thread_pool() as pool,
@@ -81,7 +84,9 @@ class Erasure:
                 list(pool.map(self._copy, paths, copies))
             finally:
                 result.check_unchanged()
-            replace(self._summary, spread=spread, erasure=secrets.token_hex(8)).write(staging / DRAFT)
+            replace(self._summary, spread=spread, erased_indices=indices, erasure=secrets.token_hex(8)).write(
+                staging / DRAFT
+            )
 
     def _files(self, mode: str) -> list[Path]:
         earlier = [previous_file(self._result.path, mode, kind) for kind in ("", FIRST)]

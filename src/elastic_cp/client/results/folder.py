@@ -26,7 +26,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.prediction.smoothing import is_sparse, smoothed_odds
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
-from elastic_cp.tensor.factor_files import mode_folder
+from elastic_cp.tensor.factor_files import LABEL, mode_folder
 
 if TYPE_CHECKING:
     import pyttb
@@ -113,19 +113,26 @@ class ResultFolder:
 
     def previous_factor(self, mode: str) -> pa.Table | None:
         """The factor that the job was warm-started from. A private long mode's is not kept."""
-        return self._earlier(previous_file(self.path, mode))
+        return self._earlier(mode, previous_file(self.path, mode))
 
     def first_factor(self, mode: str) -> pa.Table | None:
         """The components' first selves, from the second warm start on."""
-        return self._earlier(previous_file(self.path, mode, FIRST))
+        return self._earlier(mode, previous_file(self.path, mode, FIRST))
 
-    def _earlier(self, path: Path) -> pa.Table | None:
+    def _earlier(self, mode: str, path: Path) -> pa.Table | None:
+        """As `factor` gives it. The nodes have kept dates as text, and truths as integers."""
         try:
             with damage_named(path):
                 # `read_table` would import Arrow's datasets, and pandas with them: a quarter of a second.
-                return pq.ParquetFile(path).read() if path.exists() else None
+                table = pq.ParquetFile(path).read() if path.exists() else None
         finally:
             self.check_unchanged()
+        if table is None:
+            return None
+        with contextlib.suppress(pa.ArrowException, InputError):  # They may have been of another kind.
+            if (kind := self.stored(mode).label_type) in (pa.date32(), pa.bool_(), pa.uint64()):
+                table = table.set_column(0, LABEL, table[LABEL].cast(kind))
+        return table.take(pc.sort_indices(table[LABEL]))
 
     def check_unchanged(self) -> None:
         """Raises InputError if `path` holds another result by now. Readers call it after they have read."""
@@ -248,15 +255,23 @@ class ResultFolder:
 
     def _sorted_matrix(self, mode: str) -> Array:
         """An unused index has no label, and gets a row of zeros."""
-        labels, matrix, first = self.labels(mode), self.matrix(mode), self.summary.first_index
-        if first is None or not pa.types.is_integer(labels.type):
-            return np.asfortranarray(matrix, np.float64)
+        if (indices := self.indices(mode)) is None:
+            return np.asfortranarray(self.matrix(mode), np.float64)
+        whole = np.zeros((indices[1], self.rank), order="F")
+        whole[as_numpy(self.labels(mode)) - indices[0]] = self.matrix(mode)
+        return whole
+
+    def indices(self, mode: str) -> tuple[int, int] | None:
+        """Where a mode's labels are coordinates: the first, and how many there are."""
+        if mode in self.summary.erased_indices or not pa.types.is_integer(self.stored(mode).label_type):
+            return self.summary.erased_indices.get(mode)
+        least, most = pc.min_max(labels := self.stored(mode).labels()).as_py().values()
+        if (first := self.summary.first_index) is None:  # Data in memory has a row for every index.
+            count = len(labels) + self.summary.erased_labels.get(mode, 0)
+            return (0, count) if least >= 0 and most < count else None
         if self.summary.options.get("first_index") != 0:
             first = 1  # Format 2 gives 0 for every `sptensor`. One that does count from 0 has that label.
-        rows = as_numpy(labels) - min(first, labels[0].as_py())
-        whole = np.zeros((rows.max() + 1, self.rank), order="F")
-        whole[rows] = matrix
-        return whole
+        return min(first, least), most + 1 - min(first, least)
 
     def _kept_for(self, parts: Iterator[T]) -> Iterator[T]:
         """The files may last only as long as this object."""

@@ -5,7 +5,9 @@ from collections.abc import Mapping
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes
+from elastic_cp.client.results.observed import WHOLE, doubts_of
 from elastic_cp.client.results.people import handfuls, spreads_to_keep
+from elastic_cp.client.results.readings import reading_of
 from elastic_cp.client.results.summary import ByRow, Origin
 from elastic_cp.tensor.labelling import users
 
@@ -13,6 +15,8 @@ from elastic_cp.tensor.labelling import users
 def origin_of(earlier: ResultFolder) -> Origin:
     summary, dates, spreads = earlier.summary, sorted(earlier.summary.dates), spreads_to_keep(earlier)
     are_private = dates and not summary.without_dates_of(hidden_modes(earlier)).dates
+    doubts = doubts_of(earlier)
+    dark = {mode: {label: WHOLE for label in own if own[label] == WHOLE} for mode, own in doubts.items()}
     return Origin(
         earlier.location,
         *summary.identity,
@@ -27,7 +31,11 @@ def origin_of(earlier: ResultFolder) -> Origin:
         weekday_bounds=summary.weekday_bounds,
         privately_dated_by=list(map(summary.names.asked_as, summary.date_sources)) if are_private else [],
         handfuls=handfuls(earlier, spreads),
-        by_row=ByRow(_by_row(earlier, label_tables.unpacked(summary.common_labels))),
+        doubts=label_tables.packed(dark),  # These may have no rows.
+        reading=reading_of(summary),
+        by_row=ByRow(
+            _by_row(earlier, label_tables.unpacked(summary.common_labels)), _by_row(earlier, doubts)
+        ),
     )
 
 

@@ -194,6 +194,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     omitted_modes: list[str]
     omitted_components: list[int] = []
     erased_labels: dict[str, int] = {}
+    erased_indices: dict[str, tuple[int, int]] = {}
     erasure: str | None = None
     """Random, so that a result differs from what it was before its latest `erase`."""
     shape: list[int]
@@ -334,7 +335,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             are_named = needed.issubset(map(self.names.asked_as, self.public))
             return self if are_named else replace(self, warm_start=origin)
         declared = dict.fromkeys(self.options.keys() & {"since", "until", "closed"})
-        summary = replace(self, dates=[], slight_dates=[], options=self.options | declared)
+        summary = replace(self, dates=[], slight_dates=[], day_shares=[], options=self.options | declared)
         if is_kept:
             # The mode's rows cannot be compared without the number of each weekday, which names no date.
             return replace(
@@ -357,6 +358,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         # A list of cards that were left out can be guessed from its hashes.
         withheld = [(mode, "") for mode, _ in self.options.get("leave_out", ())]
         summary, filters = self.without_dates_of(omit), msgspec.to_builtins(self.filters_without(omit))
+        if (origin := summary.warm_start) and not {*(self.doubts or ()), *origin.doubts}.isdisjoint(omit):
+            # What was not observed can no longer be left out of the comparison.
+            summary = replace(summary, warm_start=replace(origin, has_counts=False))
         summary = summary.with_labels(lambda mode, labels: [mode not in omit] * len(labels))
         unknown = self.options.get("unknown") and self.options["unknown"] | {"packed": None}
         return replace(

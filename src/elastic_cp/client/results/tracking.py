@@ -3,20 +3,28 @@
 Rules:
 - Patterns are compared by the mean of their modes' cosines. The riders and dates, which are new in every
   period, do not count. Nor does a mode in which a result has none of the first's labels, as numbered days.
+- Labels that either of two results did not observe do not count in their cosine.
 - A result that was warm-started from one in the series keeps that one's numbers, however far a component has
   moved. Any other is matched with the first, one to one, the most alike pair first.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
+import pyarrow as pa
 
+from elastic_cp.client.results.comparison import LEAST_KEPT, LEAST_SIMILARITY
 from elastic_cp.client.results.first_selves import of_length_one
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.gaps import gaps
+from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import is_of_dates
+from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at
+from elastic_cp.client.results.overlap import LEAST_CHANGE
 from elastic_cp.client.results.people import riders_of
+from elastic_cp.client.results.readings import differences, reading_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.search.stability import paired
@@ -30,6 +38,13 @@ class Stage:
     numbers: Array
     """Its own component, or ABSENT where it has too few."""
     cosines: dict[str, Array]
+    observed: Array
+    """The part of the component that lies where this result observed."""
+
+    @property
+    def has_sizes(self) -> Array:
+        """Otherwise its weight would show as a fall what was only not observed."""
+        return np.asarray((self.numbers != ABSENT) & (self.observed > 1 - LEAST_CHANGE))
 
     @property
     def similarities(self) -> Array:
@@ -51,13 +66,53 @@ def followed(results: Sequence[ResultFolder]) -> list[Stage]:
         cosines = {}
         for mode, (labels, before) in patterns.items():
             rows, now = rows_among(result.labels(mode), labels), of_length_one(result.matrix(mode))
+            before, now = (
+                of_length_one(own * _are_observed((first, result), mode, names)[:, None])
+                for own, names in ((before, labels), (now, result.labels(mode)))
+            )
             cosines[mode] = np.abs(before[rows[rows != ABSENT]].T @ now[rows != ABSENT])
         numbers = _kept_numbers(result, stages) if stages else np.arange(first.rank)
         if numbers is None:
             numbers = _matched(np.mean(list(cosines.values()), axis=0))
         own = {mode: each[np.arange(first.rank), numbers] for mode, each in cosines.items()}
-        stages.append(Stage(result, numbers, own))
-    return stages
+        stages.append(Stage(result, numbers, own, np.ones(first.rank)))
+    return [replace(stage, observed=_observed_parts(stage, stages, modes)) for stage in stages]
+
+
+def _are_observed(results: Sequence[ResultFolder], mode: str, labels: pa.Array) -> Array:
+    return np.asarray(
+        np.max([own_doubts_at(result, mode, labels) for result in results], axis=0) < UNOBSERVED
+    )
+
+
+def _observed_parts(stage: Stage, stages: Sequence[Stage], modes: Sequence[str]) -> Array:
+    """By the components of the first stage, or for that one by those of the second."""
+    other = stages[stage is stages[0]]
+    parts = np.ones(other.result.rank)
+    for mode in modes:
+        if not (is_observed := _are_observed([stage.result], mode, other.result.labels(mode))).all():
+            rows = np.abs(other.result.matrix(mode))
+            parts *= 1 - rows[~is_observed].sum(axis=0) / rows.sum(axis=0).clip(1e-30)
+    return np.asarray(parts[other.numbers])
+
+
+def drifted(stage: Stage, first: Stage) -> Array:
+    """A component that lies mostly on what was not observed cannot be said to have moved."""
+    is_told = np.minimum(stage.observed, first.observed) >= LEAST_KEPT
+    return np.asarray((stage.numbers == ABSENT) | (is_told & (stage.similarities < LEAST_SIMILARITY)))
+
+
+def caveats(stages: Sequence[Stage], names: Sequence[str]) -> list[str]:
+    """What keeps the results with these names from being compared in full."""
+    notes, first = [], reading_of(stages[0].result.summary)
+    served = np.any([own for stage in stages if (own := stage.result.summary.weekdays)], axis=0)
+    for name, result in zip(names, (stage.result for stage in stages), strict=True):
+        weekdays = [count or not served[day] for day, count in enumerate(result.summary.weekdays)]
+        if lacking := gaps(result, doubts_of(result), weekdays, hidden_modes(result)):
+            notes.append(f"{name} did not observe {', '.join(lacking)}, so that is not compared")
+        if options := differences(first, reading_of(result.summary)):
+            notes.append(f"{name} was read differently from the first, by {', '.join(options)}")
+    return notes
 
 
 def _compared_modes(results: Sequence[ResultFolder]) -> list[str]:

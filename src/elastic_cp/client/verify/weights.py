@@ -4,19 +4,17 @@ import itertools
 from collections import defaultdict
 from collections.abc import Sequence
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.observed import folding_of
 from elastic_cp.model.block import Array
 from elastic_cp.model.mask import Mask
-from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.unknown.declared import WHOLE
 from elastic_cp.tensor.input.unknown.folding import Folding
-from elastic_cp.tensor.source import InputOptions
 
 _Range = tuple[int, int, float, list[int]]
 """Its start and end within the period, its weight, and its row or WHOLE in each mode of time."""
@@ -25,10 +23,8 @@ _Range = tuple[int, int, float, list[int]]
 def mask_of(result: ResultFolder) -> Mask | None:
     """By the rows of the stored factors. Its lifts are all 1."""
     summary = result.summary
-    if summary.unknown_in is None:
+    if summary.unknown_in is None or (folding := folding_of(summary)) is None:
         return None
-    options = msgspec.convert(summary.options, InputOptions)
-    folding = Folding(summary.unknown_in, options, list(map(day_of, summary.dates)))
     rows_of = {
         mode: {label: row for row, label in enumerate(_texts(result.stored(result.modes[mode]).labels()))}
         for mode in folding.modes
@@ -39,7 +35,8 @@ def mask_of(result: ResultFolder) -> Mask | None:
     for column, mode in enumerate(timed, 1):
         labels = time_labels(clock.on_days, summary.unknown_in.modes[mode].time_part or "")
         by_quarter[:, column] = [rows_of[mode].get(label, -1) for label in _texts(labels)]
-    times, of_quarter, quarters = np.unique(by_quarter, axis=0, return_inverse=True, return_counts=True)
+    times, of_quarter = np.unique(by_quarter, axis=0, return_inverse=True)
+    seconds = np.bincount(of_quarter.ravel(), clock.shares * QUARTER_S).clip(1e-300)
 
     plain, cells, weights = [mode for mode in folding.modes if mode not in timed], [], []
     for labels, ranges in _by_labels(folding, rows_of, plain).items():
@@ -47,7 +44,7 @@ def mask_of(result: ResultFolder) -> Mask | None:
             cells.append(np.array([labels]))
             weights.append(np.array([min(weight for _, _, weight, _ in ranges)]))
             continue
-        lost = _lost_seconds(ranges, by_quarter[:, 1:], of_quarter.ravel(), len(times)) / quarters / QUARTER_S
+        lost = _lost_seconds(ranges, by_quarter[:, 1:], of_quarter.ravel(), clock.shares) / seconds
         touched = np.flatnonzero((lost > 0) & (times.min(axis=1) >= 0))
         cells.append(np.hstack([np.tile(np.array(labels, int), (len(touched), 1)), times[touched, 1:]]))
         weights.append((1 - lost[touched]).round(12))
@@ -82,8 +79,8 @@ def _by_labels(
     return found
 
 
-def _lost_seconds(ranges: Sequence[_Range], rows_by_quarter: Array, times: Array, count: int) -> Array:
-    """In each of so many choices of rows in the modes of time. `times` has each quarter's."""
+def _lost_seconds(ranges: Sequence[_Range], rows_by_quarter: Array, times: Array, shares: Array) -> Array:
+    """In each choice of rows in the modes of time. `times` has each quarter's, and `shares` its weight."""
     cuts = {
         point
         for start, end, _, _ in ranges
@@ -97,4 +94,5 @@ def _lost_seconds(ranges: Sequence[_Range], rows_by_quarter: Array, times: Array
             if row != WHOLE:
                 is_within &= rows_by_quarter[begins // QUARTER_S, column] == row
         observed[is_within & (observed > weight)] = weight
-    return np.bincount(times[begins // QUARTER_S], (1 - observed) * np.diff(points), count)
+    quarters = begins // QUARTER_S
+    return np.bincount(times[quarters], (1 - observed) * np.diff(points) * shares[quarters], times.max() + 1)

@@ -76,7 +76,9 @@ async def load(view: View, inputs: Inputs) -> None:
     days = joined_hours(day for tally in tallies for day in tally.hours)
     tensor = Loaded(inputs.schema, problem, sharding, dictionaries, layer_sizes, list(dict(days)))
     masked = await masking(view, tensor, unsent.seen.dark_rows)
-    period = checked_period(days, spec.options, masked.named_days, unsent.seen)
+    period = checked_period(days, spec.options, inputs.schema, masked.named_days, unsent.seen)
+    if period.day_shares:  # Only the first folding tells which of the absent dates were declared.
+        masked = await masking(view, tensor._replace(day_shares=period.day_shares), unsent.seen.dark_rows)
     equals = Equals.total([tally.equals for tally in tallies])
     if not inputs.dataset:  # Its rows were judged when they were added.
         await judging.refuse_repeats(view, inputs, equals, unsent)
@@ -135,7 +137,7 @@ async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[i
     tensor = Loaded(
         inputs.schema, layout.problem, layout.sharding, layout.dictionaries, layout.layer_sizes, layout.days
     )
-    unobserved = (await masking(view, tensor)).unobserved
+    unobserved = (await masking(view, tensor._replace(day_shares=layout.day_shares))).unobserved
     placed, hashes = by_node(view.blocks, filled or blocks), dict(enumerate(layout.content_hashes))
 
     def request(node: Member) -> m.Rebuild:

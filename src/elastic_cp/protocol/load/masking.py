@@ -51,7 +51,7 @@ async def masking(view: View, tensor: Loaded, dark_rows: int = 0) -> Masking:
     plain = Masking(Unobserved(only_given), (math.prod(problem.shape) - problem.totals.nnz) * only_given)
     if options.unknown is None:
         return plain
-    folding = await compute(lambda: Folding(tensor.schema, options, tensor.days))
+    folding = await compute(lambda: Folding(tensor.schema, options, tensor.days, tensor.day_shares))
     notes = [f"--unknown: {note}" for note in folding.rows.notes]
     if dark_rows:
         notes.append(

@@ -69,7 +69,7 @@ def absent_days(days: DayHours, options: InputOptions, first: int, last: int) ->
     return np.setdiff1d(np.arange(first, last + 1), known)
 
 
-def _without_last_nights(days: DayHours) -> DayHours:
+def without_last_nights(days: DayHours) -> DayHours:
     """A day's file often runs past midnight, which says nothing for the next day's."""
     nights = {
         day
@@ -84,7 +84,7 @@ def missing_days(days: DayHours, options: InputOptions) -> list[int]:
     """Those that the input is refused for. Where dates stand for months, only one in each month is due."""
     if not (options.since and options.until) or options.reader_edition < 6:
         return []
-    absent = absent_days(_without_last_nights(days), options, day_of(options.since), day_of(options.until))
+    absent = absent_days(without_last_nights(days), options, day_of(options.since), day_of(options.until))
     if are_months(day for day, _ in days):
         following = (absent + (date_of(days[0][0]).day > 1)).astype("datetime64[D]")
         absent = absent[following.astype("datetime64[M]") == following]
@@ -101,7 +101,7 @@ def require_dates(days: DayHours, options: InputOptions) -> None:
     first = date_of(missing[0])
     more = f" and {len(missing) - 1:,} more of the dates" if len(missing) > 1 else ", which is"
     closed = np.union1d(missing, [*map(day_of, options.closed or ())]).astype(int)
-    words = _words(closed, _without_last_nights(days))
+    words = _words(closed, without_last_nights(days))
     when = "" if dict(days).keys().isdisjoint(missing) else f" from {MORNING:02}:00"
     raise InputError(
         f"the input has no rows{when} on {DAY_NAMES[first.weekday()]} {first}{more} between "

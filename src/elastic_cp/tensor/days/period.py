@@ -6,6 +6,8 @@ Rules:
   last hours may be cut. Nothing in the rows tells, so such a date is partial: it counts as neither 0 nor 1.
 - A date whose rows `--where` has all left out is a day too, unless it lies beyond an end that is not named.
 - A last date that ends at the hour at which the first began, whole weeks later, is one day with it.
+- A closed date with a few rows is no day. Nor is one within the period that has only the end of a night.
+- A gap in the dates has two ends too.
 """
 
 import functools
@@ -30,8 +32,8 @@ from elastic_cp.tensor.days.calendar import (
     joined_hours,
     weekday_of,
 )
-from elastic_cp.tensor.days.closed_dates import absent_days, require_dates
-from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Seen
+from elastic_cp.tensor.days.closed_dates import absent_days, require_dates, without_last_nights
+from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Schema, Seen
 
 QUIET = 0.05
 """Of the busiest weekday. A weekday with less may have only stray rows, so it does not mark an end."""
@@ -47,27 +49,37 @@ class Period(NamedTuple):
     """The last, if it only completes the first."""
     partial_days: tuple[int, ...] = ()
     weekday_hours: WeekdayHours = ()
+    day_shares: tuple[tuple[int, float], ...] = ()
+    """For `--unknown`: the dates of which the input has only a part, or nothing, each with that part."""
 
 
 def checked_period(
-    days: DayHours, options: InputOptions, unknown: Iterable[int] = (), seen: Seen = NOTHING_SEEN
+    days: DayHours,
+    options: InputOptions,
+    schema: Schema,
+    unknown: Iterable[int] = (),
+    seen: Seen = NOTHING_SEEN,
 ) -> Period:
     """Of a whole input, which is refused if it lacks a date other than those that are `unknown`.
 
-    The factors are at full exposure, so such a date is one of their days if its weekday has any rows.
+    The factors are at full exposure, so such a date is one of their days if another date fills its cells.
     """
-    dark = set(unknown).difference(dict(days), seen.served_days, map(day_of, options.closed or ()))
-    options = replace(options, closed=(*(options.closed or ()), *map(date_of, dark))) if dark else options
-    require_dates(days, replace(options.closed_by_filters(seen), unknown=None))
-    period, weekdays = period_of(days, options, seen), {weekday_of(day) for day, _ in days}
-    return period._replace(
-        days=tuple(sorted([*period.days, *(d for d in dark if weekday_of(d) in weekdays)]))
-    )
+    closed, served = options.closed or (), dict(without_last_nights(days))
+    dark = set(unknown).difference(served, seen.served_days, map(day_of, closed))
+    excused = replace(options, closed=(*closed, *map(date_of, dark))) if dark else options
+    require_dates(days, replace(excused.closed_by_filters(seen), unknown=None))
+    period, dated = period_of(days, excused, seen), schema.dated_mode
+    parts = {mode.time_part for mode in schema.modes if dated and mode.sources == dated.sources}
+    weekdays = set(map(weekday_of, served)) if parts & {"weekday", "hour-of-week"} else range(DAYS_A_WEEK)
+    filled = {day for day in dark if weekday_of(day) in weekdays and "date" not in parts}
+    shares = day_shares(days, period, dark) if options.unknown else ()
+    return period._replace(days=tuple(sorted({*period.days, *filled})), day_shares=shares)
 
 
 def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) -> Period:
     if not days:
         return Period()
+    days = _without_strays(days, options)
     counted = tuple(sorted({*dict(days), *_chosen(days, options, seen)}))
     options = options.closed_by_filters(seen)
     ends_have_rows = (counted[0], counted[-1]) == (days[0][0], days[-1][0])
@@ -82,7 +94,9 @@ def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) 
         beyond |= {day: (own.hours & -own.hours) - 1 for day, own in dates.items() if day <= sure[0]}
     if not options.until or absent_days(days, options, sure[-1], day_of(options.until)).size:
         beyond |= {day: -1 << own.hours.bit_length() for day, own in dates.items() if day >= sure[-1]}
-    partial, lacking = thin.intersection(beyond), [0] * DAYS_A_WEEK
+    gaps = {day for day in absent_days(days, options, sure[0], sure[-1]).tolist() if usual[weekday_of(day)]}
+    partial = {day for day in thin if day in beyond or not gaps.isdisjoint((day - 1, day + 1))}
+    lacking = [0] * DAYS_A_WEEK
     whole = {day: own for day, own in dates.items() if day not in partial}
     for day in () if slight else sorted(beyond.keys() & {sure[0], sure[-1]}):
         others, weekday = {each: own for each, own in whole.items() if each != day}, weekday_of(day)
@@ -104,6 +118,21 @@ def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:
     return [
         day for day, (_, lacking) in enumerate(own) if (lacking & usual[day]).bit_count() >= LEAST_HOURS_CUT
     ]
+
+
+def _without_strays(days: DayHours, options: InputOptions) -> DayHours:
+    usual, closed = _usual([own.amount for _, own in days]), set(map(day_of, options.closed or ()))
+    served = dict(without_last_nights(days)) | dict(days[-1:])
+    return tuple((day, own) for day, own in served.items() if day not in closed or own.amount >= THIN * usual)
+
+
+def day_shares(days: DayHours, period: Period, dark: Iterable[int] = ()) -> tuple[tuple[int, float], ...]:
+    """A date that is not whole has the part that its rows are of its weekday's. `dark` ones are declared."""
+    amounts, whole = {day: own.amount for day, own in days}, set(period.days)
+    whole -= {*period.partial_days, *period.slight_days, *period.days[: len(period.slight_days)]}
+    usual = [_usual([own.amount for own in _on(dict(days), [weekday])]) for weekday in range(DAYS_A_WEEK)]
+    others = sorted(set(range(min(amounts), max(amounts) + 1)).difference(whole, dark)) if days else []
+    return tuple((day, min(1.0, amounts.get(day, 0) / (usual[weekday_of(day)] or 1))) for day in others)
 
 
 def _chosen(days: DayHours, options: InputOptions, seen: Seen) -> list[int]:

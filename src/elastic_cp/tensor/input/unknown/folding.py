@@ -3,6 +3,7 @@
 Rules:
 - A cell's weight is the share of its time that was observed, by the local clock. Its time is that of the
   period, without closed dates and without what `--where` leaves out.
+- A date of which the input has only some stray rows, or none, counts by that share.
 - Where rows overlap, the lowest weight holds. So a row that is listed twice counts once.
 """
 
@@ -52,13 +53,22 @@ class Clock(NamedTuple):
     """The same, on their service days."""
     counts: Array
     """Whether a row of that time would be fitted."""
+    shares: Array
+    """The part of its date that the input has."""
 
 
 class Folding:
     """For a tensor whose rows fall on these `days`."""
 
-    def __init__(self, schema: Schema, options: InputOptions, days: Sequence[int]) -> None:
-        self._schema, self._options = schema, options
+    def __init__(
+        self,
+        schema: Schema,
+        options: InputOptions,
+        days: Sequence[int],
+        day_shares: Sequence[tuple[int, float]] = (),
+    ) -> None:
+        self._schema, self._options, self._day_shares = schema, options, day_shares
+        days = [*days, *(day for day, _ in day_shares)]
         self.rows: Matched = matched(schema, options)
         """Those within the period, and cut to it."""
         self.is_timed = self.rows.is_timed
@@ -96,13 +106,16 @@ class Folding:
         options, schema = self._options, self._schema
         starts = np.arange(*self.period, QUARTER_S)
         if not self.is_timed:
-            return Clock(starts, starts, np.ones(len(starts), bool))
+            return Clock(starts, starts, np.ones(len(starts), bool), np.ones(len(starts)))
         on_days = on_service_days(starts, options) if day_starts_s(schema, options) else starts
-        counts = ~np.isin(on_days // DAY_S, list(map(day_of, options.closed or ())))
+        dates, of_quarters = np.unique(on_days // DAY_S, return_inverse=True)
+        known = dict.fromkeys(map(day_of, options.closed or ()), 0.0) | dict(self._day_shares)
+        shares = np.array([known.get(day, 1.0) for day in dates.tolist()])[of_quarters]
+        counts = shares > 0
         filtered = (own for own in schema.filters if selection.tells_the_date(own, schema, options))
         if dated := schema.dated_mode or next(filtered, None):
             counts &= selection.kept(dated, as_arrow(on_days), schema, options).is_kept
-        return Clock(starts, on_days, counts)
+        return Clock(starts, on_days, counts, shares)
 
     def folded(self, labels: Mapping[int, pa.Array]) -> Folded:
         """`labels` has the tensor's, for each of the `modes`."""
@@ -126,7 +139,7 @@ class Folding:
         order = np.lexsort((self.rows.times[0][rows], keys))
         rows, keys = rows[order], keys[order]
 
-        edges, of_slots, counts = self._slots(texts)
+        edges, of_slots, counts, shares = self._slots(texts)
         starts, ends = self.rows.times[:, rows]
         firsts = np.searchsorted(edges, starts, "right") - 1
         copies, slots = runs(firsts, np.searchsorted(edges, ends) - firsts)
@@ -151,13 +164,14 @@ class Folding:
         slot_keys = sum((own * strides[mode] for mode, own in of_slots.items()), np.zeros(len(counts), int))
         alike = np.unique(np.where(counts, slot_keys, -1), return_inverse=True)[1]
         cells, places_of = np.unique(keys + slot_keys[slots], return_inverse=True)
-        weights = 1 - np.bincount(places_of, lost / np.bincount(alike, np.diff(edges))[alike][slots])
+        seconds = np.bincount(alike, np.diff(edges) * shares)[alike]
+        weights = 1 - np.bincount(places_of, lost * shares[slots] / seconds[slots])
         indices = np.column_stack(np.unravel_index(cells, list(sizes.values()))).astype(np.uint32)
         weights = np.where(weights < 1e-9, 0, weights)
         return Folded(self.modes, indices, weights, named_days, self._unmatched(named), used)
 
-    def _slots(self, texts: Mapping[int, pa.Array]) -> tuple[Array, dict[int, Array], Array]:
-        """Stretches of one day with the same labels: their edges, their rows by mode, and which count."""
+    def _slots(self, texts: Mapping[int, pa.Array]) -> tuple[Array, dict[int, Array], Array, Array]:
+        """Stretches of one day with the same labels: edges, rows by mode, which count, and their shares."""
         clock, rows = self.clock(), {}
         for mode in self.timed_modes:
             rows[mode] = places(
@@ -167,7 +181,8 @@ class Folding:
         marks = np.array([clock.on_days // DAY_S, counts, *rows.values()])
         firsts = np.flatnonzero(np.append(True, np.diff(marks).any(axis=0)))
         edges = np.append(clock.starts[firsts], self.period[1])
-        return edges, {mode: own[firsts].astype(np.int64) for mode, own in rows.items()}, counts[firsts]
+        of_slots = {mode: own[firsts].astype(np.int64) for mode, own in rows.items()}
+        return edges, of_slots, counts[firsts], clock.shares[firsts]
 
     def dark_throughout(self, mode: int) -> pa.Array:
         """The labels of which nothing was observed, so that the tensor lacks them."""
