@@ -74,7 +74,7 @@ def observed(
 
 
 def known(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, like: Period) -> Array:
-    """Whether each cell of `like` lies outside the labels and the weekdays that the result did not observe."""
+    """Whether each cell of `like` lies outside the labels and weekdays that the result did not observe."""
     shape = [*(len(axis.labels) for axis in axes), DAYS_A_WEEK, HOURS_A_DAY]
     labels, week = np.ones(1, bool), np.ones(shape[-2:], bool)
     for axis in axes:
@@ -92,7 +92,7 @@ def known(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, like:
     if clock and result.summary.weekdays and has_the_dates(result, clock.days):
         week[np.array(result.summary.weekdays) == 0] = False
     if like.cells.shape[2] == 1:
-        week = week.all(axis=1, keepdims=True) if like.cells.shape[1] > 1 else np.ones((1, 1), bool)
+        week = week.min(axis=1, keepdims=True) if like.cells.shape[1] > 1 else np.ones((1, 1), bool)
     return np.asarray(labels[:, None, None] & week)
 
 

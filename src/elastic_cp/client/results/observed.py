@@ -65,7 +65,7 @@ def doubts_of(result: ResultFolder) -> Doubts:
 def worked_out(
     summary: Summary, folding: Folding, labels: Mapping[int, pa.Array], margins: Mapping[int, Array]
 ) -> Doubts:
-    """`labels` and `margins` are of the folding's modes. Riders get no doubts, since nothing compares them."""
+    """`labels` and `margins` are of the folding's modes. Riders get no doubts: nothing compares them."""
     assert summary.unknown_in
     found, modes = folding.folded(labels), summary.unknown_in.modes
     rows, lost = dict(zip(folding.modes, found.cells.T, strict=True)), 1 - found.weights
