@@ -14,6 +14,7 @@ from elastic_cp.protocol.core import bounds, packing, placement
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout
 from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.epochs import durability
 from elastic_cp.protocol.epochs.view import Recover, View, by_node
 from elastic_cp.protocol.listing.readers import check_readers
 from elastic_cp.protocol.load import gridding, judging, opening, room, shuffling
@@ -87,9 +88,8 @@ async def load(view: View, inputs: Inputs) -> None:
     problem = await admitted(view, problem, inputs.schema, dictionaries, masked.dark_cells)
     memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape, problem.totals.nnz)
-    measured, _ = await both(
-        view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem, masked.unobserved)), view.confirm()
-    )
+    measured = await view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem, masked.unobserved))
+    dictionaries = await durability.secured(view, dictionaries)
     terms = list(itertools.chain(*measured.values()))
     layout = Layout(
         epoch=view.epoch.number,
