@@ -124,7 +124,9 @@ def test_a_change_that_the_lengths_do_not_explain_is_listed_beside_a_cut(cluster
 
 def test_a_weekday_that_is_new_is_not_given_for_one_date(cluster):
     opening = what_changed(warm(cluster, taps(days=5), taps(MONDAY + WEEK, 14, seed=1)))
-    assert "Saturday is new" in opening and "A Saturday" not in opening
+    assert (
+        "earlier period, and so not compared: Saturday, Sunday" in opening and opening.count("Saturday") == 1
+    )
 
 
 @pytest.mark.parametrize("hours", [(168, 177), (177, 168), (168, 182)])

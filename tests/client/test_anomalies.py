@@ -24,7 +24,7 @@ def fitted(folder, rates):
 
 @pytest.fixture
 def result(tmp_path):
-    return fitted(tmp_path / "whole", RATES).strip(tmp_path / "stripped")
+    return fitted(tmp_path / "whole", RATES).strip(tmp_path / "stripped", all_components=True)
 
 
 def listed(result, rates, by=("station", "weekday"), **options):

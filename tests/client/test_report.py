@@ -133,10 +133,13 @@ def test_a_change_that_sampling_could_have_made_is_not_listed(tmp_path, standard
 def test_a_warm_report_opens_with_taps_and_blames_no_group_whose_share_alone_moved(tmp_path):
     renamed = {**LABELS, "station": [*LABELS["station"][:5], "Closed", *LABELS["station"][6:]]}
     now, before = (LABELS, matrices(), [1000.0, 1010.0]), (renamed, matrices(), [3000.0, 1000.0])
-    counted, dates = [Change(0, 3000, 1020), Change(1, 1000, 990)], [datetime.date(2025, 3, 10)]
+    counted, dates = (
+        [Change(0, 3000, 1020), Change(1, 1000, 990)],
+        [datetime.date(2025, 3, day) for day in range(10, 17)],
+    )
     opening = what_changed(warm_result(tmp_path, *now, *before, changes=counted, dates=dates))
     for expected in (
-        "Mon 2025-03-10, against Mon 2025-03-03 to Sun 2025-03-09.",
+        "Mon 2025-03-10 to Sun 2025-03-16, against Mon 2025-03-03 to Sun 2025-03-09.",
         "The whole input has 1,990 fewer taps (-50%), from 4,000 to 2,010.",
         "has 1,980 fewer taps (-66%), from 3,000 to 1,020",
         "c0 Weekday mornings",

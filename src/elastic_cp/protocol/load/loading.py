@@ -25,6 +25,7 @@ from elastic_cp.protocol.load.masking import Loaded, masking
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.days.calendar import joined_hours
 from elastic_cp.tensor.days.period import checked_period
+from elastic_cp.tensor.input.unknown.matching import modes_of_time
 from elastic_cp.tensor.labelling import users
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout import needs
@@ -77,7 +78,8 @@ async def load(view: View, inputs: Inputs) -> None:
     days = joined_hours(day for tally in tallies for day in tally.hours)
     tensor = Loaded(inputs.schema, problem, sharding, dictionaries, layer_sizes, list(dict(days)))
     masked = await masking(view, tensor, unsent.seen.dark_rows)
-    period = checked_period(days, spec.options, inputs.schema, masked.named_days, unsent.seen)
+    parts = [inputs.schema.modes[mode].time_part for mode in modes_of_time(inputs.schema)]
+    period = checked_period(days, spec.options, masked.named_days, unsent.seen, parts)
     if period.day_shares:  # Only the first folding tells which of the absent dates were declared.
         masked = await masking(view, tensor._replace(day_shares=period.day_shares), unsent.seen.dark_rows)
     equals = Equals.total([tally.equals for tally in tallies])

@@ -12,7 +12,7 @@ Rules:
 
 import functools
 import operator
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -33,7 +33,7 @@ from elastic_cp.tensor.days.calendar import (
     weekday_of,
 )
 from elastic_cp.tensor.days.closed_dates import absent_days, require_dates, without_last_nights
-from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Schema, Seen
+from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Seen
 
 QUIET = 0.05
 """Of the busiest weekday. A weekday with less may have only stray rows, so it does not mark an end."""
@@ -56,21 +56,21 @@ class Period(NamedTuple):
 def checked_period(
     days: DayHours,
     options: InputOptions,
-    schema: Schema,
     unknown: Iterable[int] = (),
     seen: Seen = NOTHING_SEEN,
+    parts: Collection[str | None] = (),
 ) -> Period:
     """Of a whole input, which is refused if it lacks a date other than those that are `unknown`.
 
     The factors are at full exposure, so such a date is one of their days if another date fills its cells.
+    `parts` are those of its times that are modes.
     """
     closed, served = options.closed or (), dict(without_last_nights(days))
     dark = set(unknown).difference(served, seen.served_days, map(day_of, closed))
     excused = replace(options, closed=(*closed, *map(date_of, dark))) if dark else options
     require_dates(days, replace(excused.closed_by_filters(seen), unknown=None))
-    period, dated = period_of(days, excused, seen), schema.dated_mode
-    parts = {mode.time_part for mode in schema.modes if dated and mode.sources == dated.sources}
-    weekdays = set(map(weekday_of, served)) if parts & {"weekday", "hour-of-week"} else range(DAYS_A_WEEK)
+    period = period_of(days, excused, seen)
+    weekdays = set(map(weekday_of, served)) if {*parts} & {"weekday", "hour-of-week"} else range(DAYS_A_WEEK)
     filled = {day for day in dark if weekday_of(day) in weekdays and "date" not in parts}
     shares = day_shares(days, period, dark) if options.unknown else ()
     return period._replace(days=tuple(sorted({*period.days, *filled})), day_shares=shares)
