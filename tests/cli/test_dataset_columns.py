@@ -135,7 +135,7 @@ def test_files_whose_times_are_all_missing_do_not_undo_the_service_day(add):
 @pytest.mark.parametrize("options", [{"allow_overlap": True}, {"modes": ["card", "station"]}])
 def test_rows_may_equal_stored_ones_while_files_are_merged(dataset, tmp_path, options):
     for night in range(4):
-        path = save(tmp_path / f"{night}.csv", TAPS | {"bus": [f"B{night}"] * 12})
+        path = save(tmp_path / f"{night}.csv", TAPS | {"bus": [f"B{night}-{card}" for card in CARDS]})
         assert dataset.add(path, **{"modes": list(TAPS)} | options).rows == 12 * (night + 1)
 
 
@@ -143,5 +143,7 @@ def test_a_file_that_is_compressed_after_its_add_does_not_count_twice(add, datas
     add("a.csv", modes=["card", "station"])
     (tmp_path / "a.csv.gz").write_bytes(gzip.compress((tmp_path / "a.csv").read_bytes()))
     (tmp_path / "a.csv").unlink()
-    with pytest.raises(InputError, match=r"a\.csv\.gz looks like .*a\.csv in another form"):
+    assert (dataset.add(tmp_path).files_passed_over, dataset.show().rows) == (1, 12)
+    save(tmp_path / "a.parquet", TAPS)
+    with pytest.raises(InputError, match=r"a\.parquet looks like .*a\.csv in another form"):
         dataset.add(tmp_path)

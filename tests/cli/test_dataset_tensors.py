@@ -85,7 +85,7 @@ def test_no_stored_file_spells_out_an_erased_rider(cluster, tmp_path):
     dataset, ids = cluster.dataset("private"), [f"00{number}" for number in range(551234701419, 551234701439)]
     dataset.add(save(tmp_path / "a.parquet", {"card": ids, "station": ["S"] * 20}), modes=["card", "station"])
 
-    assert ids[0] in notes(dataset, tmp_path)
+    assert not any(own in notes(dataset, tmp_path) for own in ids)
     assert dataset.erase({"card": ids[:1]}).erased == 1
     assert dataset.erase({"card": ids[:1]}).version == dataset.show().erased_in == 2
     assert ids[0] not in notes(dataset, tmp_path)

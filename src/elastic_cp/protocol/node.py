@@ -13,6 +13,7 @@ from elastic_cp.protocol.access.leaving import leave
 from elastic_cp.protocol.access.rendering import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
 from elastic_cp.protocol.changes import messages as changes
+from elastic_cp.protocol.changes import speller
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
@@ -159,6 +160,11 @@ class Roles:
             changes.FindErased: (rewriting.find_erased, ("block",)),
             changes.Rewrite: (rewriting.rewrite, ("block",)),
             changes.SaveCancelled: (rewriting.save_cancelled, ("path",)),
+            speller.ShowSigns: (functools.partial(speller.show_signs, session, parts), ("block",)),
+            speller.SearchSpellings: (
+                functools.partial(speller.search_spellings, session, parts),
+                ("block", "step"),
+            ),
             changes.SaveNotes: (rewriting.save_notes, ("path",)),
             search.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),
             search.Continue: (searching.continue_from, ()),

@@ -1,6 +1,5 @@
-"""An add's own steps: fixing its new files, bringing their rows to the ranges, and judging them."""
+"""An add's own steps: writing its plan, and choosing the ranges that its rows go to."""
 
-from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -8,80 +7,123 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes import notes as notes_of
-from elastic_cp.protocol.changes import ordering, rereading
-from elastic_cp.protocol.changes.notes import Added, Notes
-from elastic_cp.protocol.changes.spellings import stored_lists
-from elastic_cp.protocol.core.datasets import Changed, DatasetRecord
-from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.changes import identity, ordering, rereading
+from elastic_cp.protocol.changes.notes import Notes
+from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized
+from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.epochs.view import Superseded, View, some
 from elastic_cp.protocol.listing import inputs as listing
 from elastic_cp.protocol.load import gridding, judging, shuffling
+from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.protocol.windows.versions import existing
 from elastic_cp.tensor.input.reading import merge_schemas
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.survey import VOCABULARY_BYTES, VOCABULARY_LABELS, Survey, estimate_sizes
-from elastic_cp.tensor.repeats.verdict import DEVIATIONS, SUSPECT_SHARE
 from elastic_cp.tensor.scatter.row_format import Settling
-from elastic_cp.tensor.stored import schemas
-from elastic_cp.tensor.stored.columns import stored_form
-from elastic_cp.tensor.stored.rewriting import Counts
+from elastic_cp.tensor.stored import facts, schemas
+from elastic_cp.tensor.stored.columns import columns_of, stored_form
 
 RECENT_FILES = 1000
 SHORT_LABELS = 20_000
 """Where no column has more, any of them will do as the long one."""
 
 
-async def fixed_files(view: View, dataset: DatasetRecord, notes: Notes) -> tuple[Inputs | None, Notes]:
-    """None if no file is new. The notes lack only the new files themselves."""
-    read = existing(dataset.name, dataset)[1] if dataset.exists else None
-    if inputs := await view.cluster.registry.inputs(view.writer.record):
+async def planned(view: View, dataset: DatasetRecord, notes: Notes) -> tuple[Inputs | None, Notes]:
+    """The add's plan as the ledger has it, or None if no file is to be read; and the notes by that plan."""
+    registry, recognized = view.cluster.registry, Recognized()
+    if (inputs := await registry.inputs(view.writer.record)) is None:
+        recognized = await _write_plan(view, dataset, notes)
+        inputs = await registry.inputs(view.writer.record)
+    if inputs:
         if not inputs.sources:  # The job has been deleted.
             raise Superseded
-        if (inputs.dataset and inputs.dataset.version) != (read and read.version):
+        if (inputs.dataset and inputs.dataset.version) != (dataset.version if dataset.exists else None):
             raise InputError(
                 f"dataset {dataset.name} was deleted or changed under this add; add the files again"
             )
-        return inputs, ordering.with_paths(notes, dict(inputs.moved))
+        if inputs.recognized is None:  # In format 3 the plan did not say which files are read again.
+            known, paths = enumerate(notes.added), {own.file.path for own in inputs.sources}
+            inputs = replace(
+                inputs, recognized=Recognized(again={own.path: at for at, own in known if own.path in paths})
+            )
+        recognized = inputs.recognized or recognized
+    added = await view.cluster.host.threads.compute(lambda: identity.relocated(notes.added, recognized))
+    return inputs, replace(notes, added=added)
+
+
+async def _write_plan(view: View, dataset: DatasetRecord, notes: Notes) -> Recognized:
+    """Writes none if there is nothing to read."""
+    read, options = existing(dataset.name, dataset)[1] if dataset.exists else None, view.spec.options
     sources, claimed = await listing.listed(view)
-    new, old, notes = await notes_of.new_among(view, dataset.name, notes, sources)
-    named = [] if "from_memory" in view.spec.notes else [source.file.path for source in new]
-    allow_overlap = view.spec.options.allow_overlap
-    present, moved = dict[int, str](), dict[int, str]()
-    if view.spec.options.key and view.spec.change and "from_memory" not in view.spec.notes:
-        present = {number: source.file.path for number, source in old.items()}
-        moved = ordering.new_paths(notes.added, present, view.spec.change.moved)
-        notes = ordering.with_paths(notes, moved)
-        places = ordering.places(notes.added, named)
-        new = [replace(source, place=places.get(source.file.path)) for source in new]
-        named = [places.get(path, path) for path in named]
-    again = rereading.to_read(dataset, notes, named, old, allow_overlap=allow_overlap)
-    new = [*(old[number] for number in again), *new]
-    paths = {source.file.path for source in new}
-    found = await listing.described(
-        view, new, claimed, [own for own in sources if own.file.path not in paths]
+    # The listing knows no options, so it takes a lone line for a header.
+    empty = {own.file.path for own in sources if not (own.file.rows or (options.columns and own.file.size))}
+    wanted, recognized = await _to_read(
+        view, dataset, notes, [s for s in sources if s.file.path not in empty]
     )
-    begun = Changed(job=view.epoch.job, version=dataset.version, files_passed_over=len(sources) - len(new))
+    looked_at = empty | {source.file.path for source in wanted}
+    found = await listing.described(
+        view,
+        [own for own in sources if own.file.path in looked_at],
+        claimed,
+        [own for own in sources if own.file.path not in looked_at],
+    )
+    has_rows = bool(wanted) and any(own.modes for _, own in found)
+    passed_over = len(sources) - len(wanted) * has_rows
+    begun = Changed(job=view.epoch.job, version=dataset.version, files_passed_over=passed_over)
     await view.writer.write(lambda record: replace(record, changed=begun))
     if not (found or read):
         raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
-    if read and not any(own.modes for _, own in found):
-        return None, notes
     schemas.refuse_dates_among_times(found, dataset.schema)
-    options = replace(view.spec.options, day_starts=None) if read else view.spec.options  # That is settled.
-    schema = merge_schemas([*notes.described, *found], options)
-    schema = replace(schema, is_one_table=all(own.is_one_table for _, own in found))
-    if read and (schema.value or "").lower() != (read.schema.value or "").lower():
-        has = f"its values in {read.schema.value!r}" if read.schema.value else "no values, and counts rows"
-        theirs = f"the column {schema.value!r}" if schema.value else "no such column"
-        raise InputError(f"dataset {dataset.name} has {has}, but {found[0][0].path} has {theirs}")
-    notes = replace(notes, described=(*notes.described, *(own for own in found if own[1].modes))[-1:])
     if read:
-        schema = schemas.for_adding(schema, read.schema, read.long_mode)
+        columns = read.schema if notes.has_all_facts else facts.with_precision(read.schema, by_minute=True)
+        schema = facts.merged_with_stored(dataset.name, columns, found, options)
+        if not has_rows:
+            return recognized
+        schema = schemas.for_adding(schema, columns, read.long_mode)
     else:
-        schemas.refuse_unused_format(schema, view.spec.options)
-    return await listing.fix(view, new, schema, read, tuple(present), tuple(moved.items())), notes
+        schemas.refuse_unused_format(schema := merge_schemas(found, options), options)
+    await listing.fix(view, wanted, schema, read, recognized)
+    return recognized
+
+
+async def _to_read(
+    view: View, dataset: DatasetRecord, notes: Notes, sources: Sequence[Source]
+) -> tuple[list[Source], Recognized]:
+    """The new files, and those that are read again."""
+    options, is_table = view.spec.options, "from_memory" in view.spec.notes
+    if is_table:
+        named, recognized = await identity.of_table(view, dataset, notes.added, sources), Recognized()
+    else:
+        named, recognized = await identity.of_files(view, dataset.name, notes.added, sources)
+
+    def choose() -> tuple[list[Source], Recognized]:
+        added, known = identity.relocated(notes.added, recognized), {own.file.path for own in named.values()}
+        new = [own for own in sources if own.file.path not in known]
+        passing = ordering.risen(notes.added, added) if options.key else {}
+        for at in () if options.allow_overlap else sorted(passing.keys() - named.keys()):
+            raise InputError(
+                f"since files have moved, {added[at].path} sorts after {added[passing[at]].path}, which may "
+                "have corrected it. Name it in this add too, so that its rows count again; or add --moved "
+                "OLD/=NEW/ if it has moved as well; or say --allow-overlap to keep the corrections"
+            )
+        risen = sorted(passing.keys() & named.keys())
+        paths = [] if is_table else [own.file.path for own in (*new, *(named[at] for at in risen))]
+        again = rereading.to_read(
+            dataset,
+            replace(notes, added=added),
+            paths,
+            named,
+            allow_overlap=options.allow_overlap,
+            listed=view.spec.inputs,
+        )
+        numbers = {named[at].file.path: at for at in (*again, *risen)}
+        plan = replace(recognized.naming(named), again=numbers, risen=tuple(risen))
+        return [*(named[at] for at in numbers.values()), *new], plan
+
+    return await view.cluster.host.threads.compute(choose)
 
 
 async def place(view: View, dataset: DatasetRecord, inputs: Inputs) -> tuple[Grid, dict[int, Labels]]:
@@ -119,10 +161,16 @@ async def _stored_vocabularies(view: View, dataset: DatasetRecord) -> dict[int, 
     if not (at_hand and dataset.schema):
         return {}
     largest = max(at_hand[-RECENT_FILES:], key=lambda own: own.rows)
-    _, lists = await stored_lists(view, dataset.schema, dataset.long_mode, largest)
+    columns, names = (
+        columns_of(stored_form(dataset.schema, dataset.long_mode)),
+        [m.name for m in dataset.schema.modes],
+    )
+    host, peers = view.cluster.host, view.cluster.peers
+    listed = [at for at, column in enumerate(columns) if column.role == "label"]
+    file = await Parts(host, peers, Store(host, peers)).open(ranges.locate_tiles(view, largest), listed)
     return {
-        mode: own
-        for mode, own in lists.items()
+        names.index(columns[at].name): own
+        for at, own in file.lists.items()
         if own.text is not None and len(own) <= VOCABULARY_LABELS and len(own.text) <= VOCABULARY_BYTES
     }
 
@@ -130,22 +178,3 @@ async def _stored_vocabularies(view: View, dataset: DatasetRecord) -> dict[int, 
 def file_of_piece(inputs: Inputs | None, numbers: Sequence[int]) -> Array:
     pieces = [source.file.pieces for source in shuffling.in_order(inputs)] if inputs else []
     return np.repeat(np.array(numbers, np.int64), pieces)
-
-
-def ranks(files: Sequence[Added]) -> Array:
-    return np.argsort(sorted(range(len(files)), key=lambda at: files[at].sorts_as)).astype(np.int32)
-
-
-def refuse_stored_rows(name: str, inputs: Inputs, counts: Sequence[Counts]) -> None:
-    """The earlier files may be gone, so only the stored columns can be compared."""
-    pieces, shared = shuffling.pieces_of(inputs), Counter[int]()
-    for own in counts:
-        shared.update(own.equal_to_stored)
-    for piece, rows in shared.most_common():
-        file = pieces[piece][0].file
-        if rows > max(SUSPECT_SHARE * file.rows, min(DEVIATIONS**2, file.rows - 1)):
-            raise InputError(
-                f"{file.path}: {rows:,} of its rows equal rows that dataset {name} has, "
-                "in every column that it keeps, and would count twice. Say --allow-overlap if all count; "
-                "or begin a dataset with --key, in which the last of each key counts"
-            )

@@ -7,12 +7,24 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import adding, claims, dropping, erasing, lists, moves, rereading, writing
+from elastic_cp.protocol.changes import (
+    adding,
+    claims,
+    dropping,
+    erasing,
+    lists,
+    looking,
+    moves,
+    ordering,
+    overlaps,
+    rereading,
+    spellings,
+    writing,
+)
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes import notes as notes_of
 from elastic_cp.protocol.changes.notes import Added, Notes
-from elastic_cp.protocol.changes.spellings import refuse_new_spellings
-from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
+from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord, Recognized
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.records import Inputs, JobRecord
 from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
@@ -24,11 +36,12 @@ from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import complete_options, current, existing
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.layout.grid import Grid
+from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.source import InputOptions, Numerals, Schema, Seen
-from elastic_cp.tensor.stored import erasures, precedence, schemas
+from elastic_cp.tensor.stored import erasures, facts, precedence, schemas
 from elastic_cp.tensor.stored.columns import stored_form
-from elastic_cp.tensor.stored.rewriting import Counts, Plan, week_of
+from elastic_cp.tensor.stored.rewriting import Plan, week_of
 
 SPARE_COPIES_S, LAGGING_COPIES_S = 10.0, 1.0
 """How long a commit waits for third copies: in all, and at least for those that lag behind the others."""
@@ -59,7 +72,7 @@ class Changing:
         if not (changed := claims.committed(dataset, view.epoch.job)):
             changed = view.writer.record.changed or Changed(job=view.epoch.job, version=0)
             changed = replace(changed, version=dataset.version, rows=dataset.rows)
-            declares = await self._options_differ() or (change.moved and self._notes != self._stored_notes)
+            declares = await self._options_differ() or await self._have_files_moved()
             if self.inputs or self._erases() or drops or self._kept() is not dataset or declares:
                 changed = await self._make_version(changed)
 
@@ -80,18 +93,25 @@ class Changing:
                 dataset.name, view.spec.options, dataset.options, dataset.schema
             )
             await complete_options(view, options)
-            self.inputs, self._notes = await adding.fixed_files(view, dataset, notes)
+            self.inputs, self._notes = await adding.planned(view, dataset, notes)
             columns = self.inputs.schema if self.inputs else existing(dataset.name, dataset)[1].schema
         dropping.planned(dataset, change, view.spec.options, schemas.as_stored(columns))  # It may refuse.
 
     def _kept(self) -> DatasetRecord:
         if (day := self._change.unloads) is None:
             return self._dataset
-        return rereading.without_week(self._dataset, int(week_of(day_of(day))), len(self._notes.added))
+        return rereading.without_week(self._dataset, int(week_of(day_of(day))), self._notes.added)
 
     def _erases(self) -> bool:
         has_new_labels = self._notes.erased != self._stored_notes.erased
         return bool(self._change.erases) and (has_new_labels or self._dataset.may_lack_erasures)
+
+    async def _have_files_moved(self) -> bool:
+        """Only with a key do their paths matter."""
+        pairs = zip(self._stored_notes.added, self._notes.added, strict=True)
+        return bool(self._view.spec.options.key) and await self._view.cluster.host.threads.compute(
+            lambda: any(old.path != new.path for old, new in pairs)
+        )
 
     async def _options_after(self, columns: Schema) -> InputOptions:
         spec, dataset = self._view.spec, self._dataset
@@ -121,9 +141,11 @@ class Changing:
             view.go_on("loading")
 
         view.writer.enter("build")
-        known, fresh = (
-            notes_of.numbers(notes, read, has_key=bool(columns.key)),
+        recognized = (inputs and inputs.recognized) or Recognized()
+        known, fresh, compute = (
+            recognized.again,
             itertools.count(len(notes.added)),
+            view.cluster.host.threads.compute,
         )
         added, kept = [own for own in read if own.file.path not in known], self._kept()
         numbers = [known[own.file.path] if own.file.path in known else next(fresh) for own in read]
@@ -134,44 +156,47 @@ class Changing:
         plan = Plan(
             stored_form(columns, grid.slice_mode, grid.blocks, len(file_of_piece), rows),
             file_of_piece,
-            adding.ranks([*notes.added, *added]) if columns.key else None,
+            await compute(lambda: ordering.ranks([*notes.added, *added])) if columns.key else None,
             day_of(before) if before else None,
             notes.erased,
             dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
-            rereading.weeks_to_store(dataset, known.values()),
+            rereading.weeks_to_store(dataset, {*known.values()}.difference(recognized.risen)),
         )
-        matches = bool(
-            inputs and (columns.key or (columns.dated_mode and not view.spec.options.allow_overlap))
-        )
+        matches = bool(inputs and (columns.key or not view.spec.options.allow_overlap))
         with_erased, absent = await writing.find_erased(view, kept, plan, self._change)
         files, replies = await writing.write(view, kept, plan, with_erased=with_erased, matches=matches)
         counts, unsent = [reply.counts for reply in replies], replies[0].unsent
-        if inputs:
-            await judging.refuse_repeats(view, inputs, Equals.total([own.equals for own in counts]))
-        if inputs and matches:  # Files that are merged meet the new rows in any case.
-            adding.refuse_stored_rows(dataset.name, inputs, counts)
-        if inputs and not view.spec.options.allow_overlap:
-            contests = {pair for own in counts for pair in own.contests}
-            await moves.refuse_doubts(view, inputs, [*notes.added, *added], contests)
-
-        view.writer.enter("save")
-        notes = _sifted(replace(notes, added=(*notes.added, *added)), plan, counts)
-        saved_notes, sample = await notes_of.saved_if_new(view, dataset, notes, self._stored_notes)
+        seen = dataset.seen | Seen(numerals=unsent.seen.numerals) | _former_integers(dataset.schema, columns)
+        if inputs and dataset.exists and not (notes.has_all_facts or view.spec.options.exact_labels):
+            seen |= await spellings.stored_signs(view, replace(kept, tile_files=tuple(files)), plan.form)
         new = replace(
-            rereading.after(kept, plan.again, plan.first_day, max(own.dropped_from for own in counts)),
+            rereading.after(kept, {*known.values()}, plan.first_day, max(own.dropped_from for own in counts)),
             schema=_with_clocks(columns, dataset.schema, replies),
             long_mode=grid.slice_mode,
             options=await self._options_after(columns),
-            seen=dataset.seen
-            | Seen(numerals=unsent.seen.numerals)
-            | _former_integers(dataset.schema, columns),
+            seen=seen,
             tile_files=tuple(files),
-            notes=saved_notes,
-            sample=sample,
+            sample=None,
             salt=plan.salt,
             rows_by_day=writing.rows_by_day(kept, plan, replies),
             before=before,
             erased_in=dataset.version + 1 if self._change.erases else dataset.erased_in,
+        )
+        contests = await compute(lambda: {pair for own in counts for pair in own.contests})
+        if inputs:
+            await self._judge(inputs, new, plan, replies)
+            if columns.key and not view.spec.options.allow_overlap:
+                await moves.refuse_doubts(view, inputs, [*notes.added, *added], len(notes.added), contests)
+            new, notes = rereading.without_refilled(new), replace(notes, has_all_facts=True)
+
+        def noted() -> Notes:
+            whole = ordering.with_contests([*notes.added, *added], recognized.risen, contests)
+            weeks = {pair for own in counts for pair in own.weeks_of_files}
+            return replace(notes, added=rereading.with_weeks(whole, weeks))
+
+        view.writer.enter("save")
+        new = replace(
+            new, notes=await notes_of.saved_if_new(view, dataset, await compute(noted), self._stored_notes)
         )
         superseded, erased = sum(own.superseded for own in counts), sum(own.erased for own in counts)
         rows_read = replies[0].rows_read - sum(own.passed_over for own in counts)
@@ -186,14 +211,32 @@ class Changing:
             labels_absent=absent,
             rows=new.rows,
         )
-        await refuse_new_spellings(view, dataset, new)
         await _await_third_copies(view, dataset.claim_folder)
         await claims.commit(view, dataset, new, changed)
         return changed
 
+    async def _judge(
+        self, inputs: Inputs, new: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]
+    ) -> None:
+        """Refuses what a fit of all the files would."""
+        view, options = self._view, self._view.spec.options
+        counts, seen = [reply.counts for reply in replies], replies[0].unsent.seen
+        if not self._dataset.exists:  # Later files need not have the labels again.
+            options.require_matches(seen, has_entries=any(own.rows_by_day for own in counts))
+            options.require_lists_used(seen)
+        await judging.refuse_repeats(
+            view, inputs, Equals.total([own.equals for own in counts]), replies[0].unsent
+        )
+        if verdict.is_needed(inputs.schema, options):  # Files that are merged meet the new rows in any case.
+            await overlaps.refuse_stored_rows(view, new.name, inputs, self._notes.added, counts)
+        await spellings.refuse_two_spellings(view, new, plan.form)
+
     async def _gather(self, inputs: Inputs) -> tuple[Grid, list[Added]]:
         """Brings the new rows to the nodes of their ranges."""
         view = self._view
+        inputs = replace(
+            inputs, schema=facts.with_precision(inputs.schema, by_minute=False)
+        )  # All seconds stay.
         view.writer.enter("survey")
         await check_readers(view, inputs.sources)
         resumed = gridding.resume(view, inputs)
@@ -202,15 +245,11 @@ class Changing:
         earlier, sources = judging.earlier_receipts(view, grid), shuffling.in_order(inputs)
         _, digests = await both(
             shuffling.shuffle(view, inputs, grid, range(grid.blocks), vocabularies),
-            notes_of.digests(view, sources),
+            looking.digests(view, sources),
         )
         await judging.require_one_state(view, inputs, earlier)
-        after = (
-            max((own.sorts_as for own in self._notes.added), default="")
-            if "from_memory" in view.spec.notes
-            else None
-        )
-        return grid, [Added(own.file, digests[own.file.path], after, own.place) for own in sources]
+        after = "" if "from_memory" in view.spec.notes else None
+        return grid, [Added(own.file, digests[own.file.path], after, lost_to=(), weeks=()) for own in sources]
 
 
 async def _await_third_copies(view: View, folder: str) -> None:
@@ -227,14 +266,6 @@ async def _await_third_copies(view: View, folder: str) -> None:
         return []
 
     await first(every(wait_for(node.address) for node in view.workers), lose_patience())
-
-
-def _sifted(notes: Notes, plan: Plan, counts: Sequence[Counts]) -> Notes:
-    """Without the labels that are erased, or may be of dropped days alone."""
-    since = min((day for own in counts for day in own.days_of_last_file), default=notes.described_since)
-    kept = notes.described if plan.first_day is None or since >= plan.first_day else ()
-    described = tuple((file, erasures.forgotten(own, notes.erased, plan.salt)) for file, own in kept)
-    return replace(notes, described=described, described_since=since)
 
 
 def _former_integers(earlier: Schema | None, columns: Schema) -> Seen:

@@ -1,86 +1,114 @@
-"""Refuses an add in which a move of a folder may have decided wrongly which of two rows counts.
+"""Refuses an add in which nothing tells which of two rows counts. Only files that share a key are looked at.
 
-Only files that share a key are looked at. If the add does not name the stored one, that may have moved
-unseen to where the new one lies. So it is looked for wherever the two would sort the other way round.
+Rules:
+- A stored file supersedes a new one only if it is known to be at its path: named, found or declared there.
+- If the add does not name a stored file, that may have moved unseen to where the new one lies. So it is
+  looked for wherever the two would sort the other way round.
+- A new file supersedes a table, unless it sorts before a file of its series that was added before the table.
 """
 
 import posixpath
-import re
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.changes import looking
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.ordering import folders_of, move_between, nearer_path, shared_folder
-from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.changes.paths import Series, folders_of, move_between, series_of
+from elastic_cp.protocol.core.datasets import Recognized
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.listing.messages import FindFiles
-from elastic_cp.protocol.listing.readers import readers
 
 
 async def refuse_doubts(
-    view: View, inputs: Inputs, files: Sequence[Added], contests: Iterable[tuple[int, int]]
+    view: View,
+    inputs: Inputs,
+    files: Sequence[Added],
+    stored: int,
+    contests: Collection[tuple[int, int]],
 ) -> None:
-    """`contests` has the numbers of a file that lost a key, and of one that took it."""
-    sources, named = {own.file.path: own for own in inputs.sources}, set(inputs.named_again)
-    unseen: list[tuple[Source, Added]] = []
-    for pair in sorted(contests):
-        for at, other_at in (pair, pair[::-1]):
-            if at in named or not (source := sources.get(files[at].file.path)):
+    """The first so many `files` were `stored`. `contests` has one that lost a key, and one that took it."""
+    compute, sources = view.cluster.host.threads.compute, {own.file.path: own for own in inputs.sources}
+    declared = {new for _, new in view.spec.change.moved} if view.spec.change else set()
+
+    def unseen_rivals() -> dict[str, list[Added]]:
+        _refuse_late_files(files, stored, contests)
+        named, rivals = (inputs.recognized or Recognized()).numbers_named(), defaultdict(list)
+        for old, new in sorted(map(sorted, contests)):
+            if not old < stored <= new or old in named or files[old].is_table or files[new].is_table:
                 continue
-            path, other = source.file.path, files[other_at]
-            if files[at].after is not None or other.after is not None:
-                continue
-            theirs = nearer_path(other, path)
-            if (path < theirs) != (at == pair[0]):
+            path, theirs = files[new].path, files[old].path
+            follows = path > theirs and posixpath.dirname(path) == posixpath.dirname(theirs)
+            if not follows and declared.isdisjoint([theirs, *folders_of(theirs)]):
+                rivals[path].append(files[old])
+        return rivals
+
+    def places(path: str) -> set[str]:
+        return {own for other in rivals[path] for own in (other.path, *_reversing_paths(path, other.path))}
+
+    def judge() -> None:
+        series = Series(own.path for own in files[:stored] if not own.is_table)
+        for path, others in rivals.items():
+            for other in others:
+                _refuse_unseen(path, other, found, series)
+
+    if contests and (rivals := await compute(unseen_rivals)):
+        found = await looking.find(
+            view, await compute(lambda: [(sources[own], places(own)) for own in rivals])
+        )
+        await compute(judge)
+
+
+def _refuse_unseen(path: str, other: Added, found: Mapping[str, Source], series: Series) -> None:
+    def is_at(place: str) -> bool:
+        return place in found and found[place].file.fingerprint == other.file.fingerprint
+
+    theirs, reversing = other.path, _reversing_paths(path, other.path)
+    likely = [own for own in reversing if is_at(own)]
+    if not is_at(theirs) and not series.has_both(path, theirs):
+        outside = [own for own, (old, _) in reversing.items() if not path.startswith(old + "/")]
+        beside = [own for own in outside if own.count("/") == path.count("/")]
+        likely += beside if beside or series.knows(path) or path.count("/") == theirs.count("/") else outside
+    if likely:
+        old, new = reversing[likely[0]]
+        raise InputError(
+            f"{path} shares keys with {theirs}, which may have moved to {likely[0]}, and "
+            f"that decides which of them corrects the other. Add --moved {old}/={new}/ once if the "
+            f"folder has moved; or --allow-overlap if the rows of {max(path, theirs)} count"
+        )
+    if path < theirs and not is_at(theirs):
+        raise InputError(
+            f"{path} shares keys with {theirs}, which was added before it but sorts after it, and which the "
+            "nodes do not find there. If the new rows count, give the new file a name that sorts after the "
+            "other, or add --moved OLD=NEW for where the other is now; if the stored rows count, say "
+            "--allow-overlap"
+        )
+
+
+def _refuse_late_files(files: Sequence[Added], stored: int, contests: Iterable[tuple[int, int]]) -> None:
+    beaten = defaultdict(list)
+    for loser, winner in contests:
+        if files[loser].is_table and winner >= stored and not files[winner].is_table:
+            beaten[loser].append(files[winner].path)
+    last: dict[str, str] = {}
+    for at, own in enumerate(files[: max(beaten, default=-1) + 1]):
+        if not own.is_table:
+            series = series_of(own.path)
+            last[series] = max(own.path, last.get(series, ""))
+        for path in sorted(beaten.get(at, ())):
+            if path < (earlier := last.get(series_of(path), "")):
                 raise InputError(
-                    f"{path} shares keys with {other.last_path}, but since files have moved it cannot sort "
-                    "among them by its path. Add --moved OLD/=NEW/ if their folder has moved again; or give "
-                    "it a path that comes after theirs; or say --allow-overlap "
-                    f"if the rows of {files[pair[1]].last_path} count"
+                    f"{path} shares keys with {own.name(at)}. It is added later than that, but sorts before "
+                    f"{earlier}, which was added earlier. Say --allow-overlap, and the file's rows count; "
+                    "then add the table again in the same way if its rows are to count"
                 )
-            is_seen = other_at in named or other.file.path in sources
-            if not is_seen and posixpath.dirname(theirs) != posixpath.dirname(path):
-                unseen.append((source, other))
-    if unseen:
-        await _look_for(view, unseen)
 
 
-async def _look_for(view: View, pairs: Sequence[tuple[Source, Added]]) -> None:
-    wanted = defaultdict[Member, set[str]](set)
-    for source, other in pairs:
-        paths = nearer_path(other, source.file.path), *_reversing_paths(source.file.path, other)
-        if not source.upload:
-            wanted[readers(view, source)[0]].update(paths)
-    replies = await view.each(wanted, lambda node: FindFiles(tuple(sorted(wanted[node]))))
-    found = {file.path: file.fingerprint for files in replies.values() for file in files}
-    for source, other in pairs:
-        path, fingerprint = source.file.path, other.file.fingerprint
-        theirs, reversing = nearer_path(other, path), _reversing_paths(path, other)
-        likely = [own for own in reversing if found.get(own) == fingerprint]
-        if found.get(theirs) != fingerprint and _series(path) != _series(theirs):
-            beside = (own for own in reversing if own.count("/") == path.count("/"))
-            likely += (own for own in beside if not path.startswith(move_between(theirs, own)[0] + "/"))
-        if likely:
-            old, new = move_between(other.last_path, likely[0])
-            raise InputError(
-                f"{path} shares keys with {other.last_path}, which may have moved to {likely[0]}, and "
-                f"that decides which of them corrects the other. Add --moved {old}/={new}/ once if the "
-                f"folder has moved; or --allow-overlap if the rows of {max(path, theirs)} count"
-            )
-
-
-def _reversing_paths(path: str, other: Added) -> list[str]:
-    """Where a move into one of the folders of `path` would put the other file on the other side of it."""
-    theirs = nearer_path(other, path)
-    shared = shared_folder(path, theirs)
+def _reversing_paths(path: str, theirs: str) -> dict[str, tuple[str, str]]:
+    """Where a move into a folder of `path` would put the other file on its other side, with that move."""
+    shared = posixpath.commonprefix([path, theirs]).rpartition("/")[0]
     heads = [own for own in folders_of(path) if own >= shared]
     tails = [theirs.removeprefix(own) for own in reversed(folders_of(theirs)) if own >= shared]
-    moved = (head + tail for tail in tails for head in heads)
-    return [own for own in moved if own != path and (own < path) != (theirs < path)]
-
-
-def _series(path: str) -> str:
-    """Equal for folders that differ only in numbers or in their partitions' values, as daily ones do."""
-    return re.sub(r"=[^/]*|\d+", "0", posixpath.dirname(path))
+    places = (head + tail for tail in tails for head in heads)
+    places = (own for own in places if own != path and (own < path) != (theirs < path))
+    return {own: move for own in places if (move := move_between(theirs, own))}

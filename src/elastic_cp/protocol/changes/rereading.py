@@ -3,7 +3,8 @@
 Rules:
 - A file that had rows in an unloaded week is read again, and only its rows of such weeks are stored.
 - A row that is no longer stored must still supersede its key. So beside a file whose rows are to be stored,
-  each later-named file that may have such a row is read again.
+  each later file that may have such a row is read again.
+- A week is back once those files are read, or once other files have given each day as many rows as it had.
 """
 
 from collections.abc import Collection, Sequence
@@ -11,61 +12,90 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes.notes import Notes
-from elastic_cp.protocol.changes.ordering import THEN
+from elastic_cp.protocol.changes.notes import Added, Notes
+from elastic_cp.protocol.changes.paths import folders_of, series_of
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.tensor.stored.rewriting import week_of
 
 
-def without_week(dataset: DatasetRecord, week: int, added: int) -> DatasetRecord:
-    """`added` is the number of its files. The same object if it has nothing of that week."""
-    if not (gone := [own for own in dataset.tile_files if week_of(own.first_day) == week]):
+def without_week(dataset: DatasetRecord, week: int, added: Sequence[Added]) -> DatasetRecord:
+    """The same object if it has nothing of that week."""
+    if not (gone := {own.inputs for own in dataset.tile_files if week_of(own.first_day) == week}):
         return dataset
-    files = {*dataset.unloaded.get(week, ())}.union(*(range(added)[slice(*own.inputs)] for own in gone))
+    between = set[int]().union(*(range(len(added))[slice(*own)] for own in gone))
+    files = {at for at in between if (weeks := added[at].weeks) is None or week in weeks}
+    rows = {day: rows for day, rows in dataset.rows_by_day.items() if week_of(day) == week}
+    others = {day: rows for day, rows in dataset.unloaded_rows.items() if week_of(day) != week}
     return replace(
         dataset,
         tile_files=tuple(own for own in dataset.tile_files if week_of(own.first_day) != week),
-        rows_by_day={day: rows for day, rows in dataset.rows_by_day.items() if week_of(day) != week},
-        unloaded=dataset.unloaded | {week: tuple(sorted(files))},
+        rows_by_day={day: count for day, count in dataset.rows_by_day.items() if day not in rows},
+        unloaded=dataset.unloaded | {week: tuple(sorted(files.union(dataset.unloaded.get(week, ()))))},
+        unloaded_rows=others if week in dataset.unloaded else others | rows,
     )
 
 
 def to_read(
-    dataset: DatasetRecord, notes: Notes, new: Sequence[str], given: Collection[int], *, allow_overlap: bool
+    dataset: DatasetRecord,
+    notes: Notes,
+    new: Sequence[str],
+    given: Collection[int],
+    *,
+    allow_overlap: bool,
+    listed: Collection[str] = (),
 ) -> list[int]:
-    """Of the `given` files, which are in already. `new` has what the others sort as."""
-    lacking = {number for own in dataset.unloaded.values() for number in own}
+    """Of the `given` files, which are in already. `new` has the paths of those whose rows all count.
+
+    A file that is not given, though its folder is `listed`, has been deleted. A fit of the folder would lack
+    it too, so it holds up only a late file of its own series.
+    """
+    added, lacking = notes.added, dataset.lacking
     restored = lacking.intersection(given)
-    places = [(own.sorts_as, number) for number, own in enumerate(notes.added)]
-    first = min([*((own, len(places)) for own in new), *(places[at] for at in restored)], default=None)
-    if first is None or not (dataset.schema and dataset.schema.key):
+    if not ((new or restored) and dataset.schema and dataset.schema.key):
         return sorted(restored)
+    paths = sorted([*new, *(added[at].path for at in restored if not added[at].is_table)])
+    first_table = min((at for at in restored if added[at].is_table), default=len(added))
+    first_of_series = {series_of(path): path for path in reversed(paths)}
+    first_restored, folders = min(restored, default=len(added)), {own.rstrip("/") for own in listed}
+
+    def preceded_by(at: int) -> str | None:
+        """An input that is to be stored, and whose rows this one would supersede."""
+        own = added[at]
+        if at > (earlier := first_restored if own.is_table else first_table):
+            return added[earlier].name(earlier)
+        if own.is_table or not paths:
+            return None
+        is_deleted = at not in given and not folders.isdisjoint(folders_of(own.path))
+        first = first_of_series.get(series_of(own.path), own.path) if is_deleted else paths[0]
+        return first if first < own.path else None
+
     in_key = {column.source.lower() for column in dataset.schema.key}
     may_be_any = any(name.lower() not in in_key for name in notes.erased)
-    rivals = {
-        number
-        for number, place in enumerate(places)
-        if place >= first and (may_be_any or number < dataset.dropped_from or number in lacking)
-    }
-    if (absent := sorted(rivals.difference(given))) and not allow_overlap:
-        names = [
-            own.file.path if own.after is None else f"input {at} (a table)"
-            for at, own in enumerate(notes.added, 1)
-        ]
-        own, later = [*names, first[0].rpartition(THEN)[2]][first[1]], some([names[at] for at in absent])
-        has_tables = any(notes.added[at].after is not None for at in lacking.intersection(absent))
+    incomplete = lacking.union(range(len(added) if may_be_any else min(len(added), dataset.dropped_from)))
+    rivals = {at: own for at in incomplete if (own := preceded_by(at))}
+    if (absent := sorted(rivals.keys() - given)) and not allow_overlap:
+        later = some([added[at].name(at) for at in absent])
         way = (
             "Add a week's tables again from the last back"
-            if has_tables
+            if any(added[at].is_table for at in lacking.intersection(absent))
             else "Name those files in this add too"
         )
         raise InputError(
-            f"{own} comes before {later}, of which dataset {dataset.name} no longer has every row, so it "
-            f"cannot tell which rows they correct. {way}; "
+            f"{rivals[absent[0]]} comes before {later}, of which dataset {dataset.name} no longer has every "
+            f"row, so it cannot tell which rows they correct. {way}; "
             "or say --allow-overlap if the rows that are gone correct none"
         )
-    return sorted(restored | rivals.intersection(given))
+    return sorted(restored | (rivals.keys() & given))
+
+
+def with_weeks(files: Sequence[Added], written: Collection[tuple[int, int]]) -> tuple[Added, ...]:
+    """`written` has numbers of files, each with a week in which a change has stored some of its rows."""
+    noted = list(files)
+    for at, week in written:
+        if (weeks := noted[at].weeks) is not None and week not in weeks:
+            noted[at] = replace(noted[at], weeks=tuple(sorted((*weeks, week))))
+    return tuple(noted)
 
 
 def weeks_to_store(dataset: DatasetRecord, numbers: Collection[int]) -> dict[int, list[int]]:
@@ -85,4 +115,23 @@ def after(
             ends.append(left[-1] + 1)
         elif left:
             unloaded[week] = left
-    return replace(dataset, dropped_from=max(ends), unloaded=unloaded)
+    untouched = {week for week, own in unloaded.items() if own == dataset.unloaded[week]}
+    rows = {
+        day: count
+        for day, count in dataset.unloaded_rows.items()
+        if week_of(day) in untouched and (first_day is None or day >= first_day)
+    }
+    return replace(dataset, dropped_from=max(ends), unloaded=unloaded, unloaded_rows=rows)
+
+
+def without_refilled(dataset: DatasetRecord) -> DatasetRecord:
+    """A week that has come back from a new export no longer waits for its old files."""
+    weeks = {int(week_of(day)) for day in dataset.unloaded_rows}
+    differing = dataset.unloaded_rows.items() ^ dataset.rows_by_day.items()
+    if not (back := weeks - {week_of(day) for day, _ in differing}):
+        return dataset
+    return replace(
+        dataset,
+        unloaded={week: own for week, own in dataset.unloaded.items() if week not in back},
+        unloaded_rows={day: rows for day, rows in dataset.unloaded_rows.items() if week_of(day) not in back},
+    )

@@ -10,6 +10,7 @@ Rules:
   a claim's folder also has a random part, and no two files ever have one name.
 """
 
+import itertools
 import re
 import secrets
 from collections.abc import Iterable, Mapping
@@ -22,7 +23,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.tensor.days.calendar import date_of
-from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Schema, Seen
+from elastic_cp.tensor.source import NOTHING_SEEN, InputFile, InputOptions, Schema, Seen
 
 PREFIX = "dataset:"
 ID_PREFIX = "dataset-"
@@ -119,6 +120,34 @@ class Changed(msgspec.Struct, frozen=True, kw_only=True):
     """Of that version."""
 
 
+class Recognized(msgspec.Struct, frozen=True, kw_only=True):
+    """What an add's listing has decided about the dataset's files, which it knows by their numbers."""
+
+    named: tuple[tuple[int, int], ...] = ()
+    """The ranges of those that the add names."""
+    moves: tuple[tuple[str, str], ...] = ()
+    """Folders, each with where it is now."""
+    paths: dict[int, str] = {}
+    """Of the files that are not where `moves` puts them."""
+    times: dict[int, int] = {}
+    """Of those that were only touched."""
+    compressed: dict[int, tuple[InputFile, str]] = {}
+    """With their new digests."""
+    again: dict[str, int] = {}
+    """Those among the job's sources, by path."""
+    risen: tuple[int, ...] = ()
+    """Those of them whose rows all count anew, since their place in the order has changed."""
+
+    def naming(self, numbers: Iterable[int]) -> "Recognized":
+        runs = itertools.groupby(enumerate(sorted(numbers)), lambda pair: pair[1] - pair[0])
+        return replace(
+            self, named=tuple((own[0][1], own[-1][1] + 1) for own in (list(run) for _, run in runs))
+        )
+
+    def numbers_named(self) -> set[int]:
+        return {number for run in self.named for number in range(*run)}
+
+
 class Pin(msgspec.Struct, frozen=True):
     dataset: str
     version: int
@@ -152,7 +181,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     notes: Named | None = None
     """Every input file that was ever added, and the digests of the erased labels."""
     sample: Named | None = None
-    """The part of the notes that has labels. It lies apart, so that a drop needs no room to let it go."""
+    """In format 3, some labels of the latest file. The next change lets it go."""
     salt: bytes = b""
     rows_by_day: dict[int, int] = {}
     before: date | None = None
@@ -161,6 +190,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Rows were dropped only from the first so many of the added files."""
     unloaded: dict[int, tuple[int, ...]] = {}
     """By week, the added files whose rows it lacks."""
+    unloaded_rows: dict[int, int] = {}
+    """By day, the rows that such a week had, until one of those files is read."""
     erased_in: int = 0
     """The version that the latest erasure made."""
     deleted_in: int = 0
@@ -202,6 +233,11 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def rows(self) -> int:
         return sum(self.rows_by_day.values())
+
+    @property
+    def lacking(self) -> set[int]:
+        """The added files that the unloaded weeks wait for."""
+        return {number for own in self.unloaded.values() for number in own}
 
     @property
     def claim_folder(self) -> str:

@@ -10,7 +10,7 @@ from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Problem, Settings
 from elastic_cp.model.search.continuing import Earlier
 from elastic_cp.model.search.tournament import Standings
-from elastic_cp.protocol.core.datasets import Change, Changed, Pin, TileFile, VersionRead
+from elastic_cp.protocol.core.datasets import Change, Changed, Pin, Recognized, TileFile, VersionRead
 from elastic_cp.protocol.core.ports import Member, Party
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.tensor.days.calendar import Rescaling, Time, weekday_bounds
@@ -87,8 +87,6 @@ class Source(msgspec.Struct, frozen=True):
     holding: Holding | None = None
     cancelled_at: tuple[str, ...] = ()
     """These three if it is a file of a dataset. The addresses have its list of cancelled rows."""
-    place: str | None = None
-    """In an add, what it sorts as, if not as its path."""
 
     @property
     def name(self) -> str:
@@ -108,9 +106,8 @@ class Inputs(msgspec.Struct, frozen=True):
     seen_on: tuple[str, ...] = ()
     """What "all" were, for files that are recorded as being on all. Later machines may lack them."""
     dataset: VersionRead | None = None
-    named_again: tuple[int, ...] = ()
-    moved: tuple[tuple[int, str], ...] = ()
-    """In an add with a key, by the numbers of stored files: those that it names, and their new paths."""
+    recognized: Recognized | None = None
+    """In an add. With the sources and the schema, it is the whole plan that every epoch works from."""
 
     def by_holders(self) -> dict[frozenset[str], list[str]]:
         """The paths that lay on machines, by the machines that are known to have had them."""

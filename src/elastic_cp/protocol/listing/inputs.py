@@ -6,7 +6,7 @@ from functools import partial
 from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.core.datasets import VersionRead
+from elastic_cp.protocol.core.datasets import Recognized, VersionRead
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs, Source
@@ -59,7 +59,7 @@ async def described(
             await manifests.check(view.spec.inputs, sources, claimed, options, able, view.call, passed_over)
             if not options.key:  # A key settles copies exactly.
                 await refuse_twins(sources, lambda s: view.call(readers(view, s)[0], m.HashInput(s)))
-            return await _describe(view, sources)
+            return await describe(view, sources)
         except Refused as refusal:
             if refusal.code != "unseen":
                 raise
@@ -71,8 +71,7 @@ async def fix(
     sources: Sequence[Source],
     schema: Schema,
     dataset: VersionRead | None = None,
-    named_again: tuple[int, ...] = (),
-    moved: tuple[tuple[int, str], ...] = (),
+    recognized: Recognized | None = None,
 ) -> Inputs:
     record, names = view.writer.record, tuple(mode.name for mode in schema.modes)
     if record.warm_start and sorted(record.warm_start.modes) != sorted(names):
@@ -82,18 +81,18 @@ async def fix(
         )
     without = {name for s in sources if not s.machines for name in view.blind.machines.get(s.name, ())}
     seen_on = tuple(sorted(view.live_machines - without))
-    inputs = Inputs(tuple(sources), schema, seen_on, dataset, named_again, moved)
+    inputs = Inputs(tuple(sources), schema, seen_on, dataset, recognized)
     return await view.cluster.registry.fix_inputs(record, inputs)
 
 
-async def _describe(view: View, sources: list[Source]) -> list[tuple[InputFile, Schema]]:
+async def describe(view: View, sources: Sequence[Source]) -> list[tuple[InputFile, Schema]]:
     shares, rows = dealt(view, sources), sum(source.file.rows for source in sources)
 
-    async def describe(node: Member) -> list[Schema | None]:
+    async def by(node: Member) -> list[Schema | None]:
         request = m.Describe(tuple(shares[node]), view.spec.options, view.epoch, rows)
         return await twice_if_late(view, node, shares[node], partial(view.call, request=request))
 
-    replies = dict(zip(shares, await every(map(describe, shares)), strict=True))
+    replies = dict(zip(shares, await every(map(by, shares)), strict=True))
     found = [
         (source.file, schema)
         for node, schemas in replies.items()

@@ -1,6 +1,6 @@
 """Holds an add's rows against each other, and against the rows that a dataset has.
 
-With a key, the last row of each counts: by its file's name, and then by line. No two live rows of a dataset
+With a key, the last row of each counts: by its file's rank, and then by line. No two live rows of a dataset
 share a key, so a new row meets at most one, and the loser of the two is cancelled or never stored.
 Without a key no row is removed, and the equal ones are counted.
 """
@@ -14,19 +14,27 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding
+from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored.columns import FILE, Column, at, each, looked_up
+from elastic_cp.tensor.stored.overlaps import Overlap, largest, overlaps_among
 from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile
 from elastic_cp.tensor.stored.rows import Rows
 
 ORIGIN = -1
 """A last column, which is not stored. It tells a new row's piece and line, or a stored row's file and row."""
+TABLE_RANK = -1
+"""Of a table from memory. It supersedes all files with lower numbers, and all others supersede it."""
+UNDATED_ROWS = 100_000
+"""Without dates a row can equal any stored one, so a range holds only about so many against them."""
 _STORED = 1 << 62
 _ROW_BITS = 40
 _TRIAL_ROWS = 64
 
 
 def compared_columns(columns: Sequence[Column], *, has_key: bool) -> list[int]:
-    roles = ("key",) if has_key else ("label", "quarter", "second")
+    """Where no time tells rows apart, their values do."""
+    is_timed = any(column.role == "quarter" for column in columns)
+    roles = ("key",) if has_key else ("label", "quarter", "second") if is_timed else ("label", "value")
     return [index for index, column in enumerate(columns) if column.role in roles]
 
 
@@ -35,7 +43,9 @@ def stored_origins(file: int, rows: Array) -> Array:
 
 
 class Matcher:
-    def __init__(self, columns: Sequence[Column], file_of_piece: Array, ranks: Array | None) -> None:
+    def __init__(
+        self, columns: Sequence[Column], file_of_piece: Array, ranks: Array | None, schema: Schema
+    ) -> None:
         """`ranks` has each input file's place by name, if there is a key."""
         self.compared = compared_columns(columns, has_key=ranks is not None)
         self.superseded = self.equal_rows = 0
@@ -43,6 +53,10 @@ class Matcher:
         """By each file's first piece."""
         self.contests: set[tuple[int, int]] = set()
         """The numbers of two files, of which the first has lost a key to the second."""
+        self.overlaps: list[Overlap] = []
+        coarse = {mode.name for mode in schema.modes if mode.by_minute}
+        self._seconds = [at for at, own in enumerate(columns) if own.role == "second" and own.name in coarse]
+        self._is_sample, self._rows_met = ranks is None and not schema.dated_mode, 0
         self._columns, self._file_of_piece, self._ranks = columns, file_of_piece, ranks
         self._with_equals = np.zeros(len(file_of_piece), np.int64)
         self._shares = np.zeros(len(file_of_piece), np.bool_)
@@ -62,7 +76,7 @@ class Matcher:
         new = new._replace(columns=columns)
         if self._ranks is not None:
             return new.only(_all_but(self._losers(new), new.size))
-        later, firsts = new.equals(self.compared)
+        later, firsts = self._by_minute(new).equals(self.compared)
         own, theirs, once = (each(at(pieces, rows), len(rows)) for rows in (later, firsts, np.unique(firsts)))
         self.equal_rows += len(later)
         np.add.at(self._with_equals, np.concatenate([own, once]), 1)
@@ -71,7 +85,8 @@ class Matcher:
 
     def candidates(self, new: Rows, files: Sequence[OpenFile]) -> Rows:
         """The rows that may have a stored row's key. Where keys rise with time, those are few."""
-        return new.only(self._are_in_range(new, files, slice(None)))
+        has_enough = self._is_sample and self._rows_met >= UNDATED_ROWS
+        return new.only(not has_enough and self._are_in_range(new, files, slice(None)))
 
     def may_meet(self, candidates: Sequence[Rows], file: OpenFile) -> bool:
         tried = ((own, rows) for rows in (slice(_TRIAL_ROWS), slice(None)) for own in candidates if own.size)
@@ -81,9 +96,7 @@ class Matcher:
         """`met` has some of the new rows with stored ones. Returns the new that count, and the cancelled."""
         origins = each(met.columns[ORIGIN], met.size)
         if self._ranks is None:
-            later, firsts = met.equals(self.compared)
-            shared = origins[later][(origins[later] < _STORED) & (origins[firsts] >= _STORED)]
-            np.add.at(self.equal_to_stored, shared >> _ROW_BITS, 1)
+            self._count_equals(met, origins)
             return new, met.only(False)
         losers = self._losers(met)
         is_stored = origins[losers] >= _STORED
@@ -91,6 +104,30 @@ class Matcher:
         for file in np.unique(files).tolist():
             self._cancelled[file].append(rows[files == file])
         return without(new, origins[losers[~is_stored]]), met.only(~_all_but(losers[is_stored], met.size))
+
+    def _by_minute(self, rows: Rows) -> Rows:
+        columns = [own // 60 if index in self._seconds else own for index, own in enumerate(rows.columns)]
+        return rows._replace(columns=columns)
+
+    def _count_equals(self, met: Rows, origins: Array) -> None:
+        """A label's stored rows come before its new ones."""
+        is_stored, (later, firsts) = origins >= _STORED, self._by_minute(met).equals(self.compared)
+        self._rows_met += met.size - int(np.count_nonzero(is_stored))
+        if not len(shared := later[~is_stored[later] & is_stored[firsts]]):
+            return
+        groups = np.arange(met.size)
+        groups[later] = firsts
+        if self._seconds:  # Two times of a minute are the same only if one of them may lack its seconds.
+            is_round = np.any([each(met.columns[own] % 60, met.size) == 0 for own in self._seconds], axis=0)
+            later, firsts = met.equals(self.compared)
+            is_equal = is_round | np.isin(groups, groups[is_stored & is_round])
+            is_equal[later[is_stored[firsts]]] = True
+            shared = shared[is_equal[shared]]
+        np.add.at(self.equal_to_stored, origins[shared] >> _ROW_BITS, 1)
+        if len(shared):
+            owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
+            found = overlaps_among(groups, owners, is_stored, is_sample=self._is_sample)
+            self.overlaps = largest([*self.overlaps, *found])
 
     def _are_in_range(self, new: Rows, files: Sequence[OpenFile], rows: slice) -> Array | bool:
         are_inside: Array | bool = True
@@ -103,13 +140,22 @@ class Matcher:
                 are_inside = are_inside & (min(ends) <= own) & (own <= max(ends))
         return are_inside
 
-    def _losers(self, rows: Rows) -> Array:
+    def _standing(self, files: Array, groups: Array) -> Array:
+        """The ranks of rival rows, with the lowest for those that a later table has superseded."""
         assert self._ranks is not None
+        ranks = self._ranks[files]
+        if (is_table := ranks == TABLE_RANK).any():
+            last_table = np.zeros(groups.max() + 1, np.int64)
+            np.maximum.at(last_table, groups[is_table], files[is_table])
+            ranks[files < last_table[groups]] = TABLE_RANK - 1
+        return np.asarray(ranks)
+
+    def _losers(self, rows: Rows) -> Array:
         later, firsts = rows.equals(self.compared)
         heads = np.unique(firsts)
         rivals, groups = np.concatenate([later, heads]), np.concatenate([firsts, heads])
         files, origins = (each(at(rows.columns[index], rivals), len(rivals)) for index in (FILE, ORIGIN))
-        order = np.lexsort((origins, self._ranks[files], groups))
+        order = np.lexsort((origins, self._standing(files, groups), groups))
         self.superseded += len(later)
         groups, files = groups[order], files[order].astype(np.int64)
         lost = np.flatnonzero(np.diff(groups) == 0)

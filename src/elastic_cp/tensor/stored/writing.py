@@ -10,7 +10,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call, fresh_bytes
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.stored.columns import FILE, Column, Numbers, each, pack
+from elastic_cp.tensor.stored.columns import FILE, Column, Numbers, each, pack, range_of
 from elastic_cp.tensor.stored.file_format import FORMAT, HEADER, PART, TILE, Heads, Index, checksum
 from elastic_cp.tensor.stored.rows import Rows, prefixes
 
@@ -33,8 +33,12 @@ class Written(NamedTuple):
     index_checksum: int
     rows: int
     lists: dict[int, Labels]
-    inputs: tuple[int, int]
-    """The range of the added files that its rows are from."""
+    files: list[int]
+    """The added files that its rows are from, rising."""
+
+    @property
+    def inputs(self) -> tuple[int, int]:
+        return self.files[0], self.files[-1] + 1
 
 
 class FileWriter:
@@ -44,6 +48,7 @@ class FileWriter:
         self._long_column, self._columns, self._lists = long_column, tuple(columns), lists
         self._numbers = {at: np.full(len(own), -1, np.int32) for at, own in lists.items()}
         self._used = np.zeros((len(columns), 1), np.int64)
+        self._files: set[int] = set()
         self._waiting: list[Rows] = []
         self._tiles: list[tuple[int, int, int, int]] = []
         self._sections: list[list[_Part]] = [[] for _ in range(1 + len(columns))]
@@ -65,13 +70,16 @@ class FileWriter:
         header, end = (np.frombuffer(own, np.uint8) for own in (HEADER, msgspec.msgpack.encode(index)))
         pieces = [header, *(part.data for part in parts), end]
         data = np.concatenate(pieces, out=fresh_bytes(sum(map(len, pieces))))
-        first, last = index.ranges[FILE]
-        return Written(data, len(end), checksum(end), int(tiles["rows"].sum()), lists, (first, last + 1))
+        return Written(data, len(end), checksum(end), int(tiles["rows"].sum()), lists, sorted(self._files))
 
     def _make_tile(self) -> None:
         rows, self._waiting = Rows.concatenate(self._waiting), []
         hashes = prefixes(rows.labels.take(np.array([0, len(rows.labels) - 1])))
         self._tiles.append((int(hashes[0]), int(hashes[1]), rows.size, rows.value_type))
+        first, last = range_of(files := rows.columns[FILE])
+        self._files.update(
+            [first] if first == last else (first + np.flatnonzero(np.bincount(files - first))).tolist()
+        )
         parts = [_Part.of(Heads(rows.labels, rows.lengths).pack())]
         parts += (_Part.of(*pack(self._renumbered(at, own))) for at, own in enumerate(rows.columns))
         for section, part in zip(self._sections, parts, strict=True):

@@ -1,0 +1,86 @@
+"""Whether an add without a key brings rows that the dataset has.
+
+New files are held against the earlier ones that they share the most rows with, by the verdict of a fit. Those
+may be gone, so the stored columns are also judged by themselves.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.changes import looking
+from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.records import Inputs, Source
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.listing.inputs import describe
+from elastic_cp.protocol.load import judging, shuffling
+from elastic_cp.tensor.repeats.counts import Equals
+from elastic_cp.tensor.repeats.verdict import DEVIATIONS, SUSPECT_SHARE
+from elastic_cp.tensor.stored.overlaps import Overlap, largest
+from elastic_cp.tensor.stored.rewriting import Counts
+
+MOST_PAIRS = 8
+_ADVICE = "Say --allow-overlap if all count; or begin a dataset with --key, where the last of each key counts"
+
+
+async def refuse_stored_rows(
+    view: View, name: str, inputs: Inputs, added: Sequence[Added], counts: Sequence[Counts]
+) -> None:
+    pieces, shared = shuffling.pieces_of(inputs), Counter[int]()
+    for own in counts if inputs.schema.dated_mode else ():
+        shared.update(own.equal_to_stored)
+    for piece, rows in shared.most_common():
+        file = pieces[piece][0].file
+        if rows > max(SUSPECT_SHARE * file.rows, min(DEVIATIONS**2, file.rows - 1)):
+            raise InputError(
+                f"{file.path}: {rows:,} of its rows equal rows that dataset {name} has, "
+                f"in every column that it keeps, and would count twice. {_ADVICE}"
+            )
+    overlaps = await view.cluster.host.threads.compute(
+        lambda: largest((overlap for own in counts for overlap in own.overlaps), MOST_PAIRS)
+    )
+    pairs = {overlap: (pieces[overlap.piece][0], added[overlap.file]) for overlap in overlaps}
+    judged = await _refuse_as_a_fit_would(view, inputs, pairs)
+    for overlap, (source, earlier) in pairs.items():
+        if earlier.path not in judged and overlap.is_a_copy:
+            raise InputError(
+                f"{source.file.path} and {earlier.name(overlap.file)}, which dataset {name} has, share rows "
+                f"in every column that it keeps, which would count twice. {_ADVICE}"
+            )
+
+
+async def _refuse_as_a_fit_would(
+    view: View, inputs: Inputs, pairs: dict[Overlap, tuple[Source, Added]]
+) -> set[str]:
+    """Returns the paths of the earlier files that could be read."""
+    found = await looking.find(view, [(new, [old.path]) for new, old in pairs.values() if not old.is_table])
+    sources, shared = dict[str, Source](), Counter[str]()
+    for overlap, (new, old) in pairs.items():
+        if (there := found.get(old.path)) and there.file.fingerprint == old.file.fingerprint:
+            there = replace(there, file=replace(there.file, partitions=old.file.partitions))
+            sources |= {new.file.path: new, old.path: there}
+            shared.update({own.file.path: overlap.shared_of(own.file.rows) for own in (new, there)})
+    if not any(rows > SUSPECT_SHARE * sources[path].file.rows for path, rows in shared.items()):
+        return set(sources)
+    both = replace(inputs, sources=tuple(sources.values()))
+    rows = np.array([0 if piece else shared[own.file.path] for own, piece in shuffling.pieces_of(both)])
+    try:
+        described = await describe(view, both.sources)
+        others = set(inputs.schema.others).intersection(*(own.others for _, own in described))
+        others -= others.intersection(*(own.numbering for _, own in described))
+        both = replace(both, schema=replace(inputs.schema, others=tuple(sorted(others)), is_one_table=False))
+    except Refused as refusal:  # It has gone just now, or was written before an option was given.
+        if refusal.code not in ("unseen", "input"):
+            raise
+        return set()
+    try:
+        await judging.refuse_repeats(view, both, Equals.by_piece(int(rows.sum()) // 2, rows, rows > 0))
+    except Refused as refusal:
+        if refusal.code != "unseen":
+            raise
+        return set()
+    return set(sources)

@@ -1,0 +1,50 @@
+"""What paths tell of folders, and of their moves."""
+
+import posixpath
+import re
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
+_DATE = re.compile(r"(?<!\d)(19|20)\d\d(([-_./T ]?|/\w+=|-?[Ww])\d\d?)+")
+
+
+def folders_of(path: str) -> list[str]:
+    """From the innermost outwards, without a slash at their ends."""
+    parts = path.split("/")
+    return ["/".join(parts[:end]) for end in range(len(parts) - 1, 0, -1)]
+
+
+def move_between(old: str, new: str) -> tuple[str, str] | None:
+    """The widest folder whose move takes a file from one path to the other, and where it goes."""
+    pairs = zip(folders_of(old), folders_of(new), strict=False)
+    moves = [(was, now) for was, now in pairs if old.removeprefix(was) == new.removeprefix(now)]
+    return moves[-1] if moves else None
+
+
+def moved(path: str, moves: Mapping[str, str]) -> str:
+    """By the move of the file itself, or of its innermost folder that has one."""
+    old = next((own for own in (path, *folders_of(path)) if own in moves), None) if moves else None
+    return path if old is None else moves[old] + path.removeprefix(old)
+
+
+def series_of(path: str) -> str:
+    """Equal for files whose folders differ only in numbers or in their partitions' values."""
+    return re.sub(r"=[^/]*|\d+", "0", posixpath.dirname(path))
+
+
+class Series:
+    """Tells a feed's next folder, such as the next day's, from a folder's new name."""
+
+    def __init__(self, stored: Iterable[str]) -> None:
+        folders = {posixpath.dirname(path) for path in stored}
+        self._folders = Counter(series_of(f"{folder}/") for folder in folders)
+
+    def knows(self, path: str) -> bool:
+        return series_of(path) in self._folders
+
+    def has_both(self, path: str, other: str) -> bool:
+        """Numbers that are no dates, as in `v1` and `v2`, make a series only once two are stored."""
+        if (series := series_of(path)) != series_of(other):
+            return False
+        undated = {_DATE.sub("", posixpath.dirname(own)) for own in (path, other)}
+        return len(undated) == 1 or self._folders[series] > 1

@@ -1,0 +1,107 @@
+"""A node's part in the search of a dataset's rows for one label or key in two spellings."""
+
+from collections.abc import AsyncIterator, Collection, Sequence
+from functools import partial
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.windows.parts import LocatedTiles, Parts, rows_between
+from elastic_cp.tensor.labelling.numerals import of_key, signs_in
+from elastic_cp.tensor.labelling.pairs import Probes, Search, probed
+from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.source import Numerals
+from elastic_cp.tensor.stored.columns import columns_of
+from elastic_cp.tensor.stored.keys import keys_of
+from elastic_cp.tensor.stored.matching import compared_columns
+from elastic_cp.tensor.stored.reading import Portion, steps
+from elastic_cp.tensor.stored.rewriting import STEP_ROWS
+from elastic_cp.tensor.stored.rows import bounds
+
+ROWS_READ_AT_ONCE = 1 << 21
+
+
+class ShowSigns(Request[frozenset[Numerals]], frozen=True):
+    """Those that the readers of a range's rows would report."""
+
+    epoch: Epoch
+    block: int
+    form: RowFormat
+    files: tuple[LocatedTiles, ...]
+
+
+class SearchSpellings(Request[list[Probes]], frozen=True):
+    """The first step of each search, or the second. A key's spellings lie in one range, and need only one."""
+
+    epoch: Epoch
+    block: int
+    form: RowFormat
+    files: tuple[LocatedTiles, ...]
+    searches: tuple[Search, ...]
+    step: int
+    probes: tuple[Probes, ...]
+
+
+async def show_signs(session: Session, parts: Parts, request: ShowSigns) -> frozenset[Numerals]:
+    schema, signs = request.form.schema, set[Numerals]()
+
+    def note(mode: int | None, cells: Sequence[pa.Array]) -> None:
+        for column, own in zip(schema.key if mode is None else [schema.modes[mode]], cells, strict=True):
+            if column.kind == "text" and not (column.time_part or column.as_hex):
+                signs.update(signs_in(of_key(column) if mode is None else column.name, own.cast(pa.string())))
+
+    wanted = [*range(len(schema.modes)), *[None] * bool(schema.key)]
+    async for mode, cells in _cells(session, parts, request, wanted):
+        await session.threads.compute(partial(note, mode, cells))
+    return frozenset(replace(own, are_apart=False) for own in signs)  # Stored rows mix their writers.
+
+
+async def search_spellings(session: Session, parts: Parts, request: SearchSpellings) -> list[Probes]:
+    places = {search.mode: at for at, search in enumerate(request.searches)}
+    found = [Probes()] * len(places)
+
+    def look(at: int, cells: Sequence[pa.Array]) -> None:
+        if (search := request.searches[at]).mode is None:
+            search.refuse(replace(search, most=len(cells[0])).collect(cells), cells)
+        else:
+            found[at] |= probed(search, [cells], request.probes[at] if request.step else None)
+
+    async for mode, cells in _cells(session, parts, request, places):
+        await session.threads.compute(partial(look, places[mode], cells))
+    return found
+
+
+async def _cells(
+    session: Session, parts: Parts, request: ShowSigns | SearchSpellings, wanted: Collection[int | None]
+) -> AsyncIterator[tuple[int | None, list[pa.Array]]]:
+    """Parts of the wanted modes' labels. Under None, the keys of all the rows of some long labels."""
+    form, columns = request.form, columns_of(request.form)
+    names, long_mode = [mode.name for mode in form.schema.modes], form.grid.slice_mode
+    listed = {at: names.index(own.name) for at, own in enumerate(columns) if own.role == "label"}
+    listed = {at: mode for at, mode in listed.items() if mode in wanted}
+    keyed = compared_columns(columns, has_key=True) if None in wanted else []
+    files = await every(parts.open(own, [*listed, *keyed]) for own in request.files)
+    for file in files:
+        for at, mode in listed.items():
+            yield mode, [file.lists[at].to_arrow()]
+
+    def unpacked(portions: Sequence[Portion], low: int, high: int) -> dict[int | None, list[pa.Array]]:
+        rows: dict[int | None, list[list[pa.Array]]] = {long_mode: [], None: []}
+        for file, portion in zip(files, portions, strict=True):
+            for cut in portion.cuts(low, high):
+                rows[long_mode] += [[cut.labels.to_arrow()]] if long_mode in wanted else []
+                rows[None] += [keys_of(form, file, cut)] if None in wanted else []
+        return {at: list(map(pa.concat_arrays, zip(*own, strict=True))) for at, own in rows.items() if own}
+
+    ends, tiles = bounds(request.block, form.grid.blocks), [own.tiles for own in request.files]
+    if not (long_mode in wanted or None in wanted):
+        return
+    for span in steps(*ends, rows_between(tiles, *ends), ROWS_READ_AT_ONCE):
+        located = zip(request.files, files, strict=True)
+        portions = await every(parts.portion(*own, keyed, *span) for own in located)
+        for step in steps(*span, rows_between(tiles, *span), STEP_ROWS):
+            for own in (await session.threads.compute(partial(unpacked, portions, *step))).items():
+                yield own
