@@ -8,8 +8,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.paging.pool import Pool
-from elastic_cp.protocol.changes import adding, rereading, writing
 from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.changes import ordering, rereading, writing
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core import codec, packing
@@ -91,7 +91,7 @@ class HeldDataset:
         return self._change(count, drafts, numbers, form.rows, again=again)
 
     def unload(self, week):
-        self.record = rereading.without_week(self.record, week, len(self.added))
+        self.record = rereading.without_week(self.record, week, self.added)
 
     def drop(self, day, count):
         self.first_day = max(day, self.first_day or day)
@@ -189,7 +189,7 @@ class HeldDataset:
         node = Rewriting(self, self._parts, SimpleNamespace(by_block=drafts))
         self._handlers = {m.FindErased: node.find_erased, m.Rewrite: node.rewrite}
         self._handlers |= {m.GetCancelled: node.get_cancelled, m.SaveCancelled: node.save_cancelled}
-        form, ranks = stored_form(record.schema, 0, count, len(numbers), rows), adding.ranks(self.added)
+        form, ranks = stored_form(record.schema, 0, count, len(numbers), rows), ordering.ranks(self.added)
         numbers = np.array(numbers, np.int64)
         plan = Plan(
             form,

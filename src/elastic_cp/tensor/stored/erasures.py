@@ -8,13 +8,12 @@ labels that may be the same, and the bits above its sieve say what becomes of th
 import enum
 import hashlib
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow.compute as pc
-from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -155,11 +154,6 @@ class Erased:
                 met.near[digest] = _form(labels.slice(at, at + 1).to_list()[0])
         return is_erased, doubted
 
-    def has(self, label: str) -> bool:
-        """As text or as an integer."""
-        integers = Labels(np.array([int(label)] if _is_plain_integer(label) else [], np.int64))
-        return any(self.among(own).any() for own in (Labels.from_strings([label]), integers))
-
     def _matches(self, labels: Labels, kind: _Kind) -> Iterator[tuple[int, bytes]]:
         """Sieve and hash must be of one digest: format 3 listed `007` also with the hash of the integer 7."""
         if kind not in self._kinds:
@@ -174,32 +168,6 @@ class Erased:
         for at, digest, first, end in zip(passed.tolist(), hashes, firsts, ends, strict=True):
             if digest in known[first:end].tolist():
                 yield at, digest
-
-
-def forgotten(described: Schema, erased: Mapping[str, bytes], salt: bytes) -> Schema:
-    """What a file said, without the erased among the labels that it gave as evidence."""
-    by_column = {name.lower(): Erased(listed, salt) for name, listed in erased.items()}
-
-    def cleared(mode: Mode) -> Mode:
-        if not (own := mode.evidence) or not (gone := by_column.get(mode.source.lower())):
-            return mode
-
-        def others(labels: Sequence[str]) -> tuple[str, ...]:
-            return tuple(label for label in labels if not gone.has(label))
-
-        spelled = others([label for _, label in own.meanings])
-        own = replace(
-            own,
-            digits=own.digits
-            and replace(own.digits, padded=others(own.digits.padded), plain=others(own.digits.plain)),
-            fractions=others(own.fractions),
-            meanings=tuple(pair for pair in own.meanings if pair[1] in spelled),
-            unrepeated=None,
-        )
-        return replace(mode, evidence=own)
-
-    parts = {part: tuple(map(cleared, getattr(described, part))) for part in ("modes", "key", "filters")}
-    return replace(described, **parts)
 
 
 def _sieves(labels: Labels, salt: bytes) -> Array:

@@ -31,6 +31,7 @@ from elastic_cp.tensor.stored.columns import (
 )
 from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.matching import ORIGIN, Matcher
+from elastic_cp.tensor.stored.overlaps import Overlap
 from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion, common_codes, steps
 from elastic_cp.tensor.stored.rows import Rows, holding
 from elastic_cp.tensor.stored.writing import FileWriter, Written
@@ -107,7 +108,9 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     """Without a key: the new rows that equal a stored one, by their file's first piece."""
     timed: list[str]
     """The columns of times in which it has met a time of day."""
-    days_of_last_file: list[int]
+    overlaps: list[Overlap]
+    weeks_of_files: list[tuple[int, int]]
+    """Numbers of files, each with a week in which some of its rows were written."""
     passed_over: int
     """Rows of files that were read again."""
     dropped_from: int
@@ -146,7 +149,7 @@ class Rewriter:
         """The first so many `files` are replaced. The unfinished files take about `held_bytes` at most."""
         self._plan, self._files, self._replaced, self._most_bytes = plan, files, replaced, held_bytes
         self._columns, self._fields, self._dated = columns_of(plan.form), fields_of(plan.form), plan.dated
-        self._matcher = Matcher(self._columns, plan.file_of_piece, plan.ranks)
+        self._matcher = Matcher(self._columns, plan.file_of_piece, plan.ranks, plan.form.schema)
         self._matched = plan.matched_columns
         self._lists: dict[int, Labels] = {}
         self._codes: list[dict[int, Array]] = [{} for _ in files]
@@ -162,7 +165,7 @@ class Rewriter:
         )
         self._weeks, by_code = np.unique(week_of(self._days), return_inverse=True)
         self._week_by_code = by_code.astype(np.min_scalar_type(len(self._weeks)))
-        self._is_of_last_file = np.zeros(len(self._days), np.bool_)
+        self._weeks_of_files: set[tuple[int, int]] = set()
         self._gains = np.zeros(len(self._days), np.int64)
         self._erased = {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
         self._doubted: dict[str, str] = {}
@@ -184,7 +187,6 @@ class Rewriter:
             self._waiting.append(
                 self._with_dates(self._matcher.settled(Rows.of_tiles(bucket[1], self._fields)))
             )
-            self._note_last_file(self._waiting[-1])
         others = self._files[self._replaced :]
         candidates = [self._matcher.candidates(rows, others) for rows in self._waiting] if others else []
         met = (
@@ -230,7 +232,8 @@ class Rewriter:
             matcher.equals(),
             shared,
             timed,
-            np.unique(self._days[self._is_of_last_file]).tolist(),
+            matcher.overlaps,
+            sorted(self._weeks_of_files),
             self._passed_over,
             self._dropped_from,
             sorted(matcher.contests),
@@ -241,12 +244,8 @@ class Rewriter:
         written, low = self._writers.pop(week).finish(), self._begun[week]
         days = written.lists[self._dated].values // QUARTERS_A_DAY if self._dated else self._days
         self._begun[week] = high
+        self._weeks_of_files.update((file, week) for file in written.files)
         return Ended(written, low, high, int(days.min()), int(days.max()))
-
-    def _note_last_file(self, rows: Rows) -> None:
-        own = np.flatnonzero(each(rows.columns[FILE], rows.size) == self._plan.file_of_piece[-1])
-        if self._dated and len(own):
-            self._is_of_last_file[each(rows.columns[self._dated], rows.size)[own]] = True
 
     def _with_dates(self, rows: Rows) -> Rows:
         """A void row has no time. It takes the add's middle one, so that it is dropped with the rest."""
