@@ -115,3 +115,14 @@ def test_a_local_key_in_the_repeated_hour_is_refused_beside_its_two_instants(tmp
     save(tmp_path / "b.csv", rows([local]))
     with pytest.raises(InputError, match="occurs twice"):
         read(tmp_path, **KEYED, timezone=zone)
+
+
+@pytest.mark.parametrize("cut", ["%Y-%m-%d %H:%M", "%Y-%m-%d %H:%M:%S"])
+def test_a_correction_that_lost_its_seconds_is_refused_but_not_another_day_without_them(tmp_path, cut):
+    times = [datetime(2025, 3, 3) + timedelta(seconds=7.25 * n) for n in range(500)]
+    save(tmp_path / "a.parquet", rows(times))
+    save(tmp_path / "b.csv", rows([f"{own + timedelta(1):{cut}}" for own in times[1::100]]))
+    assert len(read(tmp_path, **KEYED).rows) == 505
+    save(tmp_path / "c.csv", rows([f"{times[301]:{cut}}"]))
+    with pytest.raises(InputError, match="the same precision"):
+        read(tmp_path, **KEYED)

@@ -106,6 +106,6 @@ class LocalInput:
 
         if of_the_key(self._schema, seen):  # Only the modes' signs tell whether `07` and `7` are two labels.
             seen = reduce(or_, self._pool.map(seen_in, self.pieces))
-        if search := of_the_key(self._schema, seen):
+        for search in of_the_key(self._schema, seen):
             probes = reduce(or_, self._pool.map(partial(step, search, None), self.pieces))
             list(self._pool.map(partial(step, search, probes), self.pieces))

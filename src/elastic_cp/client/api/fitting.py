@@ -77,6 +77,7 @@ def fit(
             work = Path(work_dir) if work_dir is not None else work_folder(beside)
             work = stack.enter_context(working_folder(work))
             if (paths := paths_in(data)) is None:
+                from elastic_cp.client.indices import counted_as
                 from elastic_cp.client.tables import as_paths
                 from elastic_cp.client.unknown import given_cells
 
@@ -86,7 +87,7 @@ def fit(
                     warm_start = Result(warm_start)
                 absent = options.get("absent") or (warm_start and warm_start.summary.options.get("absent"))
                 data = given_cells(data) if absent == "unknown" else data
-                paths = stack.enter_context(as_paths(data, work))
+                paths = stack.enter_context(as_paths(counted_as(warm_start, data), work))
             count = (
                 sizing.nodes_for(paths, options.get("grid"), memory, options.get("loss"))
                 if nodes is None

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from elastic_cp import resources
 from elastic_cp.client import workers
+from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location
 from elastic_cp.client.results.folder import ResultFolder
@@ -73,7 +74,7 @@ def verify(
             with connected(cluster or cluster_of_dataset(data)) as nodes:
                 return nodes.read_dataset(name, options, summary.loss_name, of_dataset)
     data = given_cells(data) if summary.only_given else data
-    with as_paths(data) as paths, resources.thread_pool() as pool:
+    with as_paths(counted_as(folder, data)) as paths, resources.thread_pool() as pool:
         source = Input(folder, files_of(folder, paths), pool)
         source.settle((), memory_bytes, tell)
         found = recompute(folder, source, len(source.superseded), memory_bytes, tell)

@@ -130,7 +130,7 @@ async def sum_on_nodes(
             lambda source: _able(source, alive, faulty),
             lambda node, request: control.network.call(node.address, request),
         )
-        if not options.key:
+        if not (options.key or options.allow_overlap):
             await refuse_twins(sources, lambda s: control.network.call(readers[s.name], HashInput(s)))
 
         async def describe(share: Share) -> list[tuple[Source, Schema | None]]:

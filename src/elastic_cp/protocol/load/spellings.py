@@ -23,8 +23,11 @@ class SearchKeys(Request[Probes], frozen=True):
 
 
 async def refuse_respelled_keys(view: View, inputs: Inputs, seen: Seen) -> None:
-    if not (search := of_the_key(inputs.schema, seen)):
-        return
+    for search in of_the_key(inputs.schema, seen):
+        await _run(view, inputs, search)
+
+
+async def _run(view: View, inputs: Inputs, search: Search) -> None:
     shares, turns = defaultdict(list), itertools.count()
     for source in inputs.sources:
         able = readers(view, source)

@@ -178,7 +178,7 @@ def refuse_twins(hashes: Mapping[InputFile, str]) -> None:
         if (other := seen.setdefault((hashed, file.partitions), file)) != file:
             raise InputError(
                 f"{other.path} and {file.path} are the same file under two names, so its entries would "
-                "count twice; leave one out"
+                "count twice; leave one out, or say --allow-overlap if every row is to count"
             )
 
 

@@ -103,7 +103,7 @@ def read_schemas(
     mapped: Map | None = None,
 ) -> Schema:
     """The one schema of files on this machine, as `merge_schemas` gives it. `mapped` replaces the pool."""
-    if not (is_refit or options.key):
+    if not (is_refit or options.key or options.allow_overlap):
         refuse_twins({file: full_hash(file, None) for file in suspected_twins(files)})
     described = (mapped or pool.map)(
         partial(_described, options), list(small_files.runs(files, lambda file: file))

@@ -15,6 +15,8 @@ ANY_EXPONENT = r"^-?[0-9](([.,][0-9]+)?[eE]\+[0-9][0-9]?|\.[0-9]+[eE]([7-9]|[1-3
 LONG_WITH_ZEROS = r"^-?[0-9]{16,}[.,]0+$"
 SPOILT = f"{ANY_EXPONENT}|{LONG_WITH_ZEROS}"
 """What is still spelled so after the exact ones were written in full."""
+DIGITS_OF_SPREADSHEETS = 15
+CUT = rf"^[1-9][0-9]{{{DIGITS_OF_SPREADSHEETS - 1}}}0+$"
 ROUNDED = (
     "looks like an id that a spreadsheet or floating point has rounded; export it again as text, "
     "or say --exact-labels"

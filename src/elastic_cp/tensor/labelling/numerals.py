@@ -18,6 +18,8 @@ from elastic_cp.tensor.labelling.spellings import (
 from elastic_cp.tensor.labelling.styles import styles_in
 from elastic_cp.tensor.source import Mode, Numerals
 
+OF_THE_VALUE = "--value"
+"""The name of the signs whose style is the code of one of `cells.marks_of_values`."""
 _OF_KEY = "--key "
 
 

@@ -22,7 +22,7 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded
 from elastic_cp.tensor.labelling import styles
 from elastic_cp.tensor.labelling.forms import loosest
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
-from elastic_cp.tensor.labelling.numerals import of_key
+from elastic_cp.tensor.labelling.numerals import OF_THE_VALUE, of_key
 from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS
 from elastic_cp.tensor.source import Mode, Schema, Seen
 
@@ -32,6 +32,10 @@ _LONGEST_SHAPE = 40
 _DIGITS = "^[0-9]+$"
 _CELL = "^-?[0-9]+,[0-9]*[1-9]0*$"
 """Two such labels are a map's cells, like `12,5` and `12,50`."""
+_CUT_TIMES = (
+    "some files have lost the seconds or their fractions, and their keys differ from others only in those. "
+    "Write all times with the same precision, or use a key without the time"
+)
 _REPEATED_HOUR = (
     "in the hour that occurs twice when the clocks go back, some times have a zone and others have none, so "
     "it is unknown which are the same. Write them all with their offsets, or use a key without the time"
@@ -73,6 +77,8 @@ class Doubt(msgspec.Struct, frozen=True):
     """Of the labels that may have two spellings."""
     quarters: tuple[tuple[int, int], ...] = ()
     """For a column of instants, as `styles.quarters_in_conflict` gives them."""
+    tick: int = 0
+    """For such a column too: the nanoseconds to which some of its writers have cut it."""
 
 
 class Search(msgspec.Struct, frozen=True):
@@ -84,7 +90,7 @@ class Search(msgspec.Struct, frozen=True):
     most: int = PROBES_SENT
 
     def collect(self, columns: Sequence[pa.Array]) -> Probes:
-        forms, spellings, cells = self._hashed(columns)
+        forms, spellings, cells = self._hashed(columns, are_probes=True)
         if not len(forms):
             return Probes()
         shapes = row_hashes([as_arrow(_shapes(own)) for own in cells])
@@ -99,8 +105,9 @@ class Search(msgspec.Struct, frozen=True):
         for doubt, known, own in zip(self.doubts, probes.cells, cells, strict=True) if len(rows) else ():
             ones, others = known.take(at[rows]).to_arrow(), own.take(as_arrow(rows))
             is_pair = as_numpy(pc.not_equal(ones, others))
-            if doubt.quarters and is_pair.any():
-                raise InputError(f"--key {doubt.source}: {_REPEATED_HOUR}")
+            for row in np.flatnonzero(is_pair)[:1].tolist() if doubt.quarters or doubt.tick else ():
+                is_cut = abs(int(ones[row].as_py()) - int(others[row].as_py())) < doubt.tick
+                raise InputError(f"--key {doubt.source}: {_CUT_TIMES if is_cut else _REPEATED_HOUR}")
             for pattern in {_CELL, _DIGITS}.difference(doubt.patterns):
                 is_pair = is_pair & ~(_matching(ones, pattern) & _matching(others, pattern))
             for row in np.flatnonzero(is_pair)[:1].tolist():
@@ -108,14 +115,18 @@ class Search(msgspec.Struct, frozen=True):
                 joining = ". --strip-zeros joins them" if (one + other).isdecimal() else ""
                 raise InputError(f"column {doubt.source!r}: {one!r} and {other!r} {TWO_SPELLINGS}{joining}")
 
-    def _hashed(self, columns: Sequence[pa.Array]) -> tuple[Array, Array, list[pa.Array]]:
+    def _hashed(
+        self, columns: Sequence[pa.Array], *, are_probes: bool = False
+    ) -> tuple[Array, Array, list[pa.Array]]:
         """Of the rows in doubt: the hashes of their loosest forms and spellings, and the cells in doubt."""
         exact, loose, is_in_doubt = list(columns), list(columns), np.zeros(len(columns[0]), np.bool_)
         for doubt in self.doubts:
             exact[doubt.column] = texts = decoded(columns[doubt.column]).cast(pa.string())
-            if doubt.quarters:
-                loose[doubt.column], is_repeated = _as_later(as_numpy(columns[doubt.column]), doubt.quarters)
-                is_in_doubt |= is_repeated
+            if doubt.quarters or doubt.tick:
+                later, is_repeated = _as_later(as_numpy(columns[doubt.column]), doubt.quarters)
+                is_cut = styles.tick_of(later) == doubt.tick
+                loose[doubt.column] = as_arrow(later // (doubt.tick or 1))
+                is_in_doubt |= (is_cut or not are_probes) if doubt.tick else is_repeated
                 continue
             found = pc.match_substring_regex(texts, "|".join(f"(?:{own})" for own in doubt.patterns))
             loose[doubt.column] = pc.replace_with_mask(texts, found, loosest(texts.filter(found)))
@@ -127,7 +138,12 @@ class Search(msgspec.Struct, frozen=True):
 
 
 def searches(schema: Schema, seen: Seen, most: int = PROBES_SENT) -> list[Search]:
-    """Those that the signs call for. Usually there is none."""
+    """Those that the signs call for, which is usually none. Values are refused by their signs alone."""
+    if {chr(own.style) for own in seen.numerals if own.mode == OF_THE_VALUE} == {".", ","}:
+        raise InputError(
+            "beside decimal commas, values like 1.200 could be thousands "
+            "or a fraction; say --thousands '.' if they are thousands, or else write all values alike"
+        )
     found = [
         Search(at, (Doubt(0, mode.source, patterns),), most)
         for at, mode in enumerate(schema.modes)
@@ -136,16 +152,17 @@ def searches(schema: Schema, seen: Seen, most: int = PROBES_SENT) -> list[Search
     doubts = []
     for at, column in enumerate(schema.key):
         modes = [mode for mode in schema.modes if mode.source.lower() == column.source.lower()]
-        quarters = styles.quarters_in_conflict(
-            {own.style for own in seen.numerals if own.mode == of_key(column)}
-        )
-        if (patterns := _patterns(of_key(column), modes, seen)) or quarters:
+        own = {sign.style for sign in seen.numerals if sign.mode == of_key(column)}
+        patterns, quarters = _patterns(of_key(column), modes, seen), styles.quarters_in_conflict(own)
+        if patterns or quarters:
             doubts.append(Doubt(at, column.source, patterns, quarters))
+        if tick := styles.tick_in_conflict(own):  # Two exact times within a tick are no pair.
+            found.append(Search(None, (Doubt(at, column.source, (), tick=tick),), most))
     return [*found, Search(None, tuple(doubts), most)] if doubts else found
 
 
-def of_the_key(schema: Schema, seen: Seen) -> Search | None:
-    return next((search for search in searches(schema, seen) if search.mode is None), None)
+def of_the_key(schema: Schema, seen: Seen) -> list[Search]:
+    return [search for search in searches(schema, seen) if search.mode is None]
 
 
 def refuse_pairs(modes: Sequence[Mode], labels: Iterable[Labels | None], seen: Seen) -> None:
@@ -178,13 +195,13 @@ def _patterns(name: str, modes: Sequence[Mode], seen: Seen) -> tuple[str, ...]:
     return tuple(sorted(set(patterns)))
 
 
-def _as_later(instants: Array, quarters: Sequence[tuple[int, int]]) -> tuple[pa.Array, Array]:
+def _as_later(instants: Array, quarters: Sequence[tuple[int, int]]) -> tuple[Array, Array]:
     """Of two instants with one local time the later, and which are such."""
     later, is_repeated = instants.copy(), np.zeros(len(instants), np.bool_)
     for quarter, shift_s in quarters:
         later[instants // styles.QUARTER_NS == quarter] += shift_s * 10**9
         is_repeated |= (later - shift_s * 10**9) // styles.QUARTER_NS == quarter
-    return as_arrow(later), is_repeated
+    return later, is_repeated
 
 
 def _shapes(texts: pa.Array) -> Array:

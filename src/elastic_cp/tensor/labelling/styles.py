@@ -15,6 +15,7 @@ NUMBER = r"^-?[0-9]+([.,][0-9]+)?$"
 TIME = "[0-9]:[0-9]{2}"
 TRUTH = "(?i)^(true|false)$"
 QUARTER_NS = 900 * 10**9
+_TICKS_NS = (60 * 10**9, 10**9, 10**6, 10**3, 1)
 _SHORTEST_ID = 8
 _LENGTH_SHIFT, _QUARTER_SHIFT = 16, 33
 
@@ -34,6 +35,7 @@ class _Kind:
     TRUTH = 512
     LOCAL = 1024
     ZONED = 2048
+    PRECISION = 4096
 
 
 _CASES, _MARKS = _Kind.LOWER | _Kind.UPPER, _Kind.DASH | _Kind.WRAPPING
@@ -63,6 +65,22 @@ def in_conflict(styles: Collection[int]) -> list[str]:
         TRUTH: sum(bool(style & _Kind.TRUTH) for style in styles) > 1,
     }
     return [pattern for pattern, is_in_conflict in conflicts.items() if is_in_conflict]
+
+
+def tick_of(instants: np.ndarray) -> int:
+    """The nanoseconds to which a writer has cut its times. A thousand from all over the batch tell."""
+    some = instants[:: 1 + len(instants) // 1000]
+    return next(tick for tick in _TICKS_NS if not (some[some > 0] % tick).any())
+
+
+def of_precision(instants: np.ndarray) -> int:
+    return _Kind.PRECISION | tick_of(instants) << _LENGTH_SHIFT
+
+
+def tick_in_conflict(styles: Collection[int]) -> int:
+    """The longest of several, or 0."""
+    ticks = [own >> _LENGTH_SHIFT for own in styles if own & _Kind.PRECISION]
+    return max(ticks) if len(ticks) > 1 else 0
 
 
 def of_repeated_quarter(quarter: int, shift_s: int, *, zoned: bool) -> int:

@@ -51,7 +51,7 @@ def merge_schemas(
                 f"{_describe(first)} against {_describe(schema)}"
             )
     _refuse_lone_rows(rowless, first_file, first)
-    if not (is_refit or options.key):
+    if not (is_refit or options.key or options.allow_overlap):
         _refuse_two_formats(found)
     modes, constant = [], {mode.name.lower() for mode in first.modes}
     constant -= {
@@ -85,6 +85,8 @@ def merge_schemas(
     moved = {mode.sources for mode in (*modes, *filters) if mode.has_service_days}
     if options.day_starts_s and not moved and not is_refit:
         raise InputError("--day-starts needs a mode or a --where that is a part of a timestamp")
+    if options.reader_edition >= 7 and not is_refit:
+        _refuse_two_calendars([*(() if options.keeps_times else modes), *filters], moved)
 
     def on_one_calendar(own: list[Mode]) -> tuple[Mode, ...]:
         return tuple(
@@ -102,6 +104,16 @@ def merge_schemas(
         is_one_table=all(own.is_one_table for _, own in found),
     )
     return dating.settled(merged, options)
+
+
+def _refuse_two_calendars(modes: Sequence[Mode], moved: set[tuple[str, ...]]) -> None:
+    """`--day-starts` cannot move a date without its time, and a column of dates may be the service day."""
+    for mode in (mode for mode in modes if mode.time_part and mode.sources not in moved):
+        for joined in sorted("+".join(own) for own in moved if own[0].lower() == mode.source.lower()):
+            raise InputError(
+                f"--day-starts would move the dates of {joined}, but not those of {mode.source} alone. Write "
+                f"{joined}:{mode.time_part}; or omit --day-starts if {mode.source} is the service day already"
+            )
 
 
 def _alike(name: str, modes: dict[str, Mode]) -> Mode:
@@ -137,7 +149,8 @@ def _refuse_two_formats(found: Found) -> None:
         if table_suffix(other.path) != suffix:
             raise InputError(
                 f"{other.path} and {file.path} look like one table in two formats, whose entries would "
-                f"count twice; name one kind, as in '{os.path.dirname(file.path)}/*{suffix}'"
+                f"count twice; name one kind, as in '{os.path.dirname(file.path)}/*{suffix}', "
+                "or say --allow-overlap if every row is to count"
             )
 
 

@@ -10,7 +10,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text, text_array
-from elastic_cp.tensor.labelling.float_ids import DIGITS_OF_C, ROUNDED, SPOILT, WITH_EXPONENT
+from elastic_cp.tensor.labelling.float_ids import (
+    CUT,
+    DIGITS_OF_C,
+    DIGITS_OF_SPREADSHEETS,
+    ROUNDED,
+    SPOILT,
+    WITH_EXPONENT,
+)
 from elastic_cp.tensor.labelling.forms import as_hex_digits, as_truths
 from elastic_cp.tensor.labelling.labels import recoded, used_codes
 from elastic_cp.tensor.labelling.spellings import (
@@ -30,6 +37,7 @@ from elastic_cp.tensor.source import InputOptions
 
 _LARGEST_EXACT = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): 2**53}
 _SHOWN_CHARACTERS = 60
+_FEWEST_CUT = 10
 _PLAIN_NUMBER = r"(?!-0$)-?((0|[1-9][0-9]*)(\.[0-9]+)?|[1-9](\.[0-9]+)?e[-+]?(?!0$)[0-9]+|inf|infinity|nan)"
 _WHOLE_BY_EXPONENT = r"-?[1-9](\.[0-9]+)?e\+?(0?[1-9]|1[0-8])"
 _THOUSANDS = r"^[-+]?[1-9][0-9]{0,2}(%s[0-9]{3})+$"
@@ -181,8 +189,25 @@ def tidy_labels(column: pa.Array, *, padded: bool) -> pa.Array:
     try:
         return tidied(column, padded=padded)
     except pa.ArrowInvalid:
-        _cast(decoded(column).cast(pa.binary()), pa.string(), "is not UTF-8 text")
+        require_utf8(column)
         raise
+
+
+def require_utf8(column: pa.Array) -> None:
+    try:
+        words_of(column).cast(pa.binary()).cast(pa.string())
+    except pa.ArrowInvalid:
+        _cast(decoded(column).cast(pa.binary()), pa.string(), "is not UTF-8 text")
+
+
+def refuse_cut_ids(texts: pa.Array) -> None:
+    """A spreadsheet keeps 15 digits of a number, and writes zeros for the rest."""
+    if not len(words := words_of(texts)) or not re.match(CUT, words[0].as_py()):
+        return
+    if pc.all(pc.match_substring_regex(words := words.unique(), CUT)).as_py():
+        last_kept = pc.utf8_slice_codeunits(words, DIGITS_OF_SPREADSHEETS - 1, DIGITS_OF_SPREADSHEETS)
+        if len(words) >= _FEWEST_CUT and len(last_kept.unique()) > 1:
+            raise bad_cell(texts, 0, ROUNDED)
 
 
 def one_spelling(written: pa.Array, *, wary: bool, elsewhere: Iterable[pa.Array] = ()) -> pa.Array:
@@ -224,6 +249,18 @@ def has_decimal_comma(column: pa.Array) -> bool:
     if not is_text((words := words_of(column)).type) or not holds_byte(words, b","):
         return False
     return bool(pc.any(pc.match_substring_regex(words, ",([0-9]{1,2}|[0-9]{4,})$|^-?0,")).as_py())
+
+
+def marks_of_values(column: pa.Array) -> str:
+    """A comma if some value has a decimal one, and a point if all those with one may be in thousands."""
+    words, comma = words_of(column), "," * has_decimal_comma(column)
+    if not is_text(words.type) or not holds_byte(words, b"."):
+        return comma
+    for some in (words[:100], words):
+        marked = pc.match_substring(some, ".").true_count
+        if marked != pc.match_substring_regex(some, _THOUSANDS % "[.]").true_count:
+            return comma
+    return comma + "."
 
 
 def values(column: pa.Array, thousands: str | None, *, decimal_comma_likely: bool) -> np.ndarray:

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
@@ -26,7 +27,7 @@ from elastic_cp.tensor.input.columns.timestamps import (
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labelling.labels import TRIAL_LABELS, coded_if_repeated
-from elastic_cp.tensor.labelling.numerals import of_key, signs_in
+from elastic_cp.tensor.labelling.numerals import OF_THE_VALUE, of_key, signs_in
 from elastic_cp.tensor.labelling.spellings import (
     is_bare,
     tidied,
@@ -34,7 +35,7 @@ from elastic_cp.tensor.labelling.spellings import (
     without_odd_zeros,
     words_of,
 )
-from elastic_cp.tensor.labelling.styles import of_repeated_quarter
+from elastic_cp.tensor.labelling.styles import of_precision, of_repeated_quarter
 from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Numerals, Schema, Seen
 
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
@@ -58,6 +59,8 @@ def batches(
     if dated and (rows := table.rows_if_outside(piece, own[dated.source], options.since, options.until)):
         yield Batch(_no_labels(schema.modes), np.empty(0), rows, np.empty(0, np.intp))
         return
+    if options.exact_labels and options.reader_edition >= 7:
+        table.stored.untrimmed = {own[name] for name in _only_labels(schema)}
     others = {name: table.find(name) for name in also}
     for chunk in table.chunks(piece, list(dict.fromkeys([*own.values(), *others.values()]))):
         named = Chunk({name: chunk.columns[own[name]] for name in names}, chunk.place)
@@ -69,6 +72,16 @@ def batches(
             )
             del some, batch
         del chunk, named  # The next can then take their memory.
+
+
+def _only_labels(schema: Schema) -> set[str]:
+    """The columns that are read as text, and as nothing else."""
+    modes = *schema.modes, *schema.key, *schema.filters
+    parsed = (mode for mode in modes if mode.time_part or mode.as_hex or mode.kind != "text")
+    return {mode.source for mode in modes} - {
+        schema.value,
+        *(name for mode in parsed for name in mode.sources),
+    }
 
 
 def _no_labels(modes: Sequence[Mode]) -> list[pa.Array]:
@@ -141,15 +154,20 @@ class _Rows:
             ]
         )
         values = self._values(schema.value, first_bad)
+        if schema.value and options.reader_edition >= 7 and not options.thousands:
+            marks = cells.marks_of_values(self._columns[schema.value])
+            seen |= Seen(numerals=frozenset(Numerals(OF_THE_VALUE, style=ord(mark)) for mark in marks))
         for mode in schema.modes:
             seen |= self._signs(mode, mode.name)
         dated_by = schema.dated_mode.name if schema.dated_mode else None
         return Batch(labels, values, *dropped, seen, self._seconds, keys, keyed_at, dated_by)
 
     def _signs(self, mode: Mode, name: str) -> Seen:
-        if mode.time_part == INSTANT and self._options.timezone and not mode.undated:
-            quarters = repeated_quarters(as_numpy(self._labels(mode)), self._options.timezone)
-            styles = (of_repeated_quarter(*own, zoned=self._zoned[mode.source]) for own in quarters)
+        if mode.time_part == INSTANT:
+            instants, zone = as_numpy(self._labels(mode)), None if mode.undated else self._options.timezone
+            styles = [of_precision(instants)]
+            for quarter in repeated_quarters(instants, zone) if zone else ():
+                styles.append(of_repeated_quarter(*quarter, zoned=self._zoned[mode.source]))
             return Seen(numerals=frozenset(Numerals(name, style=style) for style in styles))
         if (
             not self._wary
@@ -163,7 +181,11 @@ class _Rows:
 
     def _tidy(self, modes: Sequence[Mode]) -> None:
         for name in {mode.source for mode in modes if not (mode.time_part or mode.as_hex)}:
-            if not is_text(words_of(column := self._columns[name]).type) or self._options.labels_as_written:
+            if not is_text(words_of(column := self._columns[name]).type):
+                continue
+            if self._options.labels_as_written:
+                with self._column(name):
+                    cells.require_utf8(column)
                 continue
             if is_bare(column):
                 self._bare.add(name)
@@ -220,7 +242,7 @@ class _Rows:
         column = apart._columns[mode.source]
         empty = cells.missing_cells(column, self._options, nan_is_empty=True)
         if pa.types.is_floating(column.type) and not mode.time_part:
-            apart._columns[mode.source] = column.cast(pa.string())
+            apart._columns[mode.source] = pc.replace_substring_regex(column.cast(pa.string()), "^-0$", "0")
         if empty is not None:
             apart._keep(~empty)
         is_kept, seen = np.full(self._count, not self._options.where[number].keeps), Seen()
@@ -353,6 +375,8 @@ class _Rows:
                 elsewhere = samples.spread_rows(self._table, self._table.find(mode.source))
                 texts = tidied(texts) if is_raw else texts
                 texts = cells.one_spelling(texts, wary=self._wary, elsewhere=elsewhere)
+            if self._options.reader_edition >= 7 and not (self._options.exact_labels or mode.as_hex):
+                cells.refuse_cut_ids(texts)
             return without_idle_zeros(texts) if self._options.strip_zeros and not mode.as_hex else texts
 
     def _values(self, name: str | None, first_bad: FirstBad) -> np.ndarray:

@@ -141,11 +141,14 @@ class DelimitedTable(Table):
         for offset, block in self._text.blocks(piece, self._start, self._record_start, small=small):
             if self._wary:
                 self._text.refuse_zeros(offset, block)
-            columns = self._parse(offset, block, names)
+            written = self._cut(offset, block, names)
+            columns = {name: trimmed(column) for name, column in written.items()}
             self._refuse_second_header(offset, block, columns)
             if self._wary and self._headers.may_be_in(columns.values()):
                 self._refuse_respelled_header(offset, block)
-            if _blank_rows(columns).any():
+            has_blanks = _blank_rows(columns).any()
+            columns |= {name: column for name, column in written.items() if name in self.untrimmed}
+            if has_blanks:
                 # Only the other columns can tell an empty row from an incomplete one.
                 blank = _blank_rows(self._parse(offset, block, self._names))
                 columns = {name: column.filter(as_arrow(~blank)) for name, column in columns.items()}
@@ -158,12 +161,15 @@ class DelimitedTable(Table):
         return quotes.record_start(text, self._delimiter, LONGEST_RECORD_BYTES, otherwise, spaced=self._wary)
 
     def _parse(self, offset: int, block: bytes, names: Sequence[str]) -> dict[str, pa.Array]:
+        return {name: trimmed(column) for name, column in self._cut(offset, block, names).items()}
+
+    def _cut(self, offset: int, block: bytes, names: Sequence[str]) -> dict[str, pa.Array]:
         quoted = b'"' in block
         if not block.isascii():
             self._text.decode(block, offset)
         places, is_native = list(map(self._names.index, names)), self._decodes_natively and not quoted
         if is_native and (cut := unquoted.columns_of(block, self._delimiter, len(self._names), places)):
-            return dict(zip(names, map(trimmed, cut), strict=True))
+            return dict(zip(names, cut, strict=True))
         text = self._usual_quotes(offset, block) if quoted and not self._plain_quotes else block
         syntax = arrow_csv.ParseOptions(
             delimiter=self._delimiter,
@@ -183,7 +189,7 @@ class DelimitedTable(Table):
             self._refuse_swallowed_rows(offset, block)
         if quoted and columns[self._names[-1]][-1:].to_pylist() != ["x"]:
             raise self._ragged(offset, block, _NOT_CLOSED)
-        return {name: trimmed(columns[name][:-1] if quoted else columns[name]) for name in names}
+        return {name: columns[name][:-1] if quoted else columns[name] for name in names}
 
     def _refuse_swallowed_rows(self, offset: int, block: bytes) -> None:
         if not self._multiline:

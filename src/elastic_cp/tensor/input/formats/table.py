@@ -30,6 +30,8 @@ class Table(ABC):
 
     untyped: Collection[str] = ()
     """The columns whose type the file does not state. They arrive as text."""
+    untrimmed: Collection[str] = ()
+    """Those of them whose cells the reader wants with their padding."""
     doubt: str | None = None
     """Why the columns should not become modes unless the user names them."""
     first_index: int | None = None
