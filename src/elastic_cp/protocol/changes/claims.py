@@ -69,6 +69,10 @@ def committed(dataset: DatasetRecord, job: str) -> Changed | None:
 
 async def claim(view: View, name: str) -> DatasetRecord:
     """Unless the job's change is committed already."""
+    earlier = await view.cluster.registry.dataset(name)
+    if await change_ahead(view.cluster.registry, view.writer.record):
+        raise Recover
+    may_follow = {view.epoch.job, earlier and earlier.claimed_by and earlier.claimed_by.job}
 
     def change(dataset: DatasetRecord) -> DatasetRecord:
         holder = dataset.claimed_by
@@ -76,6 +80,8 @@ async def claim(view: View, name: str) -> DatasetRecord:
             raise Superseded
         if committed(dataset, view.epoch.job):
             return dataset
+        if holder and holder.job not in may_follow:  # Another job has claimed it since that look.
+            raise Recover
         return dataset.claimed(view.epoch)
 
     return await view.cluster.registry.update_dataset(name, change)
