@@ -20,6 +20,7 @@ from elastic_cp.protocol.epochs.allocation import MOST_SMALL_JOBS_A_NODE
 from tests.faults.chaos import Chaos
 from tests.faults.checker import check, coverage
 from tests.faults.clients import PREFIX, Clients
+from tests.faults.curator import Curator
 from tests.faults.local_testbed import LocalTestbed
 from tests.faults.record import Record, Recorder
 from tests.faults.scenario import audit
@@ -42,6 +43,8 @@ def parse():
     add("--blocks", type=int, help="of each job; by default one a node, so that all jobs use all machines")
     add("--local", action="store_true", help="a local cluster with SQLite, in place of etcd and TLS")
     add("--objects", action="store_true", help="inputs and half of the exports in a stand-in for S3")
+    add("--datasets", action="store_true", help="datasets are changed and fitted beside the other jobs")
+    add("--zones", type=int, default=0, help="into which the machines are dealt")
     add("--rows", action="store_true", help="relays and heads, however few the nodes")
     add("--seconds", type=float, default=300, help="the least; the run goes on until it has met every case")
     add("--most-seconds", type=float, default=1800, help="after which it stops waiting for cases")
@@ -70,6 +73,8 @@ def parse():
         parser.error("--cluster needs --data")
     if not options.cluster and options.nodes % options.machines:
         parser.error("--nodes must be a multiple of --machines")
+    if options.zones and (options.local or options.cluster):
+        parser.error("--zones is for the machines that this test starts with etcd")
     options.out = options.out.absolute()
     return options
 
@@ -81,7 +86,11 @@ def loaded(options, cluster_path, recorder, data, bucket=None):
     terms = {"blocks": blocks, "exporters": EXPORTERS, "bucket": bucket}
     with Clients(cluster_path, recorder, data, results, **terms) as clients:
         assert until(lambda: sum(node["alive"] for node in clients.nodes() or ()) >= nodes), "too few nodes"
-        with Workload(clients, options.seed, blocks, options.time_limit, options.analysts) as workload:
+        curator = Curator(clients, data) if options.datasets else contextlib.nullcontext()
+        with (
+            Workload(clients, options.seed, blocks, options.time_limit, options.analysts) as workload,
+            curator,
+        ):
             began = time.monotonic()
 
             def is_over():
@@ -109,7 +118,7 @@ def main():
     elif not options.check:
         kind = LocalTestbed if options.local else Testbed
         nodes = options.nodes // options.machines
-        environment = LONG_FORM | (IN_ROWS if options.rows else {})
+        environment = LONG_FORM | (IN_ROWS if options.rows else {}) | {"FAULTS_ZONES": str(options.zones)}
         terms = {"nodes": nodes, "environment": environment, "prefixes": [PREFIX] if options.objects else []}
         storage = _bucket_in(options.out) if options.objects else contextlib.nullcontext()
         with storage as bucket, kind(options.out, options.machines, **terms) as bed:

@@ -46,6 +46,8 @@ class Chaos:
         if not bed.has_rows():
             self._faults.remove(self.do_kill_relay_or_head)
             self._faults = [fault for fault in self._faults if "inner" not in fault.__name__]
+        if not bed.last_zone():
+            self._faults = [fault for fault in self._faults if "zone" not in fault.__name__]
         number, count = share
         self._faults = random.Random(seed - number).sample(self._faults, len(self._faults))[number::count]
 
@@ -124,6 +126,17 @@ class Chaos:
 
     def do_kill_all(self):
         self._hold(self._bed.down(self._bed.machines, "all down"), 1)
+
+    def do_kill_zone(self):
+        self._hold(self._bed.down(self._bed.last_zone(), "zone down"))
+
+    def do_bring_a_zone_back_during_a_change(self):
+        """The change begins without the zone, and writes its files only once that has long been up."""
+        self._bed.switches.on("rewrite")
+        self.do_kill_zone()
+        self._bed.mend()
+        time.sleep(FAULT_S)
+        self._bed.switches.off("rewrite")
 
     def do_empty_disk(self):
         self._hold(self._bed.emptied(self._machine_to_damage()), 0)

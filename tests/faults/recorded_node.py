@@ -8,6 +8,7 @@ the relays and the tree of a large cluster, and FAULTS_NODES_A_SPARE its spare n
 search sees only so many entries, so that it leaves training as much to do as on a large tensor.
 A warm fit has few steps, so FAULTS_WARM_PACE_S delays each by that much more. FAULTS_LATE_S delays block 0.
 FAULTS_ROWS_A_NODE spreads a small tensor over the nodes without a grid, so that its ranges are dealt.
+FAULTS_ZONES deals the machines into so many zones.
 """
 
 import asyncio
@@ -29,8 +30,10 @@ from elastic_cp.errors import ElasticError
 from elastic_cp.model.exchange import Plan
 from elastic_cp.model.search import samples
 from elastic_cp.protocol.access.rendering import Render
+from elastic_cp.protocol.changes.messages import Rewrite
 from elastic_cp.protocol.core import packing, tree
 from elastic_cp.protocol.core import registry as registry
+from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.dealing import deal
@@ -54,13 +57,17 @@ OTHER_PARTS_S = 0.3
 SLOW_EXPORTS = 0.25
 
 
+def zone_of(machine, zones):
+    return f"z{int(machine.removeprefix('m')) % zones}"
+
+
 class Tap:
     """What the wrappers of one node share."""
 
     def __init__(self, me):
         folder = Path(os.environ["FAULTS_RECORD"])
         self.me = me
-        recorder = Recorder(folder, node=me.id, machine=me.machine)
+        recorder = Recorder(folder, node=me.id, machine=me.machine, zone=me.zone)
         self.write, self.now = recorder.write, recorder.now
         self.switches = Switches(folder / "switches")
         self._is_trapped = False
@@ -150,7 +157,7 @@ class RecordedLedger(Wrapper):
 
     def __init__(self, inner, tap):
         super().__init__(inner, tap)
-        self._newest = {}
+        self._newest, self._dataset_versions = {}, set()
 
     async def read(self, key):
         await self._pass_cut()
@@ -194,6 +201,12 @@ class RecordedLedger(Wrapper):
             job = registry.decode(entry, JobRecord)
             self._newest[key] = (entry.revision, job.version or 0)
             self._tap.write("ledger", revision=entry.revision, **summary_of(job))
+        if entry and key.startswith("datasets/"):
+            dataset = registry.decode(entry, DatasetRecord)
+            if (key, dataset.version) not in self._dataset_versions:
+                self._dataset_versions.add((key, dataset.version))
+                files = {file.name: file.stored.checksum for file in dataset.current_files()}
+                self._tap.write("dataset", name=dataset.name, version=dataset.version, files=files)
         return entry
 
 
@@ -256,6 +269,8 @@ class RecordedNode(Node):
     """The owner's side of an exchange. A node's calls to itself pass through here too."""
 
     def __init__(self, host, *arguments):
+        if zones := int(os.environ.get("FAULTS_ZONES", 0)):
+            host = dataclasses.replace(host, me=replace(host.me, zone=zone_of(host.me.machine, zones)))
         self._tap = tap = Tap(host.me)
         tree.WIDEST = int(os.environ.get("FAULTS_WIDEST", tree.WIDEST))
         gridding.NODES_A_SPARE = int(os.environ.get("FAULTS_NODES_A_SPARE", gridding.NODES_A_SPARE))
@@ -309,6 +324,8 @@ class RecordedNode(Node):
         while isinstance(request, m.Serve) and request.dealt and request.epoch not in self._ranges:
             await asyncio.sleep(0.01)  # The two are sent at once.
         self._record_request(request)
+        if isinstance(request, Rewrite):
+            await self._wait_while("rewrite")
         if isinstance(request, RunTrial):
             await self._wait_while(f"generation-{request.generation}")
         if isinstance(request, m.Work):  # No reply to `Ready` has told of this plan.

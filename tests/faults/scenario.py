@@ -2,7 +2,7 @@
 
 import contextlib
 
-from tests.faults.checker import Ledger, check
+from tests.faults.checker import Ledger, check, datasets
 from tests.faults.checker.files import lasting_files, surplus_versions
 from tests.faults.checker.findings import Findings
 from tests.faults.clients import PREFIX, Clients
@@ -87,6 +87,8 @@ def audit(bed, *, thorough=False):
         if bed.scrubs and any(files.get(name, sound) != sound for name, sound in wanted for files in disks):
             return False
         if thorough and any(surplus_versions(end, ledger, disks) for end in ends):
+            return False
+        if datasets.lacking(record, disks) or datasets.litter(record, disks):
             return False
         copies = 3 if thorough and not bed.is_one_host else 2
         return all(sum(files.get(name) == sound for files in disks) >= copies for name, sound in wanted)

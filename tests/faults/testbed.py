@@ -101,6 +101,11 @@ class Testbed:
         """Whether exchanges go through relays, and the leader reaches some nodes by way of others."""
         return len(self.members()) > int(self._environment.get("FAULTS_WIDEST", tree.WIDEST))
 
+    def last_zone(self):
+        """Its machines, which have at most one ledger member. There are none without zones."""
+        count = int(self._environment.get("FAULTS_ZONES", 0))
+        return self.machines[count - 1 :: count] if count > 1 else []
+
     def machine_of(self, node):
         return self.machine(node.rpartition("-")[0])
 

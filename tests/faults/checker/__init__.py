@@ -8,6 +8,7 @@ from tests.faults.checker import (
     answers,
     center,
     coverage,
+    datasets,
     files,
     holds,
     neighbours,
@@ -27,6 +28,7 @@ def check(record, *, clock_error_s=0.0, stall_limit_s=None, is_long=False):
     ledger = Ledger(record, findings)
     centers = center.check(record, ledger, findings)
     files.check(record, ledger, findings, clock_error_s)
+    datasets.check(record, findings, clock_error_s)
     readers.check(record, ledger, findings)
     answers.check(record, centers, findings)
     search.check(record, ledger, findings)

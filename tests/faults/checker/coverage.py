@@ -28,6 +28,8 @@ def check(record, ledger, findings):
         "epochs resumed from memory",
     ):
         findings.require(findings.seen[case], RULE, f"no {case}")
+    if record["feed"]:
+        findings.require(findings.seen["changes under a fault"], RULE, "no change of a dataset met a fault")
     findings.require(findings.checked["a deleted job leaves no file"], RULE, "no audit followed a delete")
 
 

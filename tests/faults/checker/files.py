@@ -3,11 +3,12 @@
 import math
 from collections import defaultdict
 
+from tests.faults.checker import zones
 from tests.faults.checker.ledger import finals_among
 
 
 def check(record, ledger, findings, clock_error_s):
-    copies = _copies(record)
+    copies = copies_in(record)
     damaged = {name for fault in record["fault"] for name in fault.get("files", ())}
     for (job, version), commit in ledger.commits.items():
         needed_until = _last_known_as_latest(ledger.histories[job], version)
@@ -15,6 +16,8 @@ def check(record, ledger, findings, clock_error_s):
             made = [copy for copy in copies[name, checksum] if copy["t"] <= commit["t"] + clock_error_s]
             detail = f"job {job}, version {version}: {name} is on {[copy['machine'] for copy in made]}"
             findings.require(_machines(made) >= 2, "P1 a saved version is on two machines", detail)
+            if name in commit["latest"]["files"] and commit["latest"]["repeats"] is None:
+                zones.check_file(record, name, made, commit["t"], findings)
             if name not in damaged and _machines(made) >= 2:
                 kept = [
                     copy for copy in copies[name, checksum] if copy["gone"] > needed_until - clock_error_s
@@ -62,7 +65,7 @@ def _found_models(history):
     return [(*file, t) for file, t in first_seen.items()]
 
 
-def _copies(record):
+def copies_in(record):
     """By name and checksum, each writing of a file, with when its node deleted it."""
     deletions = defaultdict(list)
     for event in record["deleted"]:
