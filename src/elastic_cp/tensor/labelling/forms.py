@@ -5,12 +5,10 @@ Rules:
 - They may be the same if their `loosest` forms are equal. That depends on nothing else.
 """
 
-from __future__ import annotations
-
 import re
 from collections.abc import Callable
 from decimal import Decimal
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -28,15 +26,34 @@ from elastic_cp.tensor.labelling.spellings import (
     without_odd_zeros,
 )
 
-if TYPE_CHECKING:
-    from elastic_cp.tensor.source import InputOptions, Mode
-
 _UUID = r"^\{?([0-9a-f]{8})-([0-9a-f]{4})-([0-9a-f]{4})-([0-9a-f]{4})-([0-9a-f]{12})\}?$"
 _DAY = r"(?:[0-9]{4}-[0-9]{2}-[0-9]{2} )?"
 _TWELVE_HOURS = r"^(0?[1-9]|1[0-2])(:[0-9:.]+) ?([ap])m$"
 
 
-def canonical(texts: pa.Array, column: Mode, options: InputOptions) -> pa.Array:
+class _Column(Protocol):
+    """A `source.Mode`."""
+
+    @property
+    def kind(self) -> str: ...
+    @property
+    def label_type(self) -> str: ...
+    @property
+    def as_hex(self) -> bool: ...
+
+
+class _Options(Protocol):
+    """`source.InputOptions`."""
+
+    @property
+    def labels_as_written(self) -> bool: ...
+    @property
+    def strip_zeros(self) -> bool: ...
+    @property
+    def reader_edition(self) -> int: ...
+
+
+def canonical(texts: pa.Array, column: _Column, options: _Options) -> pa.Array:
     """The labels that these texts are in that column, as text. Null where the column can have no such label.
 
     Integers are in plain digits, truths are 0 and 1, and bytes are lower-case hexadecimal. Dates and other
