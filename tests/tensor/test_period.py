@@ -70,7 +70,7 @@ def test_a_thin_end_is_in_doubt_until_it_is_named_and_then_a_day(first, days, we
     assert read(own).partial_days == (own[0][0], last)
     assert read(own, since=first).partial_days == (last,)
     assert read(own, until=date_of(last)).partial_days == (own[0][0],)
-    named = read(own, since=first, until=date_of(last), closed=["sat", "sun"])
+    named = read(own, since=first, until=date_of(last), closed=["sat", "sun"] if weekdays == 5 else None)
     assert named[:3] == (tuple(day for day, _ in own), (), ())
 
 
@@ -128,7 +128,7 @@ def test_a_date_with_only_the_end_of_the_last_night_is_refused_until_it_is_close
     span = {"since": date_of(MONDAY), "until": date_of(MONDAY + 13)}
     with pytest.raises(InputError, match=f"no rows from 05:00 on Sunday .* --closed {words}$"):
         read(own, **span)
-    assert len(read(own, **span, closed=[words]).days) == 14
+    assert len(read(own, **span, closed=[words]).days) == 14 - len(nights)
 
 
 @pytest.mark.parametrize(

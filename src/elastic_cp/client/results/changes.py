@@ -71,10 +71,20 @@ def with_told_changes(result: ResultFolder) -> Summary:
 
 def _for_what_was_observed(summary: Summary, both: Overlap) -> Summary:
     """The nodes counted nothing at labels that are dark, and had no pattern for those that are back."""
-    kept, back = both.kept_by_nodes(), float((1 - both.kept()[0]) @ summary.weights)
-    changes = [replace(each, before=each.before * float(kept[each.component])) for each in summary.changes]
-    is_new = both.is_known and both.is_read_alike and (summary.unexplained or 0) > 2 * back
-    return replace(summary, changes=changes, unexplained=summary.unexplained and is_new * summary.unexplained)
+    (now, earlier), unexplained = both.kept(), summary.unexplained or 0.0
+    kept, back = both.kept_by_nodes(), (earlier - now).clip(0) * summary.weights
+    counted = back * max(0.0, 1 - unexplained / (back.sum() or 1))
+    changes = [
+        replace(
+            each,
+            before=each.before * float(kept[each.component]),
+            after=each.after and max(0.0, each.after - float(counted[each.component])),
+        )
+        for each in summary.changes
+    ]
+    is_new = both.is_known and both.is_read_alike and unexplained > 2 * back.sum()
+    rest = float(unexplained - back.sum()) if is_new else 0.0
+    return replace(summary, changes=changes, unexplained=summary.unexplained and rest)
 
 
 def with_own_calendar(result: ResultFolder) -> Summary:
@@ -128,7 +138,7 @@ def _under(result: ResultFolder, days: Periods, *, is_rescaled: bool = False) ->
     both = overlap(result)
     now, earlier = both.kept()
     unmatched = 1 - earlier / both.kept_by_nodes().clip(1e-12)
-    shifts = shifts + (both.doubts() + unmatched) * np.maximum(expected, after) + (1 - now) @ result.weights
+    shifts = shifts + (both.doubts() + unmatched) * np.maximum(expected, after) + (1 - now) * result.weights
     direction, least = (
         np.sign(counts - expected) * matters(counts, expected, growth, errors)
         for counts in (after, expected.clip(after - shifts, after + shifts))
