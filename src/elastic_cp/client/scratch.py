@@ -222,6 +222,11 @@ def _remove(folder: Path) -> None:
             (folder / _ASIDE).rename(folder / _REPLACED)  # Half of it must never return.
         # Under another name first, so that nobody can still write to it, or publish what is left of it.
         folder.rename(doomed)
+    for parent, names, _ in os.walk(doomed):  # A result may have been made read-only.
+        for inner in (Path(parent, name) for name in names):
+            with contextlib.suppress(OSError):
+                if not (inner.is_symlink() or os.access(inner, os.R_OK | os.W_OK | os.X_OK)):
+                    inner.chmod(0o700)
     shutil.rmtree(doomed, ignore_errors=True)
 
 

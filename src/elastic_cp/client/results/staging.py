@@ -58,6 +58,12 @@ def _check_replaceable(folder: Path, overwrite: bool) -> None:
     if stranger := next(layout.strangers(folder, stamp), None):
         name = stranger.relative_to(folder)
         raise InputError(f"{folder} also holds {name}, which overwriting would delete; move it first")
+    for inner in (each for each in (folder, *folder.rglob("*")) if each.is_dir()):
+        if not (os.access(inner, os.R_OK | os.W_OK | os.X_OK) or inner.stat().st_uid == os.geteuid()):
+            raise InputError(
+                f"{folder} cannot be replaced: no permission to delete what {inner} holds; have its owner do "
+                f"this, or run `chmod -R g+w {folder}`"
+            )
 
 
 def staged(
@@ -97,6 +103,8 @@ def _staged(folder: Path, overwrite: bool, replaces: bytes | None) -> Iterator[P
             for name in layout.wanted_in(staging):
                 if not (draft / name).exists():
                     raise OSError(f"{name} was written, and is not there")
+            for new in (draft, *draft.rglob("*")) if replaces else ():
+                _keep_access(folder / new.relative_to(draft), new, with_owner=True)
             with ThreadPoolExecutor(_SYNC_THREADS) as pool:
                 list(pool.map(_sync, [*draft.rglob("*"), draft, *(new.parent for new in new_folders)]))
             with turn_at(folder):
@@ -116,13 +124,14 @@ def _require(summary: bytes | None, found: Path, place: Path) -> None:
         raise layout.Replaced.at(place)
 
 
-def _keep_access(old: Path, new: Path) -> None:
+def _keep_access(old: Path, new: Path, *, with_owner: bool = False) -> None:
     """What replaces a file or a folder is open to the same group, with the same mode and access lists."""
     with suppress(FileNotFoundError):
         before = old.stat()
         mode = stat.S_IMODE(before.st_mode) | (stat.S_IRWXU if new.is_dir() else 0)
         with suppress(OSError):  # Some drives have neither groups nor modes.
             os.chown(new, -1, before.st_gid)
+            os.chown(new, before.st_uid if with_owner else -1, -1)  # Only root may.
         with suppress(OSError):
             shutil.copystat(old, new)
             os.utime(new)

@@ -1,5 +1,6 @@
 """A node's part in an export: turning one saved shard into Parquet files."""
 
+import contextlib
 import os
 import secrets
 from functools import partial
@@ -117,6 +118,8 @@ def write_staged(staging: Path, path: str, data: bytes | memoryview) -> None:
         raise InputError(f"{path} is outside the result folder")
     unfinished = staging / UNFINISHED / secrets.token_hex(8)
     with unfinished.open("xb") as file:
+        with contextlib.suppress(OSError):  # Some drives have no modes.
+            os.fchmod(file.fileno(), target.parent.stat().st_mode & 0o666)  # By the client's umask.
         file.write(data)
         file.flush()
         os.fsync(file.fileno())
