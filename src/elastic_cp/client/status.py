@@ -57,6 +57,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     dropped_rows: int | None = None
     fit_seconds: float | None = None
     """Since it was loaded."""
+    time_limit: float | None = None
     copies_on_one_host: bool = False
     killed_for_memory: tuple[str, ...] = ()
     """Nodes that the system has lately killed under this job, for lack of memory."""

@@ -15,7 +15,7 @@ def duration(seconds: float) -> str:
 
 def size(count_bytes: float) -> str:
     for unit in ("B", "kB", "MB", "GB"):
-        if count_bytes < 1000:
+        if count_bytes < 999.5:
             return f"{count_bytes:.3g} {unit}"
         count_bytes /= 1000
     return f"{count_bytes:,.1f} TB"

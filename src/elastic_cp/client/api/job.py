@@ -290,6 +290,7 @@ async def status_of(
         submitted_at=record.submitted_at,
         ended_at=record.events[-1].time if record.ended and record.events else None,
         name=record.spec.name,
+        time_limit=record.spec.time_limit_s,
         submitter=record.spec.submitter,
         priority=record.spec.priority,
         machines=record.machines if record.state in ACTIVE else (),

@@ -72,6 +72,8 @@ class Snapshot:
     datasets: Sequence[DatasetState] = ()
     seconds_left: Mapping[str, float | None] = field(default_factory=dict)
     """By job, of the step under way."""
+    notes: Sequence[str] = ()
+    """What needs the operator, as `status` says it."""
 
     @property
     def fits_left(self) -> dict[str, float]:
@@ -120,6 +122,7 @@ def take_snapshot(cluster: Cluster, paces: dict[str, TimeLeft] | None = None) ->
     jobs: list[Status] = []
     details, nodes, machines, datasets, trouble = [], [], [], [], None
     left: dict[str, float | None] = {}
+    notes: list[str] = []
     try:
         jobs = list(map(_without_input, cluster.jobs()))
         left = _seconds_left(jobs, {} if paces is None else paces)
@@ -128,11 +131,12 @@ def take_snapshot(cluster: Cluster, paces: dict[str, TimeLeft] | None = None) ->
         for status in [*active, *reversed(ended[-_ENDED_JOBS_SHOWN:])]:
             with contextlib.suppress(InputError):  # It has been deleted since it was listed.
                 details.append(_detail(cluster, status))
+        notes = list(map(without_paths, cluster.overview()[1]))
         nodes = sorted(cluster.nodes(), key=lambda node: (node.alive, in_natural_order(node.id)))
         machines, datasets = cluster.machines(), cluster.datasets()
     except ElasticError as error:
         trouble = str(error)
-    return Snapshot(time.time(), jobs, details, nodes, trouble, machines, datasets, left)
+    return Snapshot(time.time(), jobs, details, nodes, trouble, machines, datasets, left, notes)
 
 
 def _seconds_left(jobs: Sequence[Status], paces: dict[str, TimeLeft]) -> dict[str, float | None]:
@@ -158,9 +162,9 @@ def _detail(cluster: Cluster, status: Status) -> Detail:
 
 
 def _without_input(job: Status) -> Status:
-    return replace(
-        job, inputs=(), reason=_BAD_INPUT if job.bad_input else job.reason and without_paths(job.reason)
-    )
+    """Why a job is queued names only other jobs and their submitters."""
+    reason = job.reason if job.state == "queued" else job.reason and without_paths(job.reason)
+    return replace(job, inputs=(), reason=_BAD_INPUT if job.bad_input else reason)
 
 
 def _is_fresh(taken: asyncio.Future[Snapshot]) -> bool:
