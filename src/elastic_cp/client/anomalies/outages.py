@@ -34,6 +34,7 @@ def observed(
         day_shares(margin.days, period_of(margin.days, options, margin.seen)),
     )
     folding = Folding(schema, options, list(dict(margin.days)), parts)
+    folding.require_one_time()
     if not folding.modes:
         return np.ones((1, 1, 1))
     numbers, clock = {axis.mode: number for number, axis in enumerate(axes)}, margin.clock

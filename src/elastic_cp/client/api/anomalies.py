@@ -14,6 +14,7 @@ from elastic_cp.client.anomalies.question import Question, question, to_be_summe
 from elastic_cp.client.anomalies.units import require_kind_of_value
 from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.margins import later_reading, margin_of, sum_here
+from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, several
 from elastic_cp.client.results.folder import ResultFolder
@@ -64,7 +65,7 @@ def anomalies(
     options = later_reading(result, stated, multiline)
     require_kind_of_value(options)
     with contextlib.ExitStack() as stack:
-        paths = stack.enter_context(as_paths(data))
+        paths = stack.enter_context(as_paths(counted_as(result, data)))
         named = cluster or cluster_of_dataset(data) or cluster_of_dataset(earlier)
         cluster = stack.enter_context(connected(named)) if named else None
         margin = margin_of(result, paths, options, summed, cluster)

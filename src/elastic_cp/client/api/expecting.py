@@ -13,6 +13,7 @@ import pyarrow as pa
 from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.margins import later_reading, margin_of
+from elastic_cp.client.indices import counted_as
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
@@ -24,11 +25,13 @@ from elastic_cp.client.results.observed import WHOLE, Doubts, doubts_of
 from elastic_cp.client.results.sums import MOST_SORTED, Scales, summed
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
 from elastic_cp.client.tables import as_paths
+from elastic_cp.client.unknown import given_cells
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, days_of, hours_of, weekdays_of
+from elastic_cp.tensor.factor_files import require_a_match
 from elastic_cp.tensor.margins import MOST_CELLS, Margin, check_size
 
 EXPECTED, OBSERVED = "expected", "observed"
@@ -74,14 +77,15 @@ def expected(
         warnings.warn(
             f"{note}; a sum over that is too low, and what is wholly unknown is left empty", stacklevel=2
         )
-    scale, scales = _for_one_week(result) if per_week else (1.0, {})
+    scale, scales = _for_one_week(result, names) if per_week else (1.0, {})
     sums = summed(result, modes, scales)
     if beside is not None:
         if loss_named(result.summary.loss_name).binary:
             raise InputError(f"{result.location} expects cells with a 1, which --beside's sums do not count")
         check_size([result.shape[result.mode_index(mode)] for mode in modes])
         options = later_reading(result, {"since": since, "until": until, "closed": closed}, multiline)
-        with as_paths(beside) as paths:
+        beside = given_cells(beside) if result.summary.only_given else beside
+        with as_paths(counted_as(result, beside)) as paths:
             margin = margin_of(result, paths, options, Question(modes, modes, None, None), cluster)
         observed = _on_own_labels(result, axes, margin)
     elif any(each is not None for each in (since, until, closed)):
@@ -123,7 +127,7 @@ def _axes(result: ResultFolder, names: list[str]) -> list[_Axis]:
     return [*axes, _Axis(str(days), dict(zip(asked, distinct.T.copy(), strict=True)), groups.ravel())]
 
 
-def _for_one_week(result: ResultFolder) -> tuple[float, Scales]:
+def _for_one_week(result: ResultFolder, by: Sequence[str]) -> tuple[float, Scales]:
     """What the whole model is multiplied by, and what each label of its days is."""
     summary = result.summary
     if not any(summary.weekdays) or summary.may_be_cut:
@@ -132,6 +136,16 @@ def _for_one_week(result: ResultFolder) -> tuple[float, Scales]:
             "fit a mode of time, and name the period with --since and --until"
         )
     counts, days = counted_weekdays(result), mode_of_days(result)
+    if counts.max() > 1 and loss_named(summary.loss_name).binary:
+        raise InputError(
+            f"{result.location} has the chance of a 1 in its whole period, which does not tell that of one "
+            "week; fit one week, or counts"
+        )
+    for mode in (
+        mode for mode in by if counts.max() > 1 and mode in result.modes and is_of_dates(result, mode)
+    ):
+        if has_the_dates(result, mode):
+            raise InputError(f"an average week has no {mode}; leave it out of --by, or omit --per-week")
     if len(distinct := np.unique(counts[counts > 0])) == 1:
         return 1 / float(distinct[0]), {}
     time = time_of(result, days) if days and has_the_dates(result, days) else None
@@ -161,6 +175,8 @@ def _on_own_labels(result: ResultFolder, axes: list[_Axis], margin: Margin) -> A
         is_of_dates(result, mode) and (own == ABSENT).all() for mode, own in zip(modes, rows, strict=True)
     ):
         raise InputError("the input of --beside has none of the result's dates; say weekday for them in --by")
+    for mode, theirs, own in zip(modes, margin.labels, rows, strict=True):
+        require_a_match(mode, theirs.to_arrow(), own)
     known = margin.sums[np.ix_(*(each != ABSENT for each in rows))]
     np.add.at(sums, np.ix_(*(each[each != ABSENT] for each in rows)), known)
     if lacking := [mode for mode, each in zip(modes, rows, strict=True) if ABSENT in each]:

@@ -237,6 +237,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         dataset=msgspec.convert(layout.dataset, DatasetVersion | None, from_attributes=True),
         dates=[EPOCH + datetime.timedelta(day) for day in layout.days],
         dated_by=dated.name if (dated := layout.schema.dated_mode) else None,
+        on_service_days=[mode.name for mode in layout.schema.modes if mode.has_service_days],
         slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
         has_partial_days=bool(layout.partial_days),
         day_shares=[(EPOCH + datetime.timedelta(day), share) for day, share in layout.day_shares],

@@ -13,6 +13,7 @@ from elastic_cp.client.options import Location, Options, checked
 from elastic_cp.client.results import privacy
 from elastic_cp.client.results.names import ModeNames
 from elastic_cp.client.tables import as_paths
+from elastic_cp.client.unknown import given_cells
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Settings
 from elastic_cp.tensor.arrays import text_array
@@ -41,7 +42,7 @@ def inspect(
             found = own.read_dataset(name, input_options, loss, work)
     else:
         with (
-            as_paths(data) as paths,
+            as_paths(given_cells(data) if values.get("absent") == "unknown" else data) as paths,
             workers.started([inspection.__name__], rows_in(paths, 4 * workers.LEAST_ROWS) // 4) as mapped,
         ):
             found = inspection.inspect(

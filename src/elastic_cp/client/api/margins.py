@@ -47,7 +47,7 @@ def margin_of(
     """Summed here, or by the nodes of `cluster`."""
     if (cluster := cluster or cluster_of_dataset(paths)) is None:
         manifests.check_here(paths, files := local_files(paths), options)
-        margin = sum_here(files, options, result.modes, asked)
+        margin = sum_here(files, options, result.modes, asked, loss=result.summary.loss_name)
     else:
         with connected(cluster) as nodes:
             margin = nodes.margin(paths, options, result.modes, asked.modes, asked.clock)
@@ -66,12 +66,13 @@ def sum_here(
     modes: Sequence[str],
     asked: Question,
     is_refit: bool = False,
+    loss: str = "poisson",
 ) -> Margin:
     clock = asked.clock
     with resources.thread_pool() as pool:
         whole = read_schemas(files, options, pool, fitted=modes, is_refit=is_refit)
         schema = schema_for(clock.modes if clock else asked.modes, whole, options)
-        source = LocalInput(files, whole, options, loss_named("poisson").first_bad, pool)
+        source = LocalInput(files, whole, options, loss_named(loss).first_bad, pool)
         pieces = iter(source.pieces)
 
         def read(_: int) -> Margin:

@@ -3,17 +3,20 @@
 import copy
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING, Any, Self
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp import objects
+from elastic_cp.client.indices import counted_as
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results import frames, remote, stripping
 from elastic_cp.client.results.changes import with_told_changes
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes, notes_on_withheld
 from elastic_cp.client.results.layout import REPORT, is_report
+from elastic_cp.client.results.prediction import RowsByLabel
 from elastic_cp.client.results.staging import write_whole
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import ElasticError, InputError
@@ -38,6 +41,9 @@ class Result(ResultFolder):
         from elastic_cp.client.pages import notebook
 
         return notebook.table(self)
+
+    def _asked(self, cells: Any) -> tuple[pa.Table, list[RowsByLabel]]:
+        return super()._asked(counted_as(self, cells))
 
     def to_pandas(self, mode: str) -> "pd.DataFrame":
         """A mode's factor, with its sorted labels as the index."""

@@ -58,7 +58,10 @@ def _of_times(summary: Summary, mode: str, part: str, times: pa.Table) -> pa.Chu
     column = timestamps.with_clock(column, clock[0]) if clock else column
     seconds = timestamps.local_seconds(column, part, order, options)
     if options.day_starts_s and (
-        clock or part in CLOCK_PARTS or timestamps.has_times_of_day(column, order, options)
+        clock
+        or mode in summary.on_service_days
+        or part in CLOCK_PARTS
+        or timestamps.has_times_of_day(column, order, options)
     ):
         seconds = timestamps.on_service_days(seconds, options)
     labels = decoded(timestamps.time_labels(seconds, part))

@@ -72,7 +72,8 @@ def with_told_changes(result: ResultFolder) -> Summary:
 def _for_what_was_observed(summary: Summary, both: Overlap) -> Summary:
     """The nodes counted nothing at labels that are dark, and had no pattern for those that are back."""
     (now, earlier), unexplained = both.kept(), summary.unexplained or 0.0
-    kept, back = both.kept_by_nodes(), (earlier - now).clip(0) * summary.weights
+    kept = both.kept_by_nodes()
+    back = (earlier / kept.clip(1e-12) - now).clip(0) * summary.weights
     counted = back * max(0.0, 1 - unexplained / (back.sum() or 1))
     changes = [
         replace(
@@ -138,7 +139,9 @@ def _under(result: ResultFolder, days: Periods, *, is_rescaled: bool = False) ->
     both = overlap(result)
     now, earlier = both.kept()
     unmatched = 1 - earlier / both.kept_by_nodes().clip(1e-12)
-    shifts = shifts + (both.doubts() + unmatched) * np.maximum(expected, after) + (1 - now) * result.weights
+    shifts = (
+        shifts + (both.doubts() + unmatched) * np.maximum(expected, after) + (1 - now) * result.weights / 2
+    )
     direction, least = (
         np.sign(counts - expected) * matters(counts, expected, growth, errors)
         for counts in (after, expected.clip(after - shifts, after + shifts))

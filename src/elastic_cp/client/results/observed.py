@@ -28,7 +28,6 @@ from elastic_cp.tensor.days.calendar import (
     day_of,
     hours_of,
 )
-from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.input.unknown.folding import Folding
 from elastic_cp.tensor.source import InputOptions
 
@@ -70,10 +69,7 @@ def worked_out(
     found, modes = folding.folded(labels), summary.unknown_in.modes
     rows, lost = dict(zip(folding.modes, found.cells.T, strict=True)), 1 - found.weights
     has_hours = any(modes[mode].time_part in CLOCK_PARTS for mode in folding.timed_modes)
-    is_coarse = (
-        folding.is_timed and not has_hours and ((folding.rows.times - folding.period[0]) % DAY_S).any()
-    )
-    of_cells = np.minimum(1, PEAK * lost) if is_coarse else lost**2
+    of_cells = lost**2 if has_hours or folding.has_whole_days else np.minimum(1, PEAK * lost)
 
     def by_label(mode: int, sizes: Mapping[int, Array], values: Array) -> Array:
         others = [(own / (own.sum() or 1))[rows[other]] for other, own in sizes.items() if other != mode]

@@ -101,11 +101,8 @@ class RowsByLabel:
             texts = text_array([cell.decode(errors="replace") for cell in asked.to_pylist()])
             rows = self._rows_of_texts(as_hex(asked))
             return np.where(rows == ABSENT, self._rows(texts), rows)
-        if getattr(asked.type, "unit", None) == "s":  # The fit read it from Parquet, which has no such unit.
-            is_clock = pa.types.is_time(asked.type)
-            asked = asked.cast(
-                pa.time32("ms") if is_clock else pa.timestamp("ms", getattr(asked.type, "tz", None))
-            )
+        if pa.types.is_timestamp(asked.type) or pa.types.is_time(asked.type):
+            return np.asarray(np.max([self._rows(texts) for texts in _in_every_unit(asked)], axis=0))
         if pa.types.is_floating(asked.type):
             asked = text_array([str(int(cell) if cell.is_integer() else cell) for cell in asked.to_pylist()])
         rows = self._rows_of_texts(texts := asked.cast(pa.string()))
@@ -201,3 +198,12 @@ def _at(cells: pa.Table, modes: Sequence[RowsByLabel], value: Callable[[list[Arr
 
 def _comparable(labels: pa.Array) -> pa.Array:
     return labels.cast(pa.int64() if pa.types.is_signed_integer(labels.type) else pa.large_string())
+
+
+def _in_every_unit(times: pa.Array) -> list[pa.Array]:
+    """A label has as many decimals as the fitted column's unit had."""
+    finest = pa.time64("ns") if pa.types.is_time(times.type) else pa.timestamp("ns", times.type.tz)
+    texts = [times.cast(finest, safe=False).cast(pa.string())]
+    for zeros in (r"(\.\d{6})000", r"(\.\d{3})000", r"()\.000"):
+        texts.append(pc.replace_substring_regex(texts[-1], zeros + r"(\D|$)", r"\1\2"))
+    return [times.cast(pa.string()), *texts]

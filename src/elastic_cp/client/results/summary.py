@@ -228,6 +228,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     date_orders: dict[str, DateOrder] = {}
     dates: list[datetime.date] = []
     dated_by: str | None = None
+    on_service_days: list[str] = []
     slight_dates: list[datetime.date] = []
     has_partial_days: bool = False
     weekday_counts: list[int] = []

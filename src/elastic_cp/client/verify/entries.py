@@ -170,6 +170,9 @@ def files_of(result: ResultFolder, paths: Sequence[str]) -> list[InputFile]:
 def _as_fitted(mode: Mode, result: ResultFolder) -> Mode:
     """With what the job may have learned from other files."""
     mode = replace(mode, date_order=mode.date_order or result.summary.date_orders.get(mode.name))
+    mode = replace(
+        mode, has_service_days=mode.has_service_days or mode.name in result.summary.on_service_days
+    )
     for path in result.files(mode.name)[:1]:
         with damage_named(path):
             kinds = [field.type for field in pq.read_schema(path) if field.name == LABEL]

@@ -52,6 +52,8 @@ async def masking(view: View, tensor: Loaded, dark_rows: int = 0) -> Masking:
     if options.unknown is None:
         return plain
     folding = await compute(lambda: Folding(tensor.schema, options, tensor.days, tensor.day_shares))
+    if options.reader_edition >= 7:
+        folding.require_one_time()
     notes = [f"--unknown: {note}" for note in folding.rows.notes]
     if dark_rows:
         notes.append(

@@ -17,6 +17,7 @@ import pyarrow as pa
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.days import two_columns
 from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import selection
@@ -84,6 +85,15 @@ class Folding:
     def dates(self) -> str:
         first, end = (seconds // DAY_S for seconds in self.period)
         return f" from {date_of(first)} to {date_of(end - 1)}" if self.is_timed else ""
+
+    @property
+    def has_whole_days(self) -> bool:
+        """Whether no range begins or ends within a day."""
+        return not (self.is_timed and ((self.rows.times - self.period[0]) % DAY_S).any())
+
+    def require_one_time(self) -> None:
+        if self.is_timed and self.modes:
+            two_columns.require_one_time(self._schema, are_whole_days=self.has_whole_days)
 
     @property
     def names(self) -> str:
