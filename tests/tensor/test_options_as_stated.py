@@ -1,10 +1,15 @@
 """Options and manifests do what the manual says, also in the less usual layouts."""
 
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+
 import pyarrow as pa
 import pytest
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.inspection import inspect
+from elastic_cp.tensor.input.reading import read_schemas
 from elastic_cp.tensor.source import InputOptions
 
 from .reading_support import read, save, write
@@ -107,3 +112,40 @@ def test_ids_that_a_spreadsheet_cut_to_15_digits_are_refused(tmp_path):
     with pytest.raises(InputError, match="has rounded"):
         read(tmp_path, modes=["card", "stop"])
     assert len(read(tmp_path, modes=["card", "stop"], exact_labels=True).rows) == 300
+
+
+def test_dates_that_are_stored_as_midnights_of_utc_do_not_go_back_a_day(tmp_path):
+    def inspected(zone):
+        return inspect(
+            [str(tmp_path)], InputOptions.for_new_job({"modes": ["stop", "day:date"], "timezone": zone})
+        )
+
+    days = [datetime(2025, 3, day, tzinfo=UTC) for day in (3, 4)]
+    write(tmp_path / "a.parquet", {"stop": ["a", "b"], "day": days})
+    with pytest.raises(InputError, match=r"only midnights of UTC.*--timezone UTC"):
+        inspected("America/New_York")
+    assert inspected("UTC").modes[1].size == inspected("Europe/Paris").modes[1].size == 2
+    write(tmp_path / "b.parquet", {"stop": ["a"], "day": [days[1].replace(hour=15)]})
+    assert inspected("America/New_York").modes[1].size == 3
+
+
+def test_later_input_is_asked_about_its_counts_but_the_fits_own_is_not(tmp_path):
+    files = local_files([str(write(tmp_path / "a.csv", "card,stop,n_taps\n1,a,2\n2,b,3\n"))])
+    modes, options = ["card", "stop"], InputOptions.for_new_job({"modes": ["card", "stop"]})
+    with ThreadPoolExecutor(1) as pool:
+        assert read_schemas(files, options, pool, modes, is_refit=True).value is None
+        with pytest.raises(InputError, match=r"'n_taps' looks like a count\. The result counted its rows"):
+            read_schemas(files, options, pool, modes)
+
+
+@pytest.mark.xfail(strict=True, reason="beside exact times, only its name shows a count")
+def test_a_count_under_an_unknown_name_is_asked_about_beside_exact_times(tmp_path):
+    rows = "".join(f"S{n % 7},2025-03-03 08:{n:02}:17,{1 + n % 9}\n" for n in range(60))
+    with pytest.raises(InputError, match="looks like a count"):
+        read(write(tmp_path / "a.csv", f"stop,time,einsteiger\n{rows}"), modes=["stop", "time:hour"])
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="no option overrules the refusal of ditto marks")
+def test_a_true_cell_that_looks_like_ditto_marks_can_be_read(tmp_path):
+    path = write(tmp_path / "a.csv", 'card,remark,stop\n1,",a\n2,",b\n')
+    assert read(path, modes=["card", "stop"], trust_quotes=True).rows == [("1", "b", 1)]

@@ -4,6 +4,7 @@ The nodes read the input if they have all that this machine has. It is sent if t
 have or may have. Otherwise neither alone is the whole input, and the command is refused.
 """
 
+import glob
 import os
 import time
 from collections import defaultdict
@@ -23,7 +24,7 @@ from elastic_cp.protocol.listing.messages import Listing, ListInputs, Shown
 from elastic_cp.protocol.listing.union import Found, differs
 from elastic_cp.tensor.input import access, folder_stamps
 from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.input.search import Search, fixed_part, may_lead_into, unmatched
+from elastic_cp.tensor.input.search import Search, fixed_part, matching, may_lead_into, unmatched
 from elastic_cp.tensor.source import InputFile
 
 START_PATIENCE_S = 30.0
@@ -57,6 +58,7 @@ class Comparison:
         found = self._look_with_own_nodes()
         lacking = [*self._lacking(found), *(url for url in seen if not seen[url])]
         if not lacking and (found.is_open or not found.unmatched):
+            self._refuse_expanded_glob(config.file.declaration().changed_by(found.verdict.record.changes))
             return []  # The job waits for a machine that may hold files.
         may_be_read = (access.is_allowed(path, data_folders) for path in lacking)
         if all(seen.values()) and self._lacks_a_disk_here(found) and all(may_be_read):
@@ -82,6 +84,21 @@ class Comparison:
             raise InputError(
                 f"only this machine has {some(lacking, 1)}, and the nodes must see all of the input. "
                 "Copy it into one of the cluster's data folders, or leave out --cluster"
+            )
+
+    def _refuse_expanded_glob(self, declared: Declaration) -> None:
+        """A shell knows only this machine's part of a local folder."""
+        named = sorted(set(self._on_disks))
+        spread = (folder.path for folder in declared.folders if len(folder.on) > 1)
+        if len(named) < 2 or not any(all(access.is_within(own, path) for own in named) for path in spread):
+            return
+        if not (pattern := _narrowest_glob(named)) or sorted(glob.glob(pattern)) != named:
+            return
+        paths = (source.file.path for source in self._find([pattern], lambda _: False).sources)
+        if more := [path for path in paths if path not in self._own and not matching(named, [path])]:
+            raise InputError(
+                f"the input is this machine's part of {pattern}, as a shell expands that, but other machines "
+                f"also have {some(more, 1)}. Put the glob in quotes; or say --no-upload to fit only these"
             )
 
     def _look_with_own_nodes(self) -> Found:
@@ -190,6 +207,22 @@ class Comparison:
                 f"{some(more, 1)}. Copy what they lack into a data folder on one of them, and name it there. "
                 f"Or choose: {_CHOOSE}"
             )
+
+
+def _narrowest_glob(paths: Sequence[str]) -> str | None:
+    """With a star wherever the names differ. None if the paths have several depths."""
+
+    def common(names: Sequence[str]) -> str:
+        start = _common_start(names)
+        end = _common_start([name[len(start) :][::-1] for name in names])[::-1]
+        return glob.escape(start) + f"*{glob.escape(end)}" * (len(set(names)) > 1)
+
+    parts = [path.split(os.sep) for path in paths]
+    return os.sep.join(map(common, zip(*parts, strict=True))) if len(set(map(len, parts))) == 1 else None
+
+
+def _common_start(names: Sequence[str]) -> str:
+    return os.path.commonprefix(names)  # noqa: RUF071 (these are names, and their letters are meant)
 
 
 def _is_seen_here(shared: Shown) -> bool:

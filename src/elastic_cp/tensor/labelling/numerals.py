@@ -7,6 +7,7 @@ signs, and `pairs.py` searches the labels only if all signs together allow a pai
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.labelling.spellings import (
     COMMA_AND_ZEROS,
@@ -16,10 +17,12 @@ from elastic_cp.tensor.labelling.spellings import (
     words_of,
 )
 from elastic_cp.tensor.labelling.styles import styles_in
-from elastic_cp.tensor.source import Mode, Numerals
+from elastic_cp.tensor.source import Mode, Numerals, Seen
 
 OF_THE_VALUE = "--value"
 """The name of the signs whose style is the code of one of `cells.marks_of_values`."""
+OF_DATES = "--timezone "
+"""Before a column's name: signs whose style is 1 for a batch of moved midnights, and 0 for any other."""
 _OF_KEY = "--key "
 
 
@@ -42,3 +45,18 @@ def signs_in(name: str, column: pa.Array, *, is_bare: bool = False) -> frozenset
         are_apart = len(pc.unique(pc.ascii_ltrim(near, "0"))) < len(near)
     numbers = [Numerals(name, shortest, longest, idle, are_apart)] if shortest or idle else []
     return frozenset([*numbers, *(Numerals(name, style=style) for style in styles_in(words))])
+
+
+def refuse_by_signs(seen: Seen) -> None:
+    """What the signs of the whole input show with no search."""
+    signs = {(own.mode, own.style) for own in seen.numerals}
+    if signs >= {(OF_THE_VALUE, ord(mark)) for mark in ".,"}:
+        raise InputError(
+            "beside decimal commas, values like 1.200 could be thousands or a fraction; "
+            "say --thousands '.' if they are thousands, or else write all values alike"
+        )
+    for name in sorted(name for name, _ in signs if name.startswith(OF_DATES) and (name, 0) not in signs):
+        raise InputError(
+            f"column {name.removeprefix(OF_DATES)!r} has only midnights of UTC, which --timezone would put "
+            "on the day before. If they are dates, store them as dates, or say --timezone UTC"
+        )

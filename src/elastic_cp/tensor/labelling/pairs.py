@@ -22,7 +22,7 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded
 from elastic_cp.tensor.labelling import styles
 from elastic_cp.tensor.labelling.forms import loosest
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
-from elastic_cp.tensor.labelling.numerals import OF_THE_VALUE, of_key
+from elastic_cp.tensor.labelling.numerals import of_key, refuse_by_signs
 from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS
 from elastic_cp.tensor.source import Mode, Schema, Seen
 
@@ -138,12 +138,8 @@ class Search(msgspec.Struct, frozen=True):
 
 
 def searches(schema: Schema, seen: Seen, most: int = PROBES_SENT) -> list[Search]:
-    """Those that the signs call for, which is usually none. Values are refused by their signs alone."""
-    if {chr(own.style) for own in seen.numerals if own.mode == OF_THE_VALUE} == {".", ","}:
-        raise InputError(
-            "beside decimal commas, values like 1.200 could be thousands "
-            "or a fraction; say --thousands '.' if they are thousands, or else write all values alike"
-        )
+    """Those that the signs call for, which is usually none. It raises what they show by themselves."""
+    refuse_by_signs(seen)
     found = [
         Search(at, (Doubt(0, mode.source, patterns),), most)
         for at, mode in enumerate(schema.modes)

@@ -8,7 +8,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input.columns import dating
+from elastic_cp.tensor.input.columns import counts, dating
 from elastic_cp.tensor.input.columns.doubts import advice, of_price
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
@@ -43,6 +43,8 @@ def merge_schemas(
             raise InputError(f"{file.path}: {schema.flaw}")
         if schema.doubt and fitted is None:
             raise InputError(schema.doubt)
+        if schema.doubt and not is_refit and (doubt := counts.of_later_input(schema.doubt)):
+            raise InputError(doubt)
         if schema.value and schema.may_be_price and not is_refit:
             raise InputError(f"{file.path}: {of_price(schema.value, is_later=True)}")
         if _columns(schema) != _columns(first):

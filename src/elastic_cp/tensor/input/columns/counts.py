@@ -35,6 +35,7 @@ _LABEL_OR_PRICE_NAME = re.compile(
 )
 _NUMBER = r"[-+]?[0-9]+([,.' ][0-9]{3})*([.,][0-9]+)?([eE][-+]?[0-9]+)?"
 _WHOLE_NUMBER = r"[0-9]+([,.' ][0-9]{3})*([.,]0+)?|[0-9.]+[eE]\+?[0-9]+"
+_OF_UNFITTED = " to count each row as 1"
 _SURE_COLLISIONS = 20
 _ROWS_TO_KNOW_A_SERIAL = 100
 
@@ -72,12 +73,18 @@ def among_unfitted(table: Table, fitted: list[str], sample: Sample, options: Inp
     for name in filter(_is_named_a_count, numbers):
         are_ones = samples.all_match(texts[name], "1") and samples.is_constant(table, name, own[name])
         if samples.all_match(texts[name], _WHOLE_NUMBER) and not are_ones:
-            yield f"{_question(name)} to count each row as 1"
+            yield _question(name) + _OF_UNFITTED
     numbers = [name for name in numbers if _RATE_NAME.fullmatch(name) or not _TIME_NAME.fullmatch(name)]
     if not is_timed and numbers:
         others = [name for name in unfitted if name not in numbers]
         for name in _measures(fitted, others, numbers, _first_rows(table, list(kinds), sample), texts):
-            yield f"{_question(name)} to count each row as 1"
+            yield _question(name) + _OF_UNFITTED
+
+
+def of_later_input(doubt: str) -> str | None:
+    """A result settles no doubt of `among_unfitted`: one that had such a column would record the answer."""
+    advice = "The result counted its rows: rename it to `count` if it is to be added up, or else remove it"
+    return f"{doubt.rpartition(' Make it the value')[0]} {advice}" if doubt.endswith(_OF_UNFITTED) else None
 
 
 def _is_named_a_count(name: str) -> bool:

@@ -17,6 +17,7 @@ from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
 from elastic_cp.tensor.input.columns import cells, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
+    are_moved_midnights,
     local_seconds,
     on_service_days,
     read_instants,
@@ -27,7 +28,7 @@ from elastic_cp.tensor.input.columns.timestamps import (
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labelling.labels import TRIAL_LABELS, coded_if_repeated
-from elastic_cp.tensor.labelling.numerals import OF_THE_VALUE, of_key, signs_in
+from elastic_cp.tensor.labelling.numerals import OF_DATES, OF_THE_VALUE, of_key, signs_in
 from elastic_cp.tensor.labelling.spellings import (
     is_bare,
     tidied,
@@ -116,6 +117,7 @@ class _Rows:
         self._known_labels: dict[Mode, pa.Array] = {}
         self._known_times: dict[object, np.ndarray] = {}
         self._zoned: dict[str, bool] = {}
+        self._midnights: dict[str, bool | None] = {}
         self._bare: set[str] = set()
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
@@ -146,6 +148,7 @@ class _Rows:
             seen |= Seen(dark_rows=self._leave_out_dark(schema))
         dropped = rows_read - self._count, self._kept
         if not self._count:
+            seen |= self._signs_of_dates(schema)
             return Batch(_no_labels(schema.modes), np.empty(0), *dropped, seen, {}, keys, keyed_at)
         labels = _Labels(
             [
@@ -157,6 +160,7 @@ class _Rows:
         if schema.value and options.reader_edition >= 7 and not options.thousands:
             marks = cells.marks_of_values(self._columns[schema.value])
             seen |= Seen(numerals=frozenset(Numerals(OF_THE_VALUE, style=ord(mark)) for mark in marks))
+        seen |= self._signs_of_dates(schema)
         for mode in schema.modes:
             seen |= self._signs(mode, mode.name)
         dated_by = schema.dated_mode.name if schema.dated_mode else None
@@ -178,6 +182,14 @@ class _Rows:
         ):
             return Seen()
         return Seen(numerals=signs_in(name, self._labels(mode), is_bare=mode.source in self._bare))
+
+    def _signs_of_dates(self, schema: Schema) -> Seen:
+        """Whoever asks for a column's hours has said that it holds instants."""
+        clocked = {mode.source for mode in (*schema.modes, *schema.filters) if mode.time_part in CLOCK_PARTS}
+        told = (
+            (name, own) for name, own in self._midnights.items() if own is not None and name not in clocked
+        )
+        return Seen(numerals=frozenset(Numerals(OF_DATES + name, style=int(own)) for name, own in told))
 
     def _tidy(self, modes: Sequence[Mode]) -> None:
         for name in {mode.source for mode in modes if not (mode.time_part or mode.as_hex)}:
@@ -326,6 +338,8 @@ class _Rows:
                 if mode.whole_days and (timed := seconds % DAY_S != 0).any():
                     advice = f"say {mode.source}:date in --modes to fit days, or write every cell with a time"
                     raise cells.BadCell(int(timed.argmax()), f"a time of day among dates; {advice}")
+                if part not in CLOCK_PARTS and options.reader_edition >= 7:
+                    self._midnights[mode.source] = are_moved_midnights(column, mode.date_order, options)
             self._known_times[how] = on_service_days(seconds, options) if mode.has_service_days else seconds
         return self._known_times[how]
 

@@ -79,6 +79,19 @@ def local_seconds(column: pa.Array, part: str, order: DateOrder | None, options:
     return seconds + _offsets(seconds, ZoneInfo(options.timezone)) if zoned and options.timezone else seconds
 
 
+def are_moved_midnights(column: pa.Array, order: DateOrder | None, options: InputOptions) -> bool | None:
+    """Whether all are midnights of UTC. None unless they carry a zone, and the local clock is behind."""
+    if not options.timezone:
+        return None
+    for some in (column[:100], column):
+        seconds, zoned = written_seconds(some, order, options)
+        if not zoned or _offsets(seconds[:1], ZoneInfo(options.timezone))[0] >= 0:
+            return None
+        if (seconds % DAY_S).any():
+            return False
+    return True
+
+
 def written_seconds(column: pa.Array, order: DateOrder | None, options: InputOptions) -> _Seconds:
     """Of dates or times, since 1970. They are UTC's if they carry a zone, which the second tells."""
     return _checked_seconds(decoded(column), "date", order, replace(options, timezone="UTC"))
@@ -318,7 +331,7 @@ def _text_seconds(texts: pa.Array, part: str, order: DateOrder | None, options: 
         elif (stamps := _iso(texts)) is not None:
             if part in CLOCK_PARTS:
                 dates = as_numpy(pc.binary_length(texts)) <= len("2024-01-31")
-                refuse(texts, dates, f"is not a date and time; {_join(part)}")
+                refuse(texts, dates, f"is not a date and time; write a midnight as 00:00. Or {_join(part)}")
             return _seconds(stamps, part, order, options)
     if not spelling.day_groups and part not in PARTS_OF_A_DAY:
         raise bad_cell(texts, 0, f"has no date; {_join(part)}")
