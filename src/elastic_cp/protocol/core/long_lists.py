@@ -14,11 +14,25 @@ LONG_BYTES = 4096
 
 
 def of(record: JobRecord) -> list[str]:
+    return [each for each in _all_of(record) if len(each) >= LONG_BYTES]
+
+
+def extended(lists: list[str] | None, record: JobRecord) -> list[str]:
+    """With those that the job has since had from a dataset. Erased ones stay so."""
+    new = [each for each in of(record) if each not in (lists or ())]
+    return new if lists is None else [*lists, *new] if lists and new else lists
+
+
+def are_behind(lists: list[str], stored: JobRecord) -> bool:
+    return any(each.startswith("#") and int(each[1:]) >= len(lists) for each in _all_of(stored))
+
+
+def _all_of(record: JobRecord) -> list[str]:
     if record.spec is None:
         return []
     options = record.spec.options
     packed = [*(listed for _, listed in options.leave_out), options.unknown and options.unknown.packed]
-    return [each for each in packed if each and len(each) >= LONG_BYTES]
+    return [each for each in packed if each]
 
 
 def taken_out(record: JobRecord, lists: list[str]) -> JobRecord:

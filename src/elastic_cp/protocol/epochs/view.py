@@ -25,6 +25,7 @@ from elastic_cp.protocol.core.registry import Registry, follows
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, both, every, now
 from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.core.traces import for_the_log
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs import messages as m
 from elastic_cp.protocol.epochs import refuges
@@ -173,7 +174,7 @@ class JobWriter:
             self._claim.record, self._undecided = written, False
         for event in written.events:
             if event not in mine.events:
-                log.info("job %s, epoch %d: %s", written.id, written.epoch, event.text)
+                log.info("job %s, epoch %d: %s", written.id, written.epoch, for_the_log(written, event.text))
         self._cluster.learn(written)
 
     async def set_state(self, state: State, reason: str | None = None) -> None:

@@ -1,0 +1,79 @@
+"""Every place where a cluster can hold a label of a dataset, and what takes it from there.
+
+Place                                           It goes
+The dataset's files, its lists and its filters  With the change itself; old files once no job reads them
+An unfinished add's uploads                     When it ends. An erasure is pending until then.
+A change's record: lists, digests and salt      When it has ended. An erasure is pending until then.
+A refused add's message                         When the user deletes the job, which `dataset show` lists
+A fit of an earlier version                     Likewise
+A warm start's rows and lists                   Before they are sent. If that was too early, likewise.
+The nodes' logs                                 They get no event that may name a label
+"""
+
+import math
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.core.datasets import PREFIX, DatasetRecord
+from elastic_cp.protocol.core.records import JobRecord, Spec
+
+SIFTED_NOTE = "sifted"
+"""In a fit's notes: the version whose erased labels its warm start and its lists are without."""
+
+
+def cleared(job: JobRecord) -> JobRecord:
+    """A change that has ended is never restarted, so it needs no list. Any other is the same object."""
+    if not (job.ended and (spec := job.spec) and (change := spec.change)):
+        return job
+    if not (change.salt or spec.options.unknown or spec.options.where or spec.options.leave_out):
+        return job
+    change = replace(change, salt=b"", erases=tuple((name, b"") for name, _ in change.erases))
+    options = replace(spec.options, unknown=None, where=(), leave_out=())
+    return replace(job, spec=replace(spec, change=change, options=options), has_long_lists=False)
+
+
+def changes_of(name: str, jobs: Collection[JobRecord]) -> list[JobRecord]:
+    return [job for job in jobs if job.spec and job.spec.change and job.spec.change.dataset == name]
+
+
+def awaited(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRecord]:
+    """The changes that may hold a label of the latest erasure, and will let go of it by themselves."""
+
+    def may_hold_one(job: JobRecord) -> bool:
+        return cleared(job) is not job if job.ended else job.uploading or bool(job.uploads)
+
+    return list(filter(may_hold_one, _earlier_adds(dataset, jobs)))
+
+
+def to_delete(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRecord]:
+    """The jobs that may hold one until they are deleted."""
+
+    def may_hold_one(job: JobRecord, spec: Spec) -> bool:
+        read = job.layout.dataset if job.layout else job.pin if job.ended else None
+        sifted = int(spec.notes.get(SIFTED_NOTE, 0 if job.warm_start else dataset.erased_in))
+        return min(sifted, read.version if read else sifted) < dataset.erased_in
+
+    refused = {job.id for job in _earlier_adds(dataset, jobs) if job.bad_input}
+    return [
+        job
+        for job in jobs
+        if job.id in refused
+        or (job.spec and job.spec.inputs == (PREFIX + dataset.name,) and may_hold_one(job, job.spec))
+    ]
+
+
+def for_the_log(job: JobRecord, event: str) -> str:
+    may_name_one = event.startswith("--unknown") or (job.bad_input and event.startswith("failed"))
+    return f"{event.partition(':')[0]}: see `elastic-cp status {job.id}`" if may_name_one else event
+
+
+def _earlier_adds(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRecord]:
+    """Than the latest erasure. If nothing tells when that was, all are."""
+    if not dataset.erased_in:
+        return []
+    known = {each.job for each in dataset.changes if each.version == dataset.erased_in}
+    changes = changes_of(dataset.name, jobs)
+    known.update(job.id for job in changes if job.changed and job.changed.version >= dataset.erased_in)
+    erased_at = min((job.submitted_at for job in jobs if job.id in known), default=math.inf)
+    return [job for job in changes if job.spec and job.spec.inputs and job.submitted_at < erased_at]

@@ -1,0 +1,62 @@
+"""What unfinished changes and dead clients leave of a dataset's labels."""
+
+import asyncio
+
+import pytest
+
+from elastic_cp.model.problem import Settings
+from elastic_cp.protocol.access.datasets import delete_dataset
+from elastic_cp.protocol.access.uploading import Uploader
+from elastic_cp.protocol.core.records import HOLD_S, JobRecord, Spec
+from elastic_cp.tensor.source import InputOptions
+from tests.simulation.scenarios import finished, request
+from tests.simulation.stored_datasets import NAME, state_of
+from tests.simulation.test_datasets import play
+
+
+def test_an_erasure_waits_for_a_dead_clients_upload():
+    async def story(world, taps):
+        sent, send = asyncio.Event(), Uploader.send_input
+
+        async def send_and_die(*arguments):
+            await send(*arguments)
+            sent.set()
+            await asyncio.Future()
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Uploader, "send_input", send_and_die)
+            patch.setattr(world.control, "_show_life", lambda _: asyncio.sleep(10 * HOLD_S))
+            client = asyncio.create_task(taps.add(list(taps.feed.files), upload=True))
+            await sent.wait()
+        (job,) = (job for job, record in world.records.items() if record.uploading)
+        await finished(world, await taps.erase([next(iter(taps.feed.files.values()))[0].rider]))
+        await asyncio.sleep(60)
+        assert (await state_of(world)).erasure.jobs == (job,)
+        await world.control.delete(job)
+        await asyncio.gather(client, asyncio.sleep(10), return_exceptions=True)
+        assert (await state_of(world)).erasure is None
+
+    play(story)
+
+
+def test_an_unfinished_add_does_not_begin_a_deleted_dataset_again():
+    async def story(world, taps):
+        world.wires.delays.append(lambda flight: flight.kind == "Rewrite" and 20.0)
+        job = await taps.add(list(taps.feed.files))
+        await world.when(request("Describe"))
+        await delete_dataset(world.control, NAME)
+        await asyncio.sleep(120)
+        assert (world.records[job].state, taps.record.exists) == ("cancelled", False)
+
+    play(story)
+
+
+def test_the_lists_of_a_job_that_was_never_recorded_are_erased():
+    async def story(world, _):
+        options, registry = InputOptions(leave_out=(("card", "A" * 8000),)), world.control.registry
+        spec = Spec(inputs=(), options=options, settings=Settings(rank=1))
+        assert await registry.add_lists(JobRecord(id="dead", submitted_at=0.0, spec=spec))
+        await asyncio.sleep(2 * HOLD_S + 30)
+        assert await registry._read("lists/dead", list[str]) == []
+
+    play(story)
