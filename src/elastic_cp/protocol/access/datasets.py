@@ -1,9 +1,12 @@
 """What a client asks about datasets, and does to them without a job."""
 
+import contextlib
+
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core import traces
 from elastic_cp.protocol.core.dataset_states import Copies, DatasetState, state_of
 from elastic_cp.protocol.core.datasets import DatasetRecord, checked_name
 from elastic_cp.protocol.jobs.messages import GetOverview
@@ -33,6 +36,10 @@ async def dataset_states(control: Control) -> list[DatasetState]:
 async def delete_dataset(control: Control, name: str) -> None:
     """Jobs that read it go on. Its files then leave every disk, however late a machine returns."""
     await dataset_record(control, name)
+    for job in traces.changes_of(name, (await control.registry.readable_jobs())[0].values()):
+        if not job.ended:  # An add would begin a new dataset, which knows no erasure.
+            with contextlib.suppress(InputError):
+                await control.cancel(job.id)
     await control.registry.update_dataset(name, lambda record: _existing(name, record).emptied())
 
 

@@ -5,6 +5,7 @@ from datetime import date
 
 import msgspec
 
+from elastic_cp.protocol.core import traces
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord
@@ -60,7 +61,7 @@ class DatasetState(msgspec.Struct, frozen=True, kw_only=True):
     erasure: Pending | None = None
     """None once no disk has a file of the dataset with an erased label."""
     jobs_before_erasure: tuple[str, ...] = ()
-    """They have read an earlier version, so their labels and their exported results may have one."""
+    """They and their exported results may have one. `traces.py` says why."""
     restored_in: int | None = None
     """The version that a backup brought back, undoing any later erasure. None after the next erasure."""
     keeps_files: bool = False
@@ -94,18 +95,17 @@ def state_of(
     copies: Copies,
     moving: int = 0,
 ) -> DatasetState:
-    def has_read_earlier(job: JobRecord) -> bool:
-        return bool(job.layout and job.layout.dataset and job.layout.dataset.version < record.erased_in)
-
-    earlier = filter(has_read_earlier, pinning(record.name, record.erased_in, jobs))
+    erasure = pending(record, jobs, known, alive) if record.erased_in else None
+    if adds := tuple(job.id for job in traces.awaited(record, jobs)):
+        erasure = Pending((*erasure.jobs, *adds), erasure.machines) if erasure else Pending(adds, ())
     return DatasetState(
         name=record.name,
         version=record.version,
         rows=record.rows,
         copies=copies,
         moving=moving,
-        erasure=pending(record, jobs, known, alive) if record.erased_in else None,
-        jobs_before_erasure=tuple(job.id for job in earlier),
+        erasure=erasure,
+        jobs_before_erasure=tuple(job.id for job in traces.to_delete(record, jobs)),
         restored_in=record.restored_in if record.may_lack_erasures else None,
         keeps_files=record.keeps_files,
     )

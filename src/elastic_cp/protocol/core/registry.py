@@ -182,8 +182,25 @@ class Registry:
                 f"inputs/{record.id}/{run}", Inputs, lambda found: found if found == erased else erased
             )
         if record.has_long_lists:
-            self._lists.pop(record.id, None)
-            await self._swap(f"lists/{record.id}", list[str], lambda found: found if found == [] else [])
+            await self.erase_lists(record.id)
+
+    async def add_lists(self, record: JobRecord) -> bool:
+        """Before a record is written with new options. Returns its `has_long_lists`."""
+        if not long_lists.of(record):
+            return record.has_long_lists
+        await self._swap(f"lists/{record.id}", list[str], lambda found: long_lists.extended(found, record))
+        self._lists.pop(record.id, None)
+        return True
+
+    async def erase_lists(self, job: str, *, job_stays: bool = False) -> None:
+        """Whoever finds no list at all takes the job for deleted."""
+        self._lists.pop(job, None)
+        left = [""] * job_stays
+        await self._swap(f"lists/{job}", list[str], lambda found: found if found == left else left)
+
+    async def jobs_with_lists(self) -> set[str]:
+        keys = await self._retry(lambda: self._ledger.revisions("lists/"))
+        return {key.removeprefix("lists/") for key in keys}
 
     async def dataset(self, name: str) -> DatasetRecord | None:
         """Also one that has been deleted, or whose first add has not ended."""
@@ -311,7 +328,7 @@ class Registry:
         """Any other value than the record of a job with long lists stays as it is."""
         if not (isinstance(value, JobRecord) and value.has_long_lists and value.spec):
             return value
-        if (lists := self._lists.pop(value.id, None)) is None:
+        if (lists := self._lists.pop(value.id, None)) is None or long_lists.are_behind(lists, value):
             entry = await self._ledger.read(f"lists/{value.id}")
             lists = decode(entry, list[str]) if entry else []
         self._lists = dict([*self._lists.items(), (value.id, lists)][-REMEMBERED_KEYS:])

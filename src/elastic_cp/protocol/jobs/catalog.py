@@ -20,6 +20,7 @@ from elastic_cp.protocol.core.registry import RecordT, Registry, follows
 from elastic_cp.protocol.core.rollback import Rollback
 from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.jobs import messages as m
+from elastic_cp.protocol.jobs.clearing import Clearing
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.messages import Retention, Sweep
 
@@ -81,6 +82,7 @@ class Catalog:
         self._serial = 0
         self._tell = learn
         self._erased: set[str] = set()
+        self._clearing = Clearing(registry)
         self._asked_about: set[str] = set()
         self._scanning = asyncio.Lock()
         self._heard_at = self._outage_until = now()
@@ -233,6 +235,8 @@ class Catalog:
         for record in waiting[:ERASED_AT_A_TURN]:
             await self._registry.erase_inputs(record)
             self._erased.add(record.id)
+        for record in await self._clearing.turn(self.records):
+            self._tell(record)
 
     def abandoned_uploads(self) -> list[str]:
         """Nobody may ever learn the id of a job whose client died while it sent the files."""
