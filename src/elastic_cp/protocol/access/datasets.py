@@ -1,15 +1,19 @@
 """What a client asks about datasets, and does to them without a job."""
 
+import asyncio
 import contextlib
 
 from msgspec.structs import replace
 
-from elastic_cp.errors import InputError
+from elastic_cp.errors import InputError, Stalled
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import traces
 from elastic_cp.protocol.core.dataset_states import Copies, DatasetState, state_of
-from elastic_cp.protocol.core.datasets import DatasetRecord, checked_name
+from elastic_cp.protocol.core.datasets import PREFIX, DatasetRecord, checked_name
+from elastic_cp.protocol.core.tasks import now
 from elastic_cp.protocol.jobs.messages import GetOverview
+
+READERS_BEGIN_WITHIN_S, LOOK_EVERY_S = 60.0, 0.1
 
 
 async def dataset_record(control: Control, name: str) -> DatasetRecord:
@@ -40,7 +44,23 @@ async def delete_dataset(control: Control, name: str) -> None:
         if not job.ended:  # An add would begin a new dataset, which knows no erasure.
             with contextlib.suppress(InputError):
                 await control.cancel(job.id)
+    await _until_readers_have_begun(control, name)
     await control.registry.update_dataset(name, lambda record: _existing(name, record).emptied())
+
+
+async def _until_readers_have_begun(control: Control, name: str) -> None:
+    """A job takes its version in its first epoch, which follows its submission at once."""
+    deadline = now() + READERS_BEGIN_WITHIN_S
+    for job, listed in (await control.registry.readable_jobs())[0].items():
+        record = listed if listed.spec and listed.spec.inputs == (PREFIX + name,) else None
+        while record and not (record.ended or record.uploading or await control.registry.inputs(record)):
+            if now() > deadline:
+                raise Stalled(
+                    f"dataset {name} was not deleted, since job {job} has yet to open it; "
+                    "repeat the command when that job has begun, or cancel the job"
+                )
+            await asyncio.sleep(LOOK_EVERY_S)
+            record = await control.registry.job(job)
 
 
 async def _from_the_ledger(control: Control, records: list[DatasetRecord]) -> list[DatasetState]:
