@@ -21,6 +21,7 @@ from elastic_cp.client.api.job import Job, look_at_unended, status_of
 from elastic_cp.client.api.machines import Machine, machines
 from elastic_cp.client.api.own_files import Comparison
 from elastic_cp.client.api.result import Result
+from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import paths_in
 from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks
 from elastic_cp.client.status import Node, Status
@@ -160,7 +161,9 @@ class Cluster:
             }
             reading = msgspec.structs.replace(earlier.summary.reading(), **own)
         notes = public.notes_on(named, reading.modes, earlier)
-        with as_paths(given_cells(data) if settings.only_given else data) as paths:
+        with as_paths(
+            counted_as(earlier, given_cells(data) if settings.only_given else data, reading)
+        ) as paths:
             spec = Spec(
                 inputs=tuple(paths),
                 options=reading,
