@@ -1,6 +1,9 @@
 # A moved folder lost its corrections, and an unloaded week was fitted
 
-Status: fixed, but for what its limits say. Found by independent testing (model-run), before datasets were released. The tests are in `tests/cli/test_dataset_rereading.py`.
+Status: fixed.
+Cases: cluster 3
+
+Found by independent testing (model-run), before datasets were released. The tests are in `tests/cli/test_dataset_rereading.py`.
 
 | What happened | Cause | Fix |
 |---|---|---|
@@ -28,11 +31,7 @@ The stored file of such a pair is looked for wherever a move would reverse the t
 `tests/cli/test_dataset_moves.py` has seeded histories with moves, deleted files and uploads. The ordering and the check alone also ran on 3,000 histories of eight files in random order, in three layouts, with a move after two adds in five.
 None was wrong: 783 needed no word, 1,986 were exact once their moves were declared, and 231 came to a refusal that `--moved` does not lift.
 
-**Limits.**
-
-- Stored files keep their order. So a file that was added after an unseen move, and shared no key, keeps the place of its path. A later one that would need it elsewhere is refused until it is renamed. That accounts for the samples of those 231 that were read.
-- Folders that differ only in numbers or in their partitions' values sort by path, unless the moved file is found. Otherwise daily folders that are uploaded, or deleted after their add, would be refused. So a move from `v1/` to `v2/` of such files must be declared unasked, as must one to another depth than the new file's.
-- A file that was compressed since its add does not bring its week back until it is decompressed.
+**Later.** Three limits remained: the refusals that `--moved` did not lift, an unseen move from `v1/` to `v2/` or to another depth, and a compressed file that did not bring its week back. [Files now sort by their present paths](../the-order-of-a-datasets-files.md), which ends all three, and that page names the one move that still cannot be seen. The tests are in `tests/cli/test_dataset_order.py`.
 
 ## Second reading of the first four fixes
 

@@ -1,6 +1,9 @@
 # A dataset misread or refused files that were written otherwise than its first
 
-Status: fixed, but for what the last section lists.
+Status: open.
+Cases: model 40 in part
+
+All is fixed but what the last section lists.
 
 **Found by** independent testing (model-run), before datasets were released. About 70 series of files were added one at a time, and each fit of the dataset was compared with the same fit of the files.
 
@@ -27,10 +30,8 @@ Status: fixed, but for what the last section lists.
 
 ## What remains
 
-- The long column and the key's columns cannot go from integers to text, since their hashes place the rows. The add is refused.
+- The long column and the key's columns cannot go from integers to text, since their hashes place the rows. The add is refused. Mending that means shuffling every stored row again, which was not built. `test_numbered_cards_may_be_joined_by_one_with_letters` is expected to fail.
 - A dropped row's key goes with it. If a file that it would supersede is added only later, that file's row counts. Keeping the key would keep the rider's id after the drop.
-- A sample of the latest file's labels is what shows a new spelling. It goes once any of that file's days is dropped, so the next add is then held only against the stored numbers.
-- Without a key and without dates, the rows of different adds are not compared.
 - A first add of 3 cards at 4 stations made the station the long column. With a million cards the total was right, but a fit took 17 s for 1.5 s, on three busy cores.
 
 A model that did not make the change read the new setup of `test_a_later_column_of_counts_is_not_passed_over`: it still reaches the check without the sample, and asserts the same.

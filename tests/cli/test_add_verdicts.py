@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from elastic_cp import Cluster, InputError, fit
-from tests.cli.dataset_support import FITTED, KEY, STORED, changed, day, taps, timed, write
+from tests.cli.dataset_support import FITTED, KEY, STORED, changed, day, taps, timed, voided, write
 
 MINUTES, DAY_FIRST, MONTH_FIRST = "%Y-%m-%d %H:%M", "%d/%m/%Y %H:%M:%S", "%m/%d/%Y %H:%M:%S"
 
@@ -89,9 +89,48 @@ def test_rows_without_dates_are_compared_across_adds(add, tmp_path, is_deleted):
 
 def test_a_copy_beside_its_original_is_refused(add, dataset, tmp_path):
     add("a.csv", taps(0))
-    assert dataset.add(shutil.copy(tmp_path / "a.csv", tmp_path / "b.csv")).files_passed_over == 1
-    with pytest.raises(InputError, match="the same file under two names"):
-        dataset.add(tmp_path)
+    for named in (shutil.copy(tmp_path / "a.csv", tmp_path / "b.csv"), tmp_path):
+        with pytest.raises(InputError, match="the same file under two names"):
+            dataset.add(named)
+    assert dataset.add(tmp_path, allow_overlap=True).rows == dataset.add(tmp_path).rows == 400
+
+
+def test_a_keys_times_may_not_lose_their_seconds(add):
+    first = taps(0)[0]
+    add("a.csv", [*taps(0), first | {"time": first["time"].replace(second=0)}], key=["card", "time"])
+    assert add("b.csv", timed(taps(1)[:100], MINUTES)).files_added == 1
+    with pytest.raises(InputError, match="--key time"):
+        add("c.csv", timed(taps(0)[100:], MINUTES))
+
+
+BY_LABEL = pytest.param("fare!=void", marks=pytest.mark.xfail(strict=True, reason="no fit sees such a date"))
+
+
+@pytest.mark.parametrize("where", ["time:weekday=mon..fri", BY_LABEL])
+def test_dates_that_the_adds_filter_leaves_out_are_not_missing(add, dataset, cluster, tmp_path, where):
+    period = {"modes": FITTED, "since": day(0), "until": day(8)}
+    add(
+        "a.csv",
+        [row for number in range(9) for row in (voided if number == 5 else list)(taps(number))],
+        where=where,
+    )
+    of_files = fit(tmp_path, 1, cluster=cluster, where=where, **period).summary
+    stored = fit(dataset, 1, cluster=cluster, **period).summary
+    assert (stored.total, stored.dates) == (of_files.total, of_files.dates)
+
+
+@pytest.mark.xfail(strict=True, reason="the long column's hashes place the rows, so it stays one of integers")
+def test_numbered_cards_may_be_joined_by_one_with_letters(add):
+    add("a.parquet", changed(taps(0), card=lambda card: int(card[:7], 16)))
+    assert add("b.parquet", taps(1)).rows == 400
+
+
+@pytest.mark.xfail(strict=True, reason="a file is known only by all its bytes")
+def test_a_file_from_which_an_erased_rider_was_removed_is_in_already(add, dataset):
+    card = taps(0)[0]["card"]
+    add("a.csv", taps(0))
+    dataset.erase({"card": [card]})
+    assert add("a.csv", [row for row in taps(0) if row["card"] != card]).files_passed_over == 1
 
 
 @pytest.mark.parametrize("option", [{"where": "fare=adult,chlid"}, {"leave_out": {"card": ["nobody"]}}])

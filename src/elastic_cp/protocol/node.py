@@ -161,6 +161,10 @@ class Roles:
             changes.Rewrite: (rewriting.rewrite, ("block",)),
             changes.SaveCancelled: (rewriting.save_cancelled, ("path",)),
             speller.ShowSigns: (functools.partial(speller.show_signs, session, parts), ("block",)),
+            speller.ShowPrecision: (
+                functools.partial(speller.show_precision, session, parts),
+                ("block", "doubt"),
+            ),
             speller.SearchSpellings: (
                 functools.partial(speller.search_spellings, session, parts),
                 ("block", "step"),

@@ -34,7 +34,7 @@ from elastic_cp.protocol.load import gridding, judging, shuffling
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import complete_options, current, existing
-from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.repeats.counts import Equals
@@ -84,7 +84,8 @@ class Changing:
 
     async def _look(self) -> None:
         view, dataset, change = self._view, self._dataset, self._change
-        notes = self._stored_notes = await notes_of.load(view, dataset)
+        needs_files = bool(view.spec.inputs or change.unloads or view.spec.options.dated_by)
+        notes = self._stored_notes = await notes_of.load(view, dataset, needs_files=needs_files)
         if not view.spec.inputs:
             columns = existing(dataset.name, dataset)[1].schema
             self._notes = replace(notes, erased=erasing.erased_after(notes.erased, dataset, change))
@@ -173,7 +174,7 @@ class Changing:
             rereading.after(kept, {*known.values()}, plan.first_day, max(own.dropped_from for own in counts)),
             schema=_with_clocks(columns, dataset.schema, replies),
             long_mode=grid.slice_mode,
-            options=await self._options_after(columns),
+            options=_with_closed(await self._options_after(columns), unsent.seen),
             seen=seen,
             tile_files=tuple(files),
             sample=None,
@@ -195,9 +196,8 @@ class Changing:
             return replace(notes, added=rereading.with_weeks(whole, weeks))
 
         view.writer.enter("save")
-        new = replace(
-            new, notes=await notes_of.saved_if_new(view, dataset, await compute(noted), self._stored_notes)
-        )
+        notes = await compute(noted) if notes.added or added else notes
+        new = await notes_of.saved_in(view, new, notes, self._stored_notes)
         superseded, erased = sum(own.superseded for own in counts), sum(own.erased for own in counts)
         rows_read = replies[0].rows_read - sum(own.passed_over for own in counts)
         changed = replace(
@@ -229,7 +229,9 @@ class Changing:
         )
         if verdict.is_needed(inputs.schema, options):  # Files that are merged meet the new rows in any case.
             await overlaps.refuse_stored_rows(view, new.name, inputs, self._notes.added, counts)
-        await spellings.refuse_two_spellings(view, new, plan.form)
+        await spellings.refuse_two_spellings(
+            view, new, plan.form, len(self._notes.added) + len(inputs.sources)
+        )
 
     async def _gather(self, inputs: Inputs) -> tuple[Grid, list[Added]]:
         """Brings the new rows to the nodes of their ranges."""
@@ -266,6 +268,12 @@ async def _await_third_copies(view: View, folder: str) -> None:
         return []
 
     await first(every(wait_for(node.address) for node in view.workers), lose_patience())
+
+
+def _with_closed(options: InputOptions, seen: Seen) -> InputOptions:
+    """No fit sees the rows of the dates that the add's filters leave out, and those are not missing."""
+    closed = {*(options.closed or ()), *map(date_of, seen.skipped_days)}
+    return replace(options, closed=tuple(sorted(closed))) if seen.skipped_days else options
 
 
 def _former_integers(earlier: Schema | None, columns: Schema) -> Seen:

@@ -24,7 +24,7 @@ from elastic_cp.tensor.input.columns.agreement import without_format
 from elastic_cp.tensor.input.files import refuse_twins
 from elastic_cp.tensor.input.formats import table_suffix
 from elastic_cp.tensor.input.formats.lines import codec_of
-from elastic_cp.tensor.source import InputFile
+from elastic_cp.tensor.source import InputFile, InputOptions
 
 WITNESSES = 16
 """So many of a folder's unnamed files are looked for, to learn whether it has moved."""
@@ -44,20 +44,19 @@ def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
 
 
 async def of_files(
-    view: View, name: str, added: Sequence[Added], sources: Sequence[Source]
+    view: View, dataset: DatasetRecord, added: Sequence[Added], sources: Sequence[Source]
 ) -> tuple[dict[int, Source], Recognized]:
     """Those of the listed files that are in, by number."""
     compute, options = view.cluster.host.threads.compute, view.spec.options
     declared = view.spec.change.moved if view.spec.change else ()
-    listing = await compute(lambda: _Listing(name, added, sources, declared))
+    listing = await compute(lambda: _Listing(dataset.name, added, sources, declared))
     doubtful, packed = await compute(listing.to_hash)
     digests = await looking.by_able_readers(view, doubtful, looking.digests)
     unpacked = await looking.by_able_readers(view, packed, looking.unpacked_digests)
     await compute(lambda: listing.pair_by_bytes(digests, unpacked))
-    if options.key:
-        found = await looking.find(view, await compute(listing.to_seek))
-        await compute(lambda: listing.settle_moves(found, allow_overlap=options.allow_overlap))
-    else:
+    found = await looking.find(view, await compute(listing.to_seek))
+    await compute(lambda: listing.settle_moves(found, options, dataset.lacking))
+    if not (options.key or options.allow_overlap):
         await compute(lambda: listing.refuse_copies(digests))
     return listing.named, await compute(lambda: listing.recognized(digests))
 
@@ -106,6 +105,8 @@ class _Listing:
         self.named: dict[int, Source] = {}
         self._elsewhere: list[int] = []
         """Those of the named that are known by their bytes alone."""
+        self._copies: dict[int, InputFile] = {}
+        """Of stored files that are still at their own paths."""
         for paths in ({at: added[at].path for at in self._paths}, self._paths):
             for at, path in reversed(paths.items()):
                 if at not in self.named and path in self._unknown:
@@ -144,13 +145,15 @@ class _Listing:
 
     def refuse_copies(self, digests: Mapping[str, str]) -> None:
         """Without a key, as a fit does. Old files are also often converted where they lie."""
+        for at, copy in self._copies.items():
+            refuse_twins(dict.fromkeys([self._added[at].file, copy], digests[copy.path]))
         named = {(self._added[at].digest, own.file.partitions): own.file for at, own in self.named.items()}
-        stems = {without_format(path): at for at, path in self._paths.items()}
-        stems |= {without_format(own.file.path): at for at, own in self.named.items()}
+        stems = {without_format(path): self._added[at].file for at, path in self._paths.items()}
+        stems |= {without_format(own.file.path): self._added[at].file for at, own in self.named.items()}
         for path, file in ((path, own.file) for path, own in self._unknown.items()):
             if twin := named.get((digests.get(path, ""), file.partitions)):
                 refuse_twins(dict.fromkeys([twin, file], digests[path]))
-            old = self._added[at].file if (at := stems.get(without_format(path))) is not None else None
+            old = stems.get(without_format(path))
             if old and (old.likeness == file.likeness or table_suffix(old.path) != table_suffix(path)):
                 raise InputError(
                     f"{path} looks like {old.path} in another form, which dataset {self._name} has, so its "
@@ -166,7 +169,9 @@ class _Listing:
             wanted.append((self.named[files[0]], [*paths, *(self._paths[at] for at in files[-WITNESSES:])]))
         return wanted
 
-    def settle_moves(self, found: Mapping[str, Source], *, allow_overlap: bool) -> None:
+    def settle_moves(self, found: Mapping[str, Source], options: InputOptions, awaited: set[int]) -> None:
+        """Any copy of an `awaited` file will do for the week that lacks its rows."""
+
         def is_at(at: int, path: str) -> bool:
             return path in found and found[path].file.fingerprint == self._added[at].file.fingerprint
 
@@ -176,7 +181,7 @@ class _Listing:
             is_next = series.has_both(self._paths[files[0]], self.named[files[0]].file.path)
             if is_next or any(is_at(at, self._paths[at]) for at in unnamed):
                 return False
-            if (doubt := self._doubt(move, files, unnamed)) and not allow_overlap:
+            if (doubt := options.key and self._doubt(move, files, unnamed)) and not options.allow_overlap:
                 raise InputError(doubt)
             return not doubt
 
@@ -185,9 +190,10 @@ class _Listing:
             if move and has_moved(move, files, unnamed):
                 seen[move[0]] = move[1]
                 continue
-            for at in (at for at in files if is_at(at, self._paths[at])):
-                del self.named[at]
-        self._moves = seen | {old: moved(new, seen) for old, new in self._moves.items()}
+            for at in (at for at in files if at not in awaited and is_at(at, self._paths[at])):
+                self._copies[at] = self.named.pop(at).file
+        if options.key:  # Otherwise the order does not matter, so nothing need be presumed.
+            self._moves = seen | {old: moved(new, seen) for old, new in self._moves.items()}
 
     def recognized(self, digests: Mapping[str, str]) -> Recognized:
         paths, times, compressed = {}, {}, {}

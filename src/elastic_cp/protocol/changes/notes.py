@@ -1,6 +1,7 @@
 """What a dataset remembers beside its rows. It holds no label."""
 
 import msgspec
+from msgspec.structs import replace
 
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.core import packing
@@ -10,6 +11,7 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.tensor.source import InputFile
+from elastic_cp.tensor.stored import erasures
 
 
 class Added(msgspec.Struct, frozen=True, array_like=True):
@@ -48,18 +50,32 @@ class Notes(msgspec.Struct, frozen=True):
     """The record's `schema` and `seen` speak for every file. In format 3 they did not."""
 
 
-async def load(view: View, dataset: DatasetRecord) -> Notes:
-    if dataset.notes is None:
-        return Notes()
-    await ranges.find(view, [dataset.notes])
-    return await Store(view.cluster.host, view.cluster.peers).load(ranges.locate(view, dataset.notes), Notes)
+async def load(view: View, dataset: DatasetRecord, *, needs_files: bool) -> Notes:
+    """A drop or an erasure needs no list of files, so it goes on with the addendum if the notes are lost."""
+    await ranges.find(view, dataset.note_files())
+    store = Store(view.cluster.host, view.cluster.peers)
+
+    async def read(file: Named | None) -> Notes:
+        return await store.load(ranges.locate(view, file), Notes) if file else Notes()
+
+    notes = await read(dataset.notes if needs_files or _are_at_hand(view, dataset) else None)
+    later = (await read(dataset.addendum)).erased
+    erased = {name: erasures.joined(notes.erased.get(name, b""), own) for name, own in later.items()}
+    return replace(notes, erased=notes.erased | erased)
 
 
-async def saved_if_new(view: View, dataset: DatasetRecord, notes: Notes, stored: Notes) -> Named:
-    """Dropping whole weeks writes nothing, and so works on full disks."""
-    if dataset.notes and notes == stored:
-        return dataset.notes
-    return await save(view, notes, f"{dataset.claim_folder}/notes")
+async def saved_in(view: View, dataset: DatasetRecord, notes: Notes, loaded: Notes) -> DatasetRecord:
+    """The record with these notes. Dropping whole weeks writes nothing, and so works on full disks."""
+    if dataset.notes and notes == loaded:
+        return dataset
+    saved = await save(view, notes, f"{dataset.claim_folder}/notes")
+    if dataset.notes and not loaded.added:
+        return replace(dataset, addendum=saved)
+    return replace(dataset, notes=saved, addendum=None)
+
+
+def _are_at_hand(view: View, dataset: DatasetRecord) -> bool:
+    return bool(dataset.notes and view.inventory.of(dataset.notes.name))
 
 
 async def save(view: View, notes: Notes, name: str) -> Named:

@@ -182,6 +182,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Every input file that was ever added, and the digests of the erased labels."""
     sample: Named | None = None
     """In format 3, some labels of the latest file. The next change lets it go."""
+    addendum: Named | None = None
+    """The erasures that were made while the notes had no sound copy at hand."""
     salt: bytes = b""
     rows_by_day: dict[int, int] = {}
     before: date | None = None
@@ -262,7 +264,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         return replace(self, claim=self.claim + 1, claim_token=f"-{secrets.token_hex(4)}", claimed_by=epoch)
 
     def note_files(self) -> list[Named]:
-        return [*filter(None, [self.notes, self.sample])]
+        return [*filter(None, [self.notes, self.addendum, self.sample])]
 
     def current_files(self) -> list[Named]:
         return [*self.note_files(), *(named for each in self.tile_files for named in each.named())]
@@ -295,6 +297,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
             self,
             tile_files=tuple(map(fresh_tiles, self.tile_files)),
             notes=self.notes and fresh(self.notes),
+            addendum=self.addendum and fresh(self.addendum),
             sample=self.sample and fresh(self.sample),
             retired=tuple(Retired(fresh(each.file), each.since) for each in self.retired),
         )

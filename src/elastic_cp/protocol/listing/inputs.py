@@ -57,7 +57,7 @@ async def described(
         try:
             options, able = view.spec.options, partial(readers, view)
             await manifests.check(view.spec.inputs, sources, claimed, options, able, view.call, passed_over)
-            if not options.key:  # A key settles copies exactly.
+            if not (options.key or options.allow_overlap):  # A key settles copies exactly.
                 await refuse_twins(sources, lambda s: view.call(readers(view, s)[0], m.HashInput(s)))
             return await describe(view, sources)
         except Refused as refusal:

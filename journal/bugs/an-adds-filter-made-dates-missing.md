@@ -1,0 +1,16 @@
+# An add's filter made dates count as missing
+
+Status: open.
+Cases: the third lead of the datasets' test
+
+**Found by** independent testing of datasets (model-run).
+
+**How it showed.** After an add with `--where time:weekday=mon..fri`, a fit with `--since` asked for `--closed`. A fit of the files did not.
+
+**Cause.** A fit of files sees the rows that its filter leaves out, and a fit of a dataset does not.
+
+**What was done.** The dates that a filter leaves out by their date join the dataset's closed ones.
+
+A date that a filter of labels happens to empty, as school fares on a Sunday, is still refused until `--closed` names it. In a fit of the files it counts as a day without rows. That needs the add's days in every reader of a window, and was not built.
+
+**Test.** `test_dates_that_the_adds_filter_leaves_out_are_not_missing` in `tests/cli/test_add_verdicts.py`, whose second case is expected to fail.

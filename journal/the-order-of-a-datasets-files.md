@@ -1,0 +1,20 @@
+# The order of a dataset's files
+
+**Problem.** With a key, corrections were lost when a file was sent again, renamed or moved, or came as a table. Stored files kept the order of their first paths, and each new file was fitted in among them, at a cost of stored files times new ones.
+
+| Option | Outcome |
+|---|---|
+| The order of the adds | Rejected. A late file would undo corrections, and a fit of the files would differ. |
+| Keep the stored order, and place new files by bisection | Rejected. It mends the cost, but `day-9` would still beat `day-10` after both are renamed. |
+| Sort by present paths, and refuse if that reorders stored files | Rejected. Renaming is what the manual advises. |
+| Sort by present paths, and read again what has risen | Chosen, and the only one built. |
+
+An earlier entry rejected present paths because they reorder files, and a superseded row is gone. But a key's winner changes only if some file passes one that took a key from it. So each file notes up to 32 of those, and is read again if it passes one. With more, or from the previous release, any that it passes counts. If it must be read and is not named, the add is refused.
+
+**Moves.** One recognized file says little about its folder, since a file that is sent again looks the same. So up to 16 of the folder's other files are looked for at both places. If none is found, the folder has moved, unless the two are of one series, such as two days. If the choice would change a row, the user is asked.
+
+**Series.** Folders that differ only in numbers used to be one series, which hid a move from `v1/` to `v2/`. Now they are one if they differ only in a date, or once two of them are stored. So numbered batches whose files are gone need a word at most once.
+
+**Tables.** No total order suits them: `bus/3` follows a table, which follows `rail/1`, which follows `bus/3`. But only the rows of one key are ever compared. Among those, the last table supersedes all that was added before it, and later files go by path.
+
+**What nothing can tell.** If unseen files move between folders of one series, as from `export-2025-03/` to `export-2025-04/`, a late file there looks like next month's correction. Its path and its add both put it last, and it counts. `--moved` says otherwise.
