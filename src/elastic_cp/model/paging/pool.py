@@ -94,6 +94,8 @@ class Pool:
         self.room = math.inf
         """The part of it that pages may take."""
         self.held = self.spilled_bytes = 0
+        self.was_refused = False
+        """The disk has failed to take a page."""
         self.lock = threading.RLock()
         self._disk = disk
         self._resident: weakref.WeakKeyDictionary[Page, None] = weakref.WeakKeyDictionary()
@@ -140,6 +142,7 @@ class Pool:
             try:
                 return wait()
             except OSError as error:
+                self.was_refused |= not needed
                 for page in needed:
                     page.is_lost = True
                 raise SpillError(

@@ -17,8 +17,21 @@ def due(files: Sequence[TileFile]) -> Iterator[TileFile]:
     for file in sorted(files, key=lambda file: file.rows):
         by_week[week_of(file.first_day)].append(file)
     for own in by_week.values():
-        low, high, rows = np.array([(file.low, file.high, file.rows) for file in own]).T
-        shared = np.minimum(high[:, None], high) - np.maximum(low[:, None], low)
-        beside = np.tril(shared.clip(0) * (rows / (high - low)), -1)
-        is_due = MERGED_RATIO * beside.sum(axis=1) >= rows
-        yield from (own[at] for at in np.flatnonzero(is_due | beside[is_due].any(axis=0)))
+        yield from _due_in_a_week(own)
+
+
+def _due_in_a_week(files: Sequence[TileFile]) -> Iterator[TileFile]:
+    """The smallest come first. Their ends cut the hashes into strips, and each looks only at its own."""
+    ends = sorted({end for file in files for end in (file.low, file.high)})
+    widths, places = np.diff(ends), {end: at for at, end in enumerate(ends)}
+    strips = [slice(places[file.low], places[file.high]) for file in files]
+    smaller_rows, are_due = np.zeros(len(widths)), []
+    for file, own in zip(files, strips, strict=True):
+        are_due.append(MERGED_RATIO * smaller_rows[own].sum() >= file.rows)
+        smaller_rows[own] += widths[own] * (file.rows / (file.high - file.low))
+    is_merged = np.zeros(len(widths), np.bool_)
+    for file, own, is_due in reversed(list(zip(files, strips, are_due, strict=True))):
+        if is_due:
+            is_merged[own] = True
+        if is_merged[own].any():
+            yield file

@@ -17,6 +17,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
+from msgspec.structs import astuple
 
 from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core.packing import pack, unpack
@@ -209,9 +210,11 @@ def _grouped(hops: Sequence[str | None]) -> list[list[int]]:
 
 
 def _encoded(calls: Sequence[tuple[Path, Request[Any]]]) -> list[Call]:
-    distinct = {id(request): request for _, request in calls}
+    """Requests that were made of the same objects are encoded once."""
+    keys = [(type(request), *map(id, astuple(request))) for _, request in calls]
+    distinct = {key: request for key, (_, request) in zip(keys, calls, strict=True)}
     bodies = {key: (type(request).__name__, codec.dumps(request)) for key, request in distinct.items()}
-    return [(path, bodies[id(request)]) for path, request in calls]
+    return [(path, bodies[key]) for key, (path, _) in zip(keys, calls, strict=True)]
 
 
 def _added(request: Request[Any], replies: Replies) -> Replies:

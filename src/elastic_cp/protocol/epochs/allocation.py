@@ -8,7 +8,7 @@ priority gets nodes as if those without were not there.
 import asyncio
 import bisect
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
@@ -23,6 +23,7 @@ from elastic_cp.protocol.core.tasks import Signal, first, now
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs.fairness import PLACES_A_NODE, Ticket, Turns, are_alike, has_place
 from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.tensor.layout.needs import Memory
 
 SMALLEST_TEAM = ENOUGH[1] // ENOUGH[0]
 """With fewer searchers a search needs more generations, so nothing is gained by dividing them further."""
@@ -81,6 +82,31 @@ class Share:
 
 
 @dataclass
+class Lessons:
+    """What a job's epochs have shown about where its blocks fit. See `load/placing.py`."""
+
+    needs: dict[int, Sequence[Memory]] = field(default_factory=dict)
+    """Of each block, by the number of blocks."""
+    cuts: dict[frozenset[str], int] = field(default_factory=dict)
+    """The number of blocks, by the workers for which the tensor was cut."""
+    failed_spills: set[str] = field(default_factory=set)
+    """The nodes whose disks have refused them."""
+
+
+class Listed:
+    """A job's files, summed up once. Each share that any job takes asks about them many times."""
+
+    def __init__(self, sources: Sequence[Source]) -> None:
+        self.sources = sources
+        self.rows = sum(source.file.rows for source in sources) if sources else math.inf
+        self.places = dict.fromkeys(
+            (own.upload.stored.holders if own.upload else (), tuple(own.machines or ())) for own in sources
+        )
+        """The distinct nodes and machines that have a file."""
+        self.holders = {node for nodes, _ in self.places for node in nodes}
+
+
+@dataclass
 class Claim:
     """What is known of a job's needs. It outlasts the job's place in the line."""
 
@@ -102,10 +128,20 @@ class Claim:
     has_asked: bool = False
     """For a share, which a job does once it has looked for its input."""
     why_queued: str | None = None
+    denied: Mapping[str, int] = field(default_factory=dict)
+    """The memory for want of which it last lost its share."""
+    lessons: Lessons = field(default_factory=Lessons)
     ticket: Ticket = field(init=False)
 
     def __post_init__(self) -> None:
         self.ticket = Ticket(self.record.party, (self.record.turn, 0), has_started=bool(self.record.workers))
+        self._listed = Listed(())
+
+    @property
+    def listed(self) -> Listed:
+        if self._listed.sources is not self.sources:
+            self._listed = Listed(self.sources)
+        return self._listed
 
     @property
     def order(self) -> tuple[object, ...]:
@@ -132,7 +168,7 @@ class Claim:
         """Until its files are listed, a job may be of any size."""
         if self.record.layout:
             return self.record.layout.problem.totals.nnz + self.record.layout.repeats
-        return sum(source.file.rows for source in self.sources) if self.sources else math.inf
+        return self.listed.rows
 
     @property
     def nodes_by_rows(self) -> float:
@@ -238,6 +274,9 @@ class Allocation:
     def sources(self, job: str) -> Sequence[Source]:
         return self._line[job].sources
 
+    def lessons(self, job: str) -> Lessons:
+        return self._line[job].lessons
+
     def passed_over(self, job: str) -> set[Member]:
         """Slow machines' workers, if the rest end sooner alone and the job has not stalled on a share."""
         members = self._members
@@ -329,12 +368,17 @@ class Allocation:
         await first(self._freed.wait(1.0), self._members.changed.wait())
 
     def reserve(self, job: str, memory: Mapping[str, int]) -> bool:
-        """If others hold that memory, the job loses its share, and no later job gets the memory first."""
+        """If others hold that memory, the job loses its share, and no later job gets the memory first.
+
+        A load begins with an estimate. That gives back nothing of what the job has waited for.
+        """
         claim = self._line[job]
+        if claim.record.layout is None:
+            memory = {host: max(wanted, claim.denied.get(host, 0)) for host, wanted in memory.items()}
         is_new, claim.memory = not claim.memory, memory
         self._parked.pop(job, None)
         if not self._has_room(claim, yields=is_new):
-            claim.share = None
+            claim.share, claim.denied = None, memory
         self._freed.notify()
         return claim.share is not None
 
@@ -418,8 +462,7 @@ def _ranked(
     full: set[str],
 ) -> list[Member]:
     """Small jobs crowd the other nodes before they share one with a large job, and slow all of it."""
-    had = claim.workers
-    holders = {node for each in claim.sources if each.upload for node in each.upload.stored.holders}
+    had, holders = claim.workers, claim.listed.holders
 
     def busyness(node: str) -> tuple[int, ...]:
         is_crowded, jobs = (
@@ -484,9 +527,14 @@ def _around(workers: list[Member], ranked: Sequence[Member], claim: Claim, slow:
         far = [node for node in ranked if topology.are_spread([*keepers, node])]
         keepers.update(far[: max(1, len(workers) // WORKERS_A_FAR_KEEPER)])
     members = set(keepers)
-    for source in claim.sources:
-        holders, machines = source.upload.stored.holders if source.upload else (), source.machines or ()
-        able = [node for node in ranked if node.id in holders or node.machine in machines]
+    by_id, by_machine = {node.id: at for at, node in enumerate(ranked)}, defaultdict(list)
+    for at, node in enumerate(ranked):
+        by_machine[node.machine].append(at)
+    for holders, machines in claim.listed.places:
+        ranks = {by_id[node] for node in holders if node in by_id}.union(
+            *(by_machine[own] for own in machines)
+        )
+        able = [ranked[at] for at in sorted(ranks)]
         if slow.issuperset(able):
             members.update(able)
         elif members.isdisjoint(able):

@@ -52,6 +52,7 @@ class Opened(msgspec.Struct, frozen=True):
     key_drafts: Drafted | None = None
     ranges: tuple[tuple[Range, ...], ...] = ()
     """Of each block that is left in memory from a deal."""
+    could_not_spill: bool = False
 
 
 class Open(Request[Opened], frozen=True):

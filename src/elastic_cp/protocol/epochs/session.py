@@ -94,10 +94,15 @@ class Session:
     """Of the range of a dataset that it is opening or writing."""
     paces: list[float] = field(default_factory=list, init=False)
     """The entries a second of its latest periods."""
+    handouts: dict[int, Array] = field(default_factory=dict, init=False)
+    """Packed, by checksum."""
+    could_not_spill: bool = field(default=False, init=False)
+    """In the epoch before."""
 
     def __post_init__(self) -> None:
         """What the disk has not given back is not taken over."""
         note_size(self.opened.party, 0)
+        self.could_not_spill, self.pool.was_refused = self.pool.was_refused, False
 
         def is_sound(held: HeldBlock) -> bool:
             return not is_lost(held.block.indices, held.block.values)

@@ -39,6 +39,8 @@ class Stalls:
         self._tried_at = self._doubted_for_s = 0.0
         """Of the latest try, by the job's own time."""
         self._room_bytes = math.inf
+        self._free_bytes: refuges.Room = {}
+        """When the latest try began."""
 
     def note(self, reason: str, room_bytes: float = math.inf) -> None:
         """A try has been hindered. If by full disks, `room_bytes` is what two machines had left."""
@@ -57,8 +59,10 @@ class Stalls:
             or self._writer.seconds() - self._tried_at >= self._doubted_for_s
         ):
             return None
-        room = refuges.on_two_machines({node: opened.free_bytes for node, opened in view.opened.items()})
-        return None if _has_grown(room, self._room_bytes) else self._reason
+        free = _free_at_first(view)
+        if self._room_bytes == math.inf:
+            return None if _has_any_grown(free, self._free_bytes) else self._reason
+        return None if _has_grown(refuges.on_two_machines(free), self._room_bytes) else self._reason
 
     async def wait_out(self, stall: Stall, view: View) -> None:
         """`view` is the one that met the stall."""
@@ -74,7 +78,8 @@ class Stalls:
             # A mended obstacle shows until the doubt is over, unless it is one of room.
             doubt_s = self._doubted_for_s if self._room_bytes == math.inf else 0.0
             causes.append(asyncio.sleep(max(FIRST_RETRY_S, min(self._retry_s, LONGEST_RETRY_S - doubt_s))))
-            causes.append(_until_room_appears(view))
+            self._free_bytes = _free_at_first(view)
+            causes.append(_until_room_appears(view, on_any=self._room_bytes == math.inf))
             causes += [stall.sign()] if stall.sign else []
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
         await first(*causes)
@@ -85,19 +90,29 @@ def _has_grown(room: float, before: float) -> bool:
     return room > 2 * before + refuges.LEAST_ROOM_BYTES
 
 
+def _has_any_grown(room: refuges.Room, before: refuges.Room) -> bool:
+    return any(_has_grown(free, before.get(node, math.inf)) for node, free in room.items())
+
+
+def _free_at_first(view: View) -> refuges.Room:
+    return {node: opened.free_bytes for node, opened in view.opened.items()}
+
+
 def _reached(record: JobRecord) -> object:
     """Changes with every piece of work that the ledger keeps."""
     searched = [(found.standings.generations, found.standings.done) for found in record.searches.values()]
     return record.layout is None, searched, record.version
 
 
-async def _until_room_appears(view: View) -> None:
-    least = math.inf
+async def _until_room_appears(view: View, *, on_any: bool) -> None:
+    """Files need it on two machines, and spills on their own."""
+    least, least_by_node = math.inf, _free_at_first(view)
     while True:
-        room = refuges.on_two_machines(await refuges.measure(view.down, view.cluster.members))
-        if _has_grown(room, least):
+        room = refuges.on_two_machines(by_node := await refuges.measure(view.down, view.cluster.members))
+        if _has_grown(room, least) or (on_any and _has_any_grown(by_node, least_by_node)):
             return
         least = min(least, room)
+        least_by_node = {node: min(free, least_by_node.get(node, free)) for node, free in by_node.items()}
         await asyncio.sleep(LOOK_EVERY_S)
 
 

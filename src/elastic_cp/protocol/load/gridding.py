@@ -17,7 +17,7 @@ from elastic_cp.protocol.epochs.stragglers import twice_if_late
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.readers import in_turns
 from elastic_cp.protocol.load import messages as m
-from elastic_cp.protocol.load import room, shuffling
+from elastic_cp.protocol.load import placing, room, shuffling
 from elastic_cp.protocol.load.fixed_modes import fixed_modes, grid_beside
 from elastic_cp.protocol.load.newcomers import KEPT_GRID_SHARE
 from elastic_cp.protocol.windows import ranges
@@ -57,6 +57,7 @@ def resume(view: View, inputs: Inputs) -> Grid | None:
             each
             for each in drafted
             if least <= each.blocks * each.threads <= most or _is_fine(view, inputs, each)
+            if not placing.is_given_up(view, each.blocks)
         ),
         key=lambda g: len(drafted[g]),
         default=None,
@@ -84,7 +85,7 @@ def finer(view: View, inputs: Inputs, grid: Grid) -> Grid | None:
 def place_finer(view: View, inputs: Inputs, grid: Grid, found: Survey | None) -> Grid:
     """In the place of a grid that is placed, if there is cause and room for one. Ranges have no survey."""
     rows, before, settings = shuffling.rows_of(inputs), view.blocks, view.spec.settings
-    if not (fine := finer(view, inputs, grid)):
+    if not (fine := finer(view, inputs, grid)) or placing.has_no_room(view, fine.blocks):
         return grid
     if found:
         extent = needs.average_extent(found, estimate_sizes(found, rows), rows, fine, inputs.schema.key)
@@ -171,7 +172,8 @@ async def survey(view: View, inputs: Inputs) -> Survey | None:
 
 def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
     spec, rows = view.spec, shuffling.rows_of(inputs)
-    by_host, threads = list(Counter(node.host for node in view.workers).values()), 1
+    workers = placing.workers_to_cut_for(view) or view.workers
+    by_host, threads = list(Counter(node.host for node in workers).values()), 1
     if spec.grid is None and spec.assigns is None and not spec.settings.fix:
         threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
     places = sum(nodes // threads for nodes in by_host)
@@ -188,9 +190,10 @@ def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
         grid = Grid(tuple(blocks if each else 1 for each in is_assigned), is_assigned.index(True))
     if fixed := fixed_modes(spec.settings, inputs.schema):
         grid = grid_beside(fixed, estimate_sizes(merged, rows), blocks)
-    others = [node for node in view.workers if node != view.cluster.host.me]
+    placing.note_cut(view, workers, grid.blocks)
+    others = [node for node in workers if node != view.cluster.host.me]
     has_spares = places >= NODES_A_SPARE and grid.blocks <= len(others)
-    view.blocks = placement.place_blocks(grid.blocks, others if has_spares else view.workers, {}, {})
+    view.blocks = placement.place_blocks(grid.blocks, others if has_spares else workers, {}, {})
     # Only the labels that were seen are certain. The check is repeated once all are counted.
     sizes = estimate_sizes(merged, merged.rows)
     memory = needs.block_memory(
@@ -202,11 +205,11 @@ def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
 
 def place_ranges(view: View, schema: Schema, long_mode: int, files: Sequence[TileFile], rows: int) -> Grid:
     """For a dataset with these files."""
-    spec, count = view.spec, block_count(view.writer.record, len(view.workers), rows)
+    workers = placing.workers_to_cut_for(view) or view.workers
+    spec, count = view.spec, block_count(view.writer.record, len(workers), rows)
     grid = range_grid(len(schema.modes), long_mode, math.prod(spec.grid) if spec.grid else count)
-    view.blocks = placement.place_blocks(
-        grid.blocks, view.workers, {}, ranges.holders(view, files, grid.blocks)
-    )
+    placing.note_cut(view, workers, grid.blocks)
+    view.blocks = placement.place_blocks(grid.blocks, workers, {}, ranges.holders(view, files, grid.blocks))
     return grid
 
 

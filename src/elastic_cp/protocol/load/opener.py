@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.epochs.handouts import Handout, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.windows import progress
@@ -30,24 +31,27 @@ class OpenWindow(Request[None], frozen=True):
     epoch: Epoch
     block: int
     form: RowFormat
-    question: Question
+    question: Handout
     files: tuple[LocatedTiles, ...]
     rows: int = 0
     """That all the job's blocks are expected to keep."""
 
 
 async def open_window(session: Session, parts: Parts, drafts: Drafts, request: OpenWindow) -> None:
-    key = request.block, request.form.grid, request.question, [own.tiles for own in request.files]
+    question = await received(session, request.question, Question)
+    key = request.block, request.form.grid, question, [own.tiles for own in request.files]
     pool = session.pool_for_loading(request.form.grid, request.rows)
-    opened, unsent = await parts.shared.get(key, pool, partial(open_block, session, parts, request))
+    opened, unsent = await parts.shared.get(key, pool, partial(open_block, session, parts, request, question))
     builder = BlockBuilder(request.form, request.block)
     builder.adopt(opened)
     drafts.by_block[request.block] = draft = Draft(builder, request.form.pieces)
     draft.accept([Stretch(0, 0, opened.rows, unsent)], None)
 
 
-async def open_block(session: Session, parts: Parts, request: OpenWindow) -> tuple[Opened, Unsent]:
-    form, question, compute = request.form, request.question, session.threads.compute
+async def open_block(
+    session: Session, parts: Parts, request: OpenWindow, question: Question
+) -> tuple[Opened, Unsent]:
+    form, compute = request.form, session.threads.compute
     ends, columns = bounds(request.block, form.grid.blocks), question.read_columns
     files = await every(parts.open(own, columns) for own in request.files)
     window = await compute(lambda: Window(question, files))

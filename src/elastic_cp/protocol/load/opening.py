@@ -10,6 +10,7 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Spec
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.handouts import hand_out
 from elastic_cp.protocol.epochs.view import View, by_node
 from elastic_cp.protocol.load import shuffling
 from elastic_cp.protocol.load.messages import Prepare
@@ -48,19 +49,18 @@ async def open_blocks(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[i
     assert holding is not None
     form = RowFormat(inputs.schema, grid, Settling.ADD_EQUALS, 1, 0)
     question = Question(holding, inputs.schema, spec.options, spec.settings.loss)
-    drafted, files = shuffling.drafted(view)[grid], ranges.by_range(tile_files(inputs.sources), grid.blocks)
-    rows = shuffling.rows_of(inputs)
-    requests = {
-        block: OpenWindow(
-            view.epoch,
-            block,
-            form,
-            question,
-            tuple(ranges.locate_tiles(view, own) for own in files[block]),
-            rows,
-        )
+    drafted, rows = shuffling.drafted(view)[grid], shuffling.rows_of(inputs)
+    lacking = [
+        block
         for block, node in placed.items()
         if not (node in drafted[block] and drafted[block][node].are_complete())
+    ]
+    files = await ranges.located_by_range(view, tile_files(inputs.sources), grid.blocks, lacking)
+    due = by_node(view.blocks, lacking)
+    asked = await hand_out(view, due, question)
+    requests = {
+        block: OpenWindow(view.epoch, block, form, asked, own, rows)
+        for block, own in zip(lacking, files, strict=True)
     }
 
     async def open_on(node: Member, own: list[int]) -> None:
@@ -73,5 +73,4 @@ async def open_blocks(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[i
         view.epoch, view.writer.record.reading, form, spec.options, question.loss, places, 0.0, squeeze=False
     )
     await view.each(view.members, lambda _: prepare)
-    due = by_node(view.blocks, requests)
     await progress.showing(view, due, every(open_on(node, own) for node, own in due.items()))

@@ -12,6 +12,8 @@ from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.records import KEPT_VERSIONS, Layout, Manifest
 from elastic_cp.protocol.epochs.messages import Opened
 from elastic_cp.protocol.epochs.view import Hindrance, View
+from elastic_cp.protocol.load import placing
+from elastic_cp.protocol.load.placing import host_memory
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid, Sharding
 
@@ -22,21 +24,12 @@ POISSON_SHARE, POISSON_NUMBERS_A_ROW = 0.5, 5
 a new job is judged by the lesser of these."""
 SQUEEZED_SHARE = 0.5
 """Of a block's bytes in memory, what its stored copy takes."""
-LEAST_TILE_SHARE = 0.4
-"""Of the estimate for tiles. Sorted integers take about this much, and raw taps all of it or more."""
 FILES_A_BUDGET = 32
 """Private rows and copies of blocks are cut into files of which so many would fill a node's memory."""
 WHOLE_BLOCK_SHARE = 0.25
 """Of a node's memory. A smaller block is stored in one file."""
 BUNDLE_BYTES = 400e6
 """Of a host's memory, for each bundle of input that it reads or sends at once."""
-
-
-def host_memory(view: View) -> Counter[str]:
-    memory: Counter[str] = Counter()
-    for node in view.members:
-        memory[node.host] += node.memory_bytes
-    return memory
 
 
 def bundles_at_once(view: View) -> dict[str, int]:
@@ -60,11 +53,17 @@ def memory_shortage(view: View, by_block: Sequence[needs.Memory], *, spills: boo
         wanted = least = needs.host_bytes(by_host[host], has)
         if wanted > has and spills:
             least = needs.host_bytes([[each.least() for each in node] for node in by_host[host]], has)
-        if least > has:
+        if least > has and any(by_host[host]):
             return f"it needs {_amount(least)} of memory on {host}, which has {_amount(has, math.floor)}"
         reserved[host] = min(wanted, has)
     view.reserve(reserved)
     return None
+
+
+def find_room(view: View, by_block: Sequence[needs.Memory]) -> str | None:
+    """As `memory_shortage`, once the blocks that lack room have been placed where there is some."""
+    view.blocks = placing.best(view, by_block)
+    return memory_shortage(view, by_block)
 
 
 def cut_for_spilling(
@@ -112,14 +111,10 @@ def _files(view: View, share: float, grid: Grid) -> int:
 
 def _require_room_for_spills(view: View, by_block: Sequence[needs.Memory], is_loaded: bool) -> None:
     disks = {node.host: opened for node, opened in view.opened.items()}
-    is_begun = is_loaded or any(opened.drafts or opened.key_drafts for opened in view.opened.values())
-    memory = host_memory(view)
+    is_begun, memory = is_loaded or placing.is_begun(view), host_memory(view)
     for host, nodes in _by_host(view, by_block).items():
         blocks, free = [each for node in nodes for each in node], disks[host].free_bytes
-        fitting = sum(each.kept * is_loaded + each.rows_mb * 1e6 / 2 for each in blocks)
-        wanted = (
-            int(max(fitting, LEAST_TILE_SHARE * 1e6 * sum(each.tiles_mb for each in blocks))) - memory[host]
-        )
+        wanted = placing.spillable_bytes(blocks, is_loaded=is_loaded) - memory[host]
         has = _amount(memory[host], math.floor)
         need = f"beside {has} of memory it needs at least {_amount(wanted)} of disk on {host}"
         if wanted > (size := max(disks[host].disk_bytes, free)):
@@ -136,6 +131,7 @@ def check_room(
     A disk is judged by its size. One that is only full is no fault of the job's, which waits for room.
     Blocks count once their `entries` are known, since any part of the rows may be repeats.
     """
+    by_block = placing.settle(view, by_block, are_built=entries is not None)
     if reason := memory_shortage(view, by_block):
         reason += ". Labels, shared rows and buffers cannot be spilled; fewer nodes need less"
         _refuse(view, reason, for_good=_is_short_with_all(view, by_block))
@@ -190,18 +186,24 @@ def _require_disks(view: View, versions_bytes: int, by_block: Sequence[needs.Mem
 
 
 def _is_short_with_all(view: View, by_block: Sequence[needs.Memory]) -> bool:
-    """Whether a whole host would lack memory even if its need fell in proportion to the nodes not in use."""
+    """Whether a whole host would lack memory even if its need fell in proportion to the nodes not in use.
+
+    It is taken to be as well equipped as the best, since that could take its blocks.
+    """
     everyone, by_host = view.cluster.members.known(), _by_host(view, by_block)
     part, nodes = len(set(view.blocks)) / len(everyone), Counter(node.host for node in everyone)
+    most = max(node.memory_bytes for node in everyone)
     return any(
-        part * needs.host_bytes([[each.least() for each in node] for node in by_host[host]], has) > has
+        part * needs.host_bytes([[each.least() for each in node] for node in by_host[host]], has)
+        > most * nodes[host]
         for host, has in host_memory(view).items()
         if len(by_host[host]) == nodes[host]
     )
 
 
 def _refuse(view: View, reason: str, *, for_good: bool = False) -> None:
-    if not for_good and len(view.members) < len(view.cluster.members.nodes):
+    has_idle_workers = len(view.workers) < sum(node.works for node in view.usable)
+    if not for_good and (has_idle_workers or len(view.members) < len(view.cluster.members.nodes)):
         raise Hindrance(f"the job is too large for the nodes that can be used: {reason}")
     raise InputError(f"the job is too large for the cluster: {reason}")
 

@@ -1,6 +1,7 @@
 """Where a dataset's files are, and which node should take each of some equal ranges of its hashes."""
 
 import dataclasses
+import functools
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
@@ -55,6 +56,18 @@ def by_range(files: Iterable[TileFile], count: int) -> list[list[TileFile]]:
         for own in found[file.low * count // HASHES : (file.high - 1) * count // HASHES + 1]:
             own.append(file)
     return found
+
+
+async def located_by_range(
+    view: View, files: Iterable[TileFile], count: int, wanted: Iterable[int] | None = None
+) -> list[tuple[LocatedTiles, ...]]:
+    """For all ranges, or the `wanted` ones. A year's files take seconds, which the leader's loop cannot spare."""
+
+    def find_all() -> list[tuple[LocatedTiles, ...]]:
+        found, located = by_range(files, count), functools.cache(functools.partial(locate_tiles, view))
+        return [tuple(map(located, found[at])) for at in (range(count) if wanted is None else wanted)]
+
+    return await view.cluster.host.threads.quick(find_all)
 
 
 def holders(view: View, files: Sequence[TileFile], count: int) -> dict[int, list[Member]]:

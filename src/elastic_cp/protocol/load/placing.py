@@ -1,0 +1,173 @@
+"""Finds a placing of a job's blocks for which the hosts have room. See journal/placing-by-room.md.
+
+Rules:
+- Blocks are first placed evenly, and near their copies. Only those that lack room there are moved.
+- If no placing of a load's blocks fits, the tensor is cut anew: for all workers, or for those of the hosts
+  that had room. Only when no such cut is left to try is the job too large.
+- A disk that is full, or has refused spills, is avoided while the others have room. Else it is tried again.
+"""
+
+import heapq
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.epochs.allocation import Lessons
+from elastic_cp.protocol.epochs.view import Recover, View
+from elastic_cp.tensor.layout import needs
+
+LEAST_TILE_SHARE = 0.4
+"""Of the estimate for tiles. Sorted integers take about this much, and raw taps all of it or more."""
+
+
+def host_memory(view: View) -> Counter[str]:
+    memory: Counter[str] = Counter()
+    for node in view.members:
+        memory[node.host] += node.memory_bytes
+    return memory
+
+
+def spillable_bytes(blocks: Sequence[needs.Memory], *, is_loaded: bool) -> int:
+    """The least that they take of a host's memory and disk together."""
+    fitting = sum(each.kept * is_loaded + each.rows_mb * 1e6 / 2 for each in blocks)
+    return int(max(fitting, LEAST_TILE_SHARE * 1e6 * sum(each.tiles_mb for each in blocks)))
+
+
+def is_begun(view: View) -> bool:
+    """Then the job's own spills may be what fills a disk."""
+    return any(opened.drafts or opened.key_drafts for opened in view.opened.values())
+
+
+def settle(view: View, by_block: Sequence[needs.Memory], *, are_built: bool) -> Sequence[needs.Memory]:
+    """Gives a load's blocks room if there is any, and returns the best figures for their needs.
+
+    Ends the epoch if the tensor must be cut anew, or if blocks that are built must move.
+    """
+    known, count = _lessons(view).needs, len(by_block)
+    if are_built or count not in known:
+        known[count] = by_block
+    placed = best(view, known[count])
+    if is_given_up(view, count) or (are_built and placed != view.blocks):
+        raise Recover
+    view.blocks = placed
+    return known[count]
+
+
+def best(view: View, by_block: Sequence[needs.Memory]) -> list[Member]:
+    """Each block's node. They stay as they are placed if no placing fits."""
+    for spares_disks in (True, False):
+        hosts = _Hosts(view, by_block, spares_disks=spares_disks)
+        if placed := hosts.moved(view.blocks) or hosts.afresh():
+            return placed
+    return view.blocks
+
+
+def has_no_room(view: View, count: int) -> bool:
+    """Whether so many blocks are known to fit in no placing."""
+    if (by_block := _lessons(view).needs.get(count)) is None:
+        return False
+    return _Hosts(view, by_block, spares_disks=True).afresh() is None
+
+
+def is_given_up(view: View, count: int) -> bool:
+    """Whether a cut into so many blocks is to make way for another."""
+    return not view.spec.grid and has_no_room(view, count) and bool(workers_to_cut_for(view))
+
+
+def workers_to_cut_for(view: View) -> list[Member]:
+    """Empty if every cut is known not to fit."""
+    lessons, choices = _lessons(view), [view.workers]
+    for by_block in lessons.needs.values():
+        choices.append(_Hosts(view, by_block, spares_disks=True).roomy())
+    for workers in filter(None, choices):
+        if (count := lessons.cuts.get(_ids(workers))) is None or not has_no_room(view, count):
+            return workers
+    return []
+
+
+def note_cut(view: View, workers: Sequence[Member], count: int) -> None:
+    _lessons(view).cuts[_ids(workers)] = count
+
+
+def _ids(nodes: Iterable[Member]) -> frozenset[str]:
+    return frozenset(node.id for node in nodes)
+
+
+def _lessons(view: View) -> Lessons:
+    lessons = view.cluster.allocation.lessons(view.epoch.job)
+    lessons.failed_spills.update(node.id for node, opened in view.opened.items() if opened.could_not_spill)
+    return lessons
+
+
+class _Hosts:
+    """What the view's hosts have room for, of blocks with these needs."""
+
+    def __init__(self, view: View, by_block: Sequence[needs.Memory], *, spares_disks: bool) -> None:
+        self._view, self._by_block, self._memory = view, by_block, host_memory(view)
+        self._nodes = Counter(node.host for node in view.members)
+        self._avoided = _lessons(view).failed_spills if spares_disks else set()
+        has_spills = view.writer.record.layout or is_begun(view)
+        self._disk_bytes = {
+            node.host: max(opened.free_bytes, opened.disk_bytes if has_spills else 0)
+            for node, opened in view.opened.items()
+            if spares_disks
+        }
+
+    def roomy(self) -> list[Member]:
+        """Those of the hosts that could give each of their workers the largest block."""
+        largest, by_host = max(range(len(self._by_block)), key=self._size), defaultdict(list)
+        for node in (workers := self._view.workers):
+            by_host[node.host] += [] if node.id in self._avoided else [(node, largest)]
+        able = {node for own in by_host.values() if self._fit(own) for node, _ in own}
+        return [node for node in workers if node in able]
+
+    def afresh(self) -> list[Member] | None:
+        return self.moved(placement.place_blocks(len(self._by_block), self._view.workers, {}, {}))
+
+    def moved(self, placed: Sequence[Member]) -> list[Member] | None:
+        """A host keeps what it has room for. The rest go to the least busy nodes with room, largest first."""
+        placed, by_host, homeless = list(placed), defaultdict(list), []
+        for block, node in enumerate(placed):
+            by_host[node.host].append((node, block))
+        for own in by_host.values():
+            own.sort(key=lambda pair: not self._holds(*pair))
+            homeless += [block for node, block in own if node.id in self._avoided]
+            own[:] = [(node, block) for node, block in own if node.id not in self._avoided]
+            while not self._fit(own):
+                homeless.append(own.pop()[1])
+        if not homeless:
+            return placed
+        load = Counter(node for own in by_host.values() for node, _ in own)
+        order = [node for node in placement.spread(self._view.workers) if node.id not in self._avoided]
+        takers = sorted((load[node], at) for at, node in enumerate(order))
+        for block in sorted(homeless, key=self._size, reverse=True):
+            # A node that has had no room for one is not asked again, so the work does not square.
+            while takers and not self._fit([*by_host[(node := order[takers[0][1]]).host], (node, block)]):
+                heapq.heappop(takers)
+            if not takers:
+                return None
+            placed[block] = node
+            by_host[node.host].append((node, block))
+            heapq.heapreplace(takers, (takers[0][0] + 1, takers[0][1]))
+        return placed
+
+    def _fit(self, placed: Sequence[tuple[Member, int]]) -> bool:
+        """Blocks on the nodes of one host."""
+        if not placed:
+            return True
+        host, by_node = placed[0][0].host, defaultdict(list)
+        for node, block in placed:
+            by_node[node.id].append(self._by_block[block].least())
+        has, idle = self._memory[host], self._nodes[host] - len(by_node)
+        spilled = spillable_bytes([self._by_block[block] for _, block in placed], is_loaded=False) - has
+        has_disk = host not in self._disk_bytes or spilled <= self._disk_bytes[host]
+        return has_disk and needs.host_bytes([*by_node.values(), *[()] * idle], has) <= has
+
+    def _holds(self, node: Member, block: int) -> bool:
+        opened = self._view.opened[node]
+        return block in opened.blocks or bool(opened.drafts and block in opened.drafts.receipts)
+
+    def _size(self, block: int) -> int:
+        least = self._by_block[block].least()
+        return max(least.building, least.kept + least.fitting)
