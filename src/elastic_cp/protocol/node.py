@@ -26,6 +26,7 @@ from elastic_cp.protocol.core.timeline import GetTimeline, NodeTimeline, Timelin
 from elastic_cp.protocol.core.watched_disk import WatchedDisk
 from elastic_cp.protocol.dealing import joining, momentum
 from elastic_cp.protocol.dealing import messages as dealing
+from elastic_cp.protocol.epochs.handouts import PassOn, pass_on
 from elastic_cp.protocol.epochs.messages import Confirm, GetRoom, Open, Opened
 from elastic_cp.protocol.epochs.session import HeldBlock, KeptRows, Session
 from elastic_cp.protocol.jobs.election import Election
@@ -156,6 +157,7 @@ class Roles:
             momentum.TakeMomentum: (functools.partial(momentum.take_momentum, session), ()),
             dealing.DropRanges: (functools.partial(joining.drop_ranges, session), ()),
             dealing.SaveRanges: (functools.partial(joining.save_ranges, session), ("block", "attempt")),
+            PassOn: (functools.partial(pass_on, session), ("checksum",)),
             OpenWindow: (functools.partial(open_window, session, parts, drafts), ("block",)),
             changes.FindErased: (rewriting.find_erased, ("block",)),
             changes.Rewrite: (rewriting.rewrite, ("block",)),
@@ -383,6 +385,7 @@ class Node:
             self._host.disk_bytes,
             roles.drafts.of_keys.report(),
             tuple(each.ranges for each in roles.session.spare),
+            roles.session.could_not_spill,
         )
 
     async def _keep_sweeping(self) -> None:
