@@ -224,6 +224,9 @@ class Controller:
     def keep_to(self, limit_s, left_s, now):
         self._deadline = now + left_s
 
+    def put_off(self, seconds):
+        self._deadline += seconds
+
     def finish(self):
         self.plan = Plan(barrier=True, refit=True, final=True)
 

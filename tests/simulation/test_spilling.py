@@ -10,6 +10,7 @@ from elastic_cp.tensor.layout.needs import Memory
 from tests.simulation import seeds, users
 from tests.simulation.scenarios import finished, followers, play, request, stalled, training
 from tests.simulation.spills import spilling
+from tests.simulation.test_placing import let_the_tensor_need
 from tests.simulation.world import World
 
 PRIVATE = (4, 1, 1)
@@ -53,7 +54,9 @@ def test_what_a_disk_has_damaged_is_made_again(moment):
 
 @pytest.mark.parametrize("flaw", ["full", "broken"])
 @pytest.mark.parametrize("moment", ["Shuffle", "Serve"])
-def test_a_job_waits_for_a_disk_that_takes_no_spills_and_says_so(moment, flaw):
+def test_a_job_waits_for_a_disk_that_takes_no_spills_and_says_so(monkeypatch, moment, flaw):
+    let_the_tensor_need(monkeypatch, 3.6)  # So no other machine has room for that block.
+
     async def story(world):
         job, place = await users.submit(world, grid=PRIVATE), followers(world)[0]
         await world.when(request(moment), lambda _: setattr(place.platter, flaw, True))

@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from elastic_cp.cluster.processes.precedence import Job, Precedence, has_priority
+from elastic_cp.model.training import turns
 
 LINGER_S = {False: 0.25, True: 1.0}
 """By priority, how long a job still has work after a piece of it. Calls that others begin delay its next."""
@@ -49,8 +50,11 @@ class GivingWay:
         return None if len(first) == len(jobs) else job in first
 
     def wait(self, job: Job) -> None:
-        if self.goes_first(job) is not False:
-            return
+        if self.goes_first(job) is False:
+            with turns.lent():
+                self._stand_still(job)
+
+    def _stand_still(self, job: Job) -> None:
         since, spent_s = time.monotonic(), time.process_time()
         while self.goes_first(job) is False or time.monotonic() < self._next_release:
             if (now := time.monotonic()) - since > IDLE_FOR_S:

@@ -217,6 +217,10 @@ class Controller:
         self._limit_s, self._deadline = limit_s, now + left_s
         self.plan = self._timed(self.plan, now)
 
+    def put_off(self, seconds: float) -> None:
+        """So many have passed that do not count against the limit."""
+        self._deadline += seconds
+
     def stop(self) -> None:
         """The time is up: refit the private rows, and give STOPPED."""
         self._stopping = True

@@ -2,7 +2,6 @@
 
 import functools
 import math
-import threading
 from collections.abc import Callable
 
 import numpy as np
@@ -19,7 +18,7 @@ from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.chunks import Chunker, other_sizes
 from elastic_cp.model.solvers.steps import LEAST_STEP
 from elastic_cp.model.solvers.units import scaled, unit_of, values_unit
-from elastic_cp.model.training import scoring
+from elastic_cp.model.training import scoring, turns
 from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.consensus import Consensus
 from elastic_cp.model.training.gauging import Gauger
@@ -33,8 +32,6 @@ FINE_ENTRIES_PER_ROW = 2000
 """The same for a mini-batch of fine steps, which the noise of smaller ones would hold back."""
 LEAST_BATCH = 1 << 15
 """The end of a mini-batch costs about as much as this many entries. A small tensor can afford that."""
-_TURNS = threading.Semaphore(2)
-"""These replicas often take the interpreter lock, so many at once would starve each other and their node."""
 
 
 class GeneralReplica:
@@ -93,13 +90,13 @@ class GeneralReplica:
         """Whether the latest period did. A row must not be carried on and on without a visit."""
 
     def score(self, factors: list[Array]) -> Score:
-        with _TURNS:
+        with turns.taken():
             return scoring.score(self._loss, self._block, self._all_cells, factors)
 
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
-        with _TURNS, denormals_flushed():
+        with turns.taken(), denormals_flushed():
             return self._train(plan, factors, stopped)
 
     def _train(

@@ -42,9 +42,12 @@ class Stalls:
         self._free_bytes: refuges.Room = {}
         """When the latest try began."""
 
+    def _tried_for_s(self) -> float:
+        return self._writer.seconds() + self._writer.held_up_s()
+
     def note(self, reason: str, room_bytes: float = math.inf) -> None:
         """A try has been hindered. If by full disks, `room_bytes` is what two machines had left."""
-        reached, time = _reached(self._writer.record), self._writer.seconds()
+        reached, time = _reached(self._writer.record), self._tried_for_s()
         if reached == self._reached:
             self._doubted_for_s = LEAST_DOUBT_S + 2 * (time - self._tried_at)
         else:
@@ -56,7 +59,7 @@ class Stalls:
         if (
             not self._doubted_for_s
             or _reached(self._writer.record) != self._reached
-            or self._writer.seconds() - self._tried_at >= self._doubted_for_s
+            or self._tried_for_s() - self._tried_at >= self._doubted_for_s
         ):
             return None
         free = _free_at_first(view)
@@ -83,7 +86,7 @@ class Stalls:
             causes += [stall.sign()] if stall.sign else []
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
         await first(*causes)
-        self._tried_at = self._writer.seconds()
+        self._tried_at = self._tried_for_s()
 
 
 def _has_grown(room: float, before: float) -> bool:

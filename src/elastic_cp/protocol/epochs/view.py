@@ -21,7 +21,7 @@ from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Event, JobRecord, Phase, Spec, State
 from elastic_cp.protocol.core.refusals import encodable
-from elastic_cp.protocol.core.registry import Registry, follows
+from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Registry, follows
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, both, every, now
 from elastic_cp.protocol.core.timeline import span
@@ -42,6 +42,9 @@ REPEATED_ANSWER_S = 1.0
 
 QUEUE_PHASE = "queue"
 """Time spent in it is not the job's."""
+
+OBSTACLE, SILENT_LEDGER = "obstacle", "silent ledger"
+"""What can stall a job within an epoch."""
 
 log = logging.getLogger(__name__)
 
@@ -111,6 +114,7 @@ class JobWriter:
         """A write was cancelled on its way, so the ledger may be ahead of `record`."""
         self._unbooked: dict[str, float] = defaultdict(float)
         self._booked_at, self._is_idle = now(), False
+        self._holdups, self._held_up_s = set[str](), 0.0
         self._unwritten: list[Phase] = []
         self._booked_until = cluster.host.wall_clock()
 
@@ -138,6 +142,26 @@ class JobWriter:
             self._book()
             self._is_idle = False
 
+    def note_holdup(self, cause: str, *, lasts: bool) -> None:
+        """A stall within an epoch. Its time counts as little as idle time does."""
+        if lasts != (cause in self._holdups):
+            self._book()
+            self._holdups ^= {cause}
+
+    def held_up_s(self) -> float:
+        """How long such stalls have lasted under this leader."""
+        return self._held_up_s + (now() - self._booked_at if self._holdups and not self._is_idle else 0.0)
+
+    @contextlib.contextmanager
+    def _waiting_for_the_ledger(self) -> Iterator[None]:
+        note = functools.partial(self.note_holdup, SILENT_LEDGER)
+        timer = asyncio.get_running_loop().call_later(STALLED_AFTER_S, lambda: note(lasts=True))
+        try:
+            yield
+        finally:
+            timer.cancel()
+            note(lasts=False)
+
     def seconds(self) -> float:
         """How long the job has been worked on."""
         return sum(self.record.seconds.values()) + sum(self._pending().values())
@@ -161,7 +185,7 @@ class JobWriter:
                 return record
 
             self._undecided = True
-            with span("write to the ledger"):
+            with span("write to the ledger"), self._waiting_for_the_ledger():
                 written = await self._cluster.registry.update_job(mine.id, fenced)
             # A write that landed unanswered is read back later, by when another may have followed it.
             taken_over = (written.term, written.run) != (self._cluster.term, mine.run)
@@ -200,13 +224,14 @@ class JobWriter:
         )
 
     def _book(self) -> None:
+        self._held_up_s = self.held_up_s()
         self._unbooked[self.phase] += self._since_booking_s()
         self._booked_at = now()
         self._unwritten.append(Phase(self.phase, self._booked_until, self._cluster.host.wall_clock()))
         self._booked_until = self._unwritten[-1].end
 
     def _since_booking_s(self) -> float:
-        return 0.0 if self._is_idle else now() - self._booked_at
+        return 0.0 if self._is_idle or self._holdups else now() - self._booked_at
 
     def _pending(self) -> dict[str, float]:
         spent = {**self._unbooked, self.phase: self._unbooked.get(self.phase, 0.0) + self._since_booking_s()}
@@ -248,12 +273,21 @@ class View:
         """Each shard's node, once placed."""
         self.sharding: Sharding | None = None
         self.state: State = writer.record.state
-        self.obstacle: str | None = writer.record.reason
-        """What keeps the job from going on although all its nodes answer."""
+        self._obstacle = writer.record.reason
         self.changed = Signal()
         self.second_calls = itertools.count()
         """Numbers the late calls that are made twice, so that nodes take them in turn."""
         self._under_way: dict[object, Sequence[tuple[Member, Request[Any]]]] = {}
+
+    @property
+    def obstacle(self) -> str | None:
+        """What keeps the job from going on although all its nodes answer."""
+        return self._obstacle
+
+    @obstacle.setter
+    def obstacle(self, reason: str | None) -> None:
+        self._obstacle = reason
+        self.writer.note_holdup(OBSTACLE, lasts=reason is not None)
 
     async def open(self) -> None:
         record, me = self.writer.record, self.cluster.host.me

@@ -24,6 +24,7 @@ from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.allocation import Claim, Share
 from elastic_cp.protocol.epochs.stalls import Stalls
 from elastic_cp.protocol.epochs.view import (
+    OBSTACLE,
     QUEUE_PHASE,
     Blind,
     Cluster,
@@ -182,6 +183,7 @@ class Coordinator:
                 log.exception("job %s hit an internal error", writer.record.id)
                 reason = await self._explain(Refused("internal", repr(error)))
             finally:
+                writer.note_holdup(OBSTACLE, lasts=False)
                 if self._attempt:
                     self._attempt.training = None
             if writer.record.ended:

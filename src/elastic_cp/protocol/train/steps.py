@@ -75,7 +75,7 @@ class Steps:
         self._unfitted = set(start.unfitted)
         self._view = view
         self._layout = layout
-        self._controller = controller
+        self._controller, self._held_up_s = controller, view.writer.held_up_s()
         self._tallies: list[Tally] = []
         self._arrivals: dict[int, float] = {}
         self._answers: dict[int, m.Sealed] = {}
@@ -137,6 +137,7 @@ class Steps:
     async def _keep_sealing(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
         cut_short = await self._hurry_the_late() if self._controller.plan.brief else set()
         while True:
+            self._allow_for_stalls()
             wait_s = self._controller.seal_at(self._arrivals, now()) - now() if self._arrivals else math.inf
             if wait_s > 0:
                 await self._arrived.wait(None if wait_s == math.inf else wait_s)
@@ -171,6 +172,10 @@ class Steps:
                 )
             if final:
                 return
+
+    def _allow_for_stalls(self) -> None:
+        allowed_s, self._held_up_s = self._held_up_s, self._view.writer.held_up_s()
+        self._controller.put_off(self._held_up_s - allowed_s)
 
     async def _hurry_the_late(self) -> set[int]:
         """Of the epoch's first step. Returns those blocks."""

@@ -61,7 +61,7 @@ def by_range(files: Iterable[TileFile], count: int) -> list[list[TileFile]]:
 async def located_by_range(
     view: View, files: Iterable[TileFile], count: int, wanted: Iterable[int] | None = None
 ) -> list[tuple[LocatedTiles, ...]]:
-    """For all ranges, or the `wanted` ones. A year's files take seconds, which the leader's loop cannot spare."""
+    """For all ranges, or the `wanted` ones. A year's files would hold up the leader for seconds."""
 
     def find_all() -> list[tuple[LocatedTiles, ...]]:
         found, located = by_range(files, count), functools.cache(functools.partial(locate_tiles, view))
