@@ -16,6 +16,7 @@ from elastic_cp.protocol.core import codec, packing
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.ports import Epoch, Member
 from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.epochs.handouts import Handout, PassOn, pass_on
 from elastic_cp.protocol.load.opener import OpenWindow, open_block
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.windows import ranges
@@ -111,9 +112,13 @@ class HeldDataset:
         )
         for block, own in enumerate(ranges.by_range(tile_files(inputs.sources), count)):
             request = OpenWindow(
-                EPOCH, block, form, question, tuple(ranges.locate_tiles(self, file) for file in own)
+                EPOCH,
+                block,
+                form,
+                Handout.enclosing(question),
+                tuple(ranges.locate_tiles(self, file) for file in own),
             )
-            yield asyncio.run(open_block(self, self._parts, _sent(request)))
+            yield asyncio.run(open_block(self, self._parts, _sent(request), question))
 
     def opened_cells(self, count, **options):
         cells = {}
@@ -188,6 +193,7 @@ class HeldDataset:
         record, self.blocks = self.record.claimed(EPOCH), [ME] * count
         node = Rewriting(self, self._parts, SimpleNamespace(by_block=drafts))
         self._handlers = {m.FindErased: node.find_erased, m.Rewrite: node.rewrite}
+        self.handouts, self._handlers[PassOn] = {}, lambda request: pass_on(self, request)
         self._handlers |= {m.GetCancelled: node.get_cancelled, m.SaveCancelled: node.save_cancelled}
         form, ranks = stored_form(record.schema, 0, count, len(numbers), rows), ordering.ranks(self.added)
         numbers = np.array(numbers, np.int64)

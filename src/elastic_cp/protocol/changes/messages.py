@@ -6,10 +6,11 @@ import numpy as np
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.epochs.handouts import Handout
 from elastic_cp.protocol.windows.parts import Cancelled, LocatedTiles
 from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.stored.erasures import Met
-from elastic_cp.tensor.stored.rewriting import Counts, Plan
+from elastic_cp.tensor.stored.rewriting import Counts
 
 
 class FoundErased(msgspec.Struct, frozen=True):
@@ -22,7 +23,7 @@ class FoundErased(msgspec.Struct, frozen=True):
 class FindErased(Request[FoundErased], frozen=True):
     epoch: Epoch
     block: int
-    plan: Plan
+    plan: Handout
     files: tuple[LocatedTiles, ...]
 
 
@@ -41,7 +42,7 @@ class Rewrite(Request[Rewritten], frozen=True):
 
     epoch: Epoch
     block: int
-    plan: Plan
+    plan: Handout
     folder: str
     replaced: tuple[LocatedTiles, ...]
     others: tuple[LocatedTiles, ...]

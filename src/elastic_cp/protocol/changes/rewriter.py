@@ -13,6 +13,7 @@ from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.protocol.core.tasks import abandon, both, every
 from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.epochs.handouts import received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.windows import progress
@@ -23,7 +24,7 @@ from elastic_cp.tensor.scatter.row_format import Coding
 from elastic_cp.tensor.stored.columns import columns_of
 from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.reading import OpenFile, Portion, steps
-from elastic_cp.tensor.stored.rewriting import Ended, NewRows, Rewriter, week_of
+from elastic_cp.tensor.stored.rewriting import Ended, NewRows, Plan, Rewriter, week_of
 from elastic_cp.tensor.stored.rows import bounds
 
 NEW_ROW_WEIGHT = 16
@@ -38,8 +39,11 @@ class Rewriting:
         self._cancelled: dict[str, list[Array]] = defaultdict(list)
 
     async def find_erased(self, request: m.FindErased) -> m.FoundErased:
-        plan, columns = request.plan, columns_of(request.plan.form)
-        erased = {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
+        plan = await received(self._session, request.plan, Plan)
+        erased = await self._session.threads.compute(
+            lambda: {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
+        )
+        columns = columns_of(plan.form)
         listed = [at for at, column in enumerate(columns) if column.role == "label" and column.name in erased]
         ends, ids = bounds(request.block, plan.form.grid.blocks), erased.get(plan.long_column.name)
         met = {name: Met() for name in erased}
@@ -61,7 +65,8 @@ class Rewriting:
         return m.FoundErased([located.file.name for located in request.files if await has_one(located)], met)
 
     async def rewrite(self, request: m.Rewrite) -> m.Rewritten:
-        plan, compute, numbers = request.plan, self._session.threads.compute, itertools.count()
+        plan = await received(self._session, request.plan, Plan)
+        compute, numbers = self._session.threads.compute, itertools.count()
         # Its tiles are let go as they are written, so a later epoch must not find it.
         draft = self._drafts.by_block.pop(request.block) if plan.form.pieces else None
         new = await compute(partial(_rows_of, draft)) if draft else None

@@ -10,9 +10,9 @@ from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.handouts import hand_out
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows import progress, ranges
-from elastic_cp.protocol.windows.parts import LocatedTiles
 from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.stored.rewriting import Plan
 
@@ -21,9 +21,10 @@ async def find_erased(view: View, dataset: DatasetRecord, plan: Plan, change: Ch
     """The names of the files that an erasure must rewrite, and how many of its labels none of them has."""
     if not change.erases:
         return set(), 0
-    shares = enumerate(zip(view.blocks, _by_range(view, dataset.tile_files), strict=True))
+    files = await ranges.located_by_range(view, dataset.tile_files, len(view.blocks))
+    shares, handout = enumerate(zip(view.blocks, files, strict=True)), await hand_out(view, view.blocks, plan)
     found = await view.calls(
-        [(node, m.FindErased(view.epoch, block, plan, own)) for block, (node, own) in shares]
+        [(node, m.FindErased(view.epoch, block, handout, own)) for block, (node, own) in shares]
     )
     absent = await view.cluster.host.threads.compute(
         lambda: erasing.count_absent(dataset, change, [own.met for own in found])
@@ -35,23 +36,18 @@ async def write(
     view: View, dataset: DatasetRecord, plan: Plan, *, with_erased: Collection[str], matches: bool
 ) -> tuple[list[TileFile], list[m.Rewritten]]:
     """All files of the next version, and what each of the placed ranges said."""
-    files, epoch, folder = dataset.tile_files, view.epoch, dataset.claim_folder
+    epoch, folder, count = view.epoch, dataset.claim_folder, len(view.blocks)
     plan = replace(plan, refiles=dropping.refiles(dataset, plan.form.schema))
-    replaced = {own for own in files if plan.refiles or own.file.name in with_erased}
-    if (first_day := plan.first_day) is not None and not plan.refiles:
-        if not dating.is_in_doubt(plan.form.schema):  # Otherwise their other dates must be looked at.
-            files = tuple(own for own in files if own.last_day >= first_day)
-        replaced.update(own for own in files if own.first_day < first_day)
-    if plan.form.pieces:
-        due = await view.cluster.host.threads.compute(lambda: list(compaction.due(files)))
-        replaced.update(own for own in due if all(view.inventory.of(file.name) for file in own.named()))
-    kept = [own for own in files if own not in replaced]
-    sources = (
-        _by_range(view, [own for own in files if own in replaced]),
-        _by_range(view, [own for own in dataset.tile_files if own not in replaced] if matches else ()),
+    replaced, kept, others = await view.cluster.host.threads.compute(
+        lambda: _sorted_out(view, dataset, plan, with_erased)
     )
+    sources = (
+        await ranges.located_by_range(view, replaced, count),
+        await ranges.located_by_range(view, others if matches else (), count),
+    )
+    handout = await hand_out(view, view.blocks, plan)
     requests = [
-        m.Rewrite(epoch, block, plan, folder, *own) for block, own in enumerate(zip(*sources, strict=True))
+        m.Rewrite(epoch, block, handout, folder, *own) for block, own in enumerate(zip(*sources, strict=True))
     ]
     replies = await progress.showing(
         view, view.blocks, view.calls(list(zip(view.blocks, requests, strict=True)))
@@ -84,8 +80,21 @@ def rows_by_day(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritte
     return {day: rows[day] for day in sorted(+rows) if plan.first_day is None or day >= plan.first_day}
 
 
-def _by_range(view: View, files: Sequence[TileFile]) -> list[tuple[LocatedTiles, ...]]:
-    return [
-        tuple(ranges.locate_tiles(view, file) for file in own)
-        for own in ranges.by_range(files, len(view.blocks))
-    ]
+def _sorted_out(
+    view: View, dataset: DatasetRecord, plan: Plan, with_erased: Collection[str]
+) -> tuple[list[TileFile], list[TileFile], list[TileFile]]:
+    """The files that are replaced, those that are kept, and the latter with those that are dropped whole."""
+    files = dataset.tile_files
+    replaced = {own for own in files if plan.refiles or own.file.name in with_erased}
+    if (first_day := plan.first_day) is not None and not plan.refiles:
+        if not dating.is_in_doubt(plan.form.schema):  # Otherwise their other dates must be looked at.
+            files = tuple(own for own in files if own.last_day >= first_day)
+        replaced.update(own for own in files if own.first_day < first_day)
+    if plan.form.pieces:
+        due = compaction.due(files)
+        replaced.update(own for own in due if all(view.inventory.of(file.name) for file in own.named()))
+    return (
+        [own for own in files if own in replaced],
+        [own for own in files if own not in replaced],
+        [own for own in dataset.tile_files if own not in replaced],
+    )
