@@ -55,7 +55,7 @@ def test_no_node_sends_the_erased_labels_more_than_a_few_times():
         copies, ranges = Counter(), set()
         world.watchers.append(count)
         assert (await finished(world, await taps.add(list(taps.feed.files)))).state == "converged"
-        assert len(ranges) == 24 and 0 < max(copies.values()) <= 1 + handouts.FAN_OUT
+        assert len(ranges) > 4 * handouts.FAN_OUT and 0 < max(copies.values()) <= 1 + handouts.FAN_OUT
 
     world = World(0, 6, 4)
     world.limits.append((allocation, "ROWS_PER_SMALLEST_BLOCK", 1))

@@ -116,7 +116,8 @@ class _Hosts:
 
     def roomy(self) -> list[Member]:
         """Those of the hosts that could give each of their workers the largest block."""
-        largest, by_host = max(range(len(self._by_block)), key=self._size), defaultdict(list)
+        largest = max(range(len(self._by_block)), key=self._size)
+        by_host: dict[str, list[tuple[Member, int]]] = defaultdict(list)
         for node in (workers := self._view.workers):
             by_host[node.host] += [] if node.id in self._avoided else [(node, largest)]
         able = {node for own in by_host.values() if self._fit(own) for node, _ in own}
