@@ -11,8 +11,10 @@ from elastic_cp.errors import InputError
 from tests.cli.running import COMMAND, run, run_json
 from tests.tensor.reading_support import write
 from tests.tensor.test_parquet_marks import ID, MODES, NUMBERED
+from tests.upgrade.release import COMMITS
 
 
+@pytest.mark.parametrize("release", COMMITS[: COMMITS.index("e85b66e")], indirect=True)
 def test_line_breaks_in_cells_and_a_column_of_counts(release, tmp_path):
     rows = (f'{n % 9},{n % 4},{n % 5},"one\ntwo"\n' for n in range(90))
     (taps := tmp_path / "taps.csv").write_text("".join(["card,stop,boardings,note\n", *rows]))
