@@ -163,6 +163,29 @@ def test_a_heartbeat_goes_round_its_starved_connection(peer):
     peer.run(scenario)
 
 
+@pytest.mark.parametrize("lost", ["heartbeat", "answer"])
+def test_a_lost_heartbeat_or_answer_is_repeated_without_backing_off(peer, lost):
+    def repeats_and_doublings(sock):
+        _, _, repeats, _, doublings = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 5)
+        return repeats, doublings
+
+    async def scenario():
+        await peer.call(UrgentAct())
+        peer.network.silence_s = 30
+        ends = peer.network._lines[peer.address, "urgent"], peer.accepted[0]
+        sender, receiver = (
+            end._stream.get_extra_info("socket") for end in ends[:: 1 if lost == "heartbeat" else -1]
+        )
+        lose_large_packets(receiver, over=0)
+        stuck = asyncio.create_task(peer.call(UrgentAct()))
+        while not (seen := repeats_and_doublings(sender))[0]:
+            await asyncio.sleep(0.02)
+        assert seen[1] < seen[0]
+        stuck.cancel()
+
+    peer.run(scenario)
+
+
 def test_a_connection_that_never_moves_again_fails_though_its_path_is_sound(peer, monkeypatch):
     monkeypatch.setattr("elastic_cp.protocol.core.starvation.STARVED_SILENCES", 1.5)
 

@@ -1,18 +1,38 @@
 """Links of limited bandwidth between machines, under the production budget and rule for starvation.
 
 Each machine has a queue each way, which drops what does not fit. A stream is a coarse TCP: its window grows
-until a packet is lost, and then halves. The packet is sent again after a time that doubles.
+until a packet is lost, and then halves. The packet is sent again after a time that doubles, though not
+at once on a connection of heartbeats.
 """
 
 import functools
 import math
 from collections import defaultdict, deque
 from dataclasses import dataclass
+from typing import Any
 
+from elastic_cp.protocol.core import codec
 from elastic_cp.protocol.core.budget import Backlog, Budget, is_bulk, is_prompt
 from elastic_cp.protocol.core.starvation import LOOK_EVERY_S, Standstill, Verdict
+from tests.simulation import inputs
 
 FIRST_REPEAT_S = 0.2
+STEADY_REPEATS, THIN_PACKETS = 6, 4
+"""As under `sockets.repeat_steadily`: so many keep the first wait, while fewer packets are on their way."""
+FOLDER_CHARACTERS = 34
+
+
+def _size_anywhere(body):
+    """Messages name the input's temporary folder, whose length must not change a seed's run."""
+
+    def renamed(item):
+        if isinstance(item, str):
+            return item.replace(inputs.top(), "x" * FOLDER_CHARACTERS)
+        if isinstance(item, dict):
+            return dict(map(renamed, item.items()))
+        return tuple(map(renamed, item)) if isinstance(item, list | tuple) else item
+
+    return len(codec.dumps(renamed(codec.loads(body, Any))) if inputs.top().encode() in body else body)
 
 
 class Links:
@@ -28,7 +48,7 @@ class Links:
         """By machine and direction."""
         self.longest_wait_s = 0.0
 
-    def carry(self, flight, size, *, is_reply, is_cut, on_arrival, on_failure):
+    def carry(self, flight, body, *, is_reply, is_cut, on_arrival, on_failure):
         """Called in the sender's process. `is_cut(urgent)` says whether the path loses such packets."""
         sender, receiver = (flight.caller.place, flight.callee)[:: -1 if is_reply else 1]
         if sender.machine == receiver.machine:
@@ -38,7 +58,8 @@ class Links:
         if key not in self._streams or self._streams[key].is_closed:
             route = (sender.machine, "out"), (receiver.machine, "in")
             self._streams[key] = Stream(self, sender.process, route, is_cut, urgent=flight.request.urgent)
-        stream, size = self._streams[key], size + self._extra_bytes.get(flight.kind, (0, 0))[is_reply]
+        stream = self._streams[key]
+        size = _size_anywhere(body) + self._extra_bytes.get(flight.kind, (0, 0))[is_reply]
         stream.silence_s = flight.caller.silence_s
         budget = self._budgets[sender.process] if is_bulk(flight.request, size) else None
         message = stream.expect(on_arrival, on_failure)
@@ -112,15 +133,16 @@ class Stream:
     def _fill_window(self):
         while self._unsent and len(self._window) < self._window_packets:
             self._window.append(self._unsent.popleft())
-            self._transmit(self._window[-1], FIRST_REPEAT_S)
+            self._transmit(self._window[-1], FIRST_REPEAT_S, 0)
 
-    def _transmit(self, packet, repeat_s):
+    def _transmit(self, packet, repeat_s, repeats):
         if self.is_closed:
             return
 
         def repeat():
             self._window_packets = max(1, self._window_packets // 2)
-            self._links.after(repeat_s, self._transmit, packet, 2 * repeat_s)
+            is_steady = self._urgent and repeats < STEADY_REPEATS and len(self._window) < THIN_PACKETS
+            self._links.after(repeat_s, self._transmit, packet, repeat_s * (2 - is_steady), repeats + 1)
 
         if self._is_cut(self._urgent):
             repeat()

@@ -117,7 +117,7 @@ class Wires:
             return
         self.links.carry(
             flight,
-            len(reply) if isinstance(reply, bytes) else len(flight.body),
+            reply if isinstance(reply, bytes) else flight.body,
             is_reply=reply is not None,
             is_cut=lambda urgent: self._blocks(flight, is_reply=reply is not None, urgent=urgent),
             on_arrival=on_arrival,

@@ -1,13 +1,18 @@
 """A full link costs time and stalls no job, and hides no fault."""
 
 import math
+import os
+import subprocess
+import sys
+from collections import defaultdict
+from pathlib import Path
 
 import pytest
 
 from elastic_cp.protocol.core import budget, starvation
 from tests.simulation import users
-from tests.simulation.links import Links
-from tests.simulation.scenarios import finished, followers, play, stalled, written
+from tests.simulation.links import Links, Stream
+from tests.simulation.scenarios import finished, followers, play, request, stalled, written
 from tests.simulation.world import World
 
 BYTES_PER_S = 1e6
@@ -49,6 +54,45 @@ def test_it_does_without_the_budget_and_the_trial_of_a_path(queue_s):
     world.limits += [(budget, "LEAST_BYTES", math.inf), (starvation, "DOUBTED_SHARE", math.inf)]
     with pytest.raises(AssertionError, match="stalled: "):
         play(fit_without_a_stall, world)
+
+
+def test_a_heartbeat_that_full_queues_drop_four_times_stalls_no_job(monkeypatch):
+    """As a queue of 5 ms can by chance. It does the same to the node's answer to the leader's probe."""
+    transmit, drops = Stream._transmit, {}
+
+    def unlucky(stream, packet, *waits):
+        stream._is_cut = lambda urgent: False
+        if stream._urgent and stream._process in drops and len(drops[stream._process][stream]) < 4:
+            earlier = drops[stream._process][stream]
+            if not earlier or earlier[0] is packet:
+                earlier.append(packet)
+                stream._is_cut = lambda urgent: True
+        transmit(stream, packet, *waits)
+
+    async def story(world):
+        node = others_machine(world)[0].process
+        world.when(request("Deliver"), lambda _: drops.update({node: defaultdict(list)}))
+        await fit_without_a_stall(world)
+        assert {len(each) for each in drops[node].values()} == {4}
+
+    monkeypatch.setattr(Stream, "_transmit", unlucky)
+    play(story, thin_world(0.05))
+
+
+def digest():
+    play(fit_without_a_stall, world := thin_world(0.05))
+    return world.digest.hexdigest()
+
+
+def test_a_seed_gives_the_same_run_under_any_temporary_folder(tmp_path):
+    (deep := tmp_path / ("long" * 50)).mkdir()
+    there = subprocess.check_output(
+        [sys.executable, "-c", f"from {__name__} import digest; print(digest())"],
+        cwd=Path(__file__).parents[2],
+        env=os.environ | {"TMPDIR": str(deep)},
+        text=True,
+    )
+    assert there.strip() == digest()
 
 
 def test_a_job_beside_the_repair_of_a_lost_machines_copies_never_stalls():

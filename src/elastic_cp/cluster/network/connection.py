@@ -47,7 +47,7 @@ class Connection(asyncio.Protocol):
         self._deferred = b""
         self.machine = ""
         self._told_at = -math.inf
-        self._wants_padding = False
+        self._wants_padding = self._has_sent = False
         self._proving_from: int | None = None
         """Where a write begins whose arrival will show that the path carries large packets."""
         self.closed = False
@@ -70,6 +70,10 @@ class Connection(asyncio.Protocol):
         """Returns when all is handed over or the connection has closed. Safe to cancel."""
         if self._room is not None:  # It may not know yet where the peer is.
             await self._wait_for_room()
+        # Not a connection for bulk that a heartbeat merely goes round by.
+        if request and request.urgent and self._stream and not (self._has_sent or self._stream.is_closing()):
+            sockets.repeat_steadily(self._stream.get_extra_info("socket"))
+        self._has_sent = True
         size = sum(map(len, body)) if self._budget else 0
         budget = self._budget if size and request and is_bulk(request, size) else None
         has_begun = False

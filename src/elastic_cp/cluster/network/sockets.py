@@ -17,7 +17,7 @@ _TCP_INFO = struct.Struct("=xB14xI32xII8xI32xQ36xI76xI")
 _UNKNOWN = 0xFFFFFFFF
 _NEAR_US = 1000
 _MOST_PROBES = 127
-_TCP_RTO_MAX_MS = 44
+_TCP_THIN_LINEAR_TIMEOUTS, _TCP_RTO_MAX_MS = 16, 44
 
 
 class TcpState(NamedTuple):
@@ -67,6 +67,17 @@ def watch(sock: socket.socket, silence_s: float, *, is_judged: bool = False) -> 
         with contextlib.suppress(OSError):  # Before Linux 6.15, repeats of a packet get ever rarer.
             sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+
+
+def repeat_steadily(sock: socket.socket) -> None:
+    """For heartbeats: the wait for a lost packet's next repeat doubles only after six repeats.
+
+    Otherwise a full queue that drops it four times makes a silence of 3 s, for which a node is given up.
+    """
+    if sys.platform == "linux":
+        leave_bbr(sock)  # Under which the kernel ignores this option.
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
 
 
 def stop_probing(sock: socket.socket) -> None:
