@@ -118,7 +118,6 @@ def test_the_new_host_waits_until_those_that_serve_have_it_on_file(tmp_path):
         aside.rename(files[second])
         start(second, until=f"no answer from {first.address}, {new.address}")
         start(first, new, until="this member serves")
-        eventually(lambda: "this member serves" in second.log())  # Until then, two hosts would be down.
         first.kill()
         assert count_up(machines) == 2
         with pytest.raises(InputError, match="is not a ledger host; they are"):

@@ -13,6 +13,7 @@ import asyncio
 import contextlib
 import hashlib
 import logging
+import secrets
 import signal
 import time
 from collections.abc import Sequence
@@ -85,6 +86,9 @@ class EtcdMember:
         self._votes = False
         """It outlasts restarts of etcd alone, unless the data has changed for the worse meanwhile."""
         self._is_resuming = False
+        self._wait = ""
+        self._waits_heard: dict[str, str] = {}
+        self._served_during: tuple[str, ...] = ()
         self._unfit_as, self._unfit_until = Flaw.FAILING, 0.0
         self._complaint = ""
         self._orders: asyncio.Queue[tuple[Resume | Halt, Reports, asyncio.Future[bool]]] = asyncio.Queue()
@@ -298,8 +302,9 @@ class EtcdMember:
                 async with self._fellows.ledger_at([self._own_address]) as ledger:
                     status = await ledger.gateway.post_patiently("maintenance/status", {})
                     if not status.get("isLearner"):
+                        waits = tuple(self._waits_heard.values())
                         await ledger.peek("probe")
-                        self._unfit_until = 0.0
+                        self._unfit_until, self._served_during = 0.0, waits
                         self._folder.amend(served_with=self._etcd.setup, is_learner=False)
                         log.info("this member serves")
                         break
@@ -374,11 +379,14 @@ class EtcdMember:
 
     async def _until_admitted(self) -> str:
         """Returns when this host's log may vote, or else, once the others serve, why it never can."""
+        self._wait, self._served_during = secrets.token_hex(8), ()
         while True:
             if serving := await self._fellows.serving(reports := await self._reports()):
                 with contextlib.suppress(LedgerUnavailable):
                     if reports[self._me].ledger in (0, lines.any_of(serving).ledger):
                         return await self._why_not_with(serving, reports)
+            elif resuming.is_vouched_for(self._me, reports, self._count):
+                return ""
             elif len(reports) == self._count and resuming.may_vote(self._me, reports):
                 reports = await self._reports()  # A probe that fails takes seconds.
                 if len(reports) == self._count and resuming.may_vote(self._me, reports):
@@ -477,13 +485,17 @@ class EtcdMember:
             is_resuming=self._is_resuming,
             release=self._etcd.program.release[:2],
             zone=self._zone,
+            wait="" if self._votes else self._wait,
+            served_during=self._served_during,
             replacements=self._config.replacements,
             hosts_on_file=self._config.file.hosts_after(self._config.file.replacements),
         )
 
     async def _reports(self, among: Reports | None = None) -> dict[str, Report]:
         """Of the hosts that answer, this one included."""
-        return await self._fellows.reports(among or self._fellows.hosts) | {self._me: await self._report()}
+        others = await self._fellows.reports(among or self._fellows.hosts)
+        self._waits_heard |= {name: each.wait for name, each in others.items() if each.wait}
+        return others | {self._me: await self._report()}
 
     def _complain(self, text: str) -> None:
         if text != self._complaint:

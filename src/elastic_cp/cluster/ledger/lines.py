@@ -68,6 +68,10 @@ class Report(msgspec.Struct, frozen=True):
     """Those of ledger hosts that it has heard of."""
     hosts_on_file: tuple[str, ...] = ()
     """The ledger hosts that it would wait for after a restart."""
+    wait: str = ""
+    """Names its present wait to vote with its log, if it is in one."""
+    served_during: tuple[str, ...] = ()
+    """The others' waits that had begun before its member last came to serve."""
 
 
 Reports = Mapping[str, Report]

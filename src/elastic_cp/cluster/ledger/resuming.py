@@ -4,6 +4,7 @@ Nothing on a restored disk says that it is old, and its vote can elect a member 
 So etcd starts only on a log without a flaw, and only when one of these holds:
 
 the others serve     they have committed without this member, so they have all that it ever acknowledged
+the others served    the same, on the word of one that still votes, and has served since this host waits
 all hosts answer     and those who then vote without the newest log are too few to elect one of their own
 
 Otherwise the *heir*, the host with the most history, begins a new line with no other member. The others set
@@ -37,6 +38,17 @@ def may_vote(me: str, reports: Reports) -> bool:
     )
     too_few = max(1, sum(not each.standing.is_learner for each in members.values()) // 2)
     return me not in [name for *_, name in behind[:-too_few]]
+
+
+def is_vouched_for(me: str, reports: Reports, hosts: int) -> bool:
+    """Whether the others have served without this host, though one of them was lost before it looked."""
+    mine = lines.judged(me, reports, hosts)
+    if mine.flaw or not mine.wait or any(each.is_resuming for each in reports.values()):
+        return False
+    fellows = (
+        r for r in reports.values() if (r.ledger, r.standing.line) == (mine.ledger, mine.standing.line)
+    )
+    return any(each.votes and mine.wait in each.served_during for each in fellows)
 
 
 def heir(reports: Reports, hosts: int) -> str | None:
