@@ -49,7 +49,7 @@ async def place_blocks(view: View, layout: Layout, *, will_deal: bool = False) -
     view.blocks = await places(view, layout, will_deal=will_deal)
     if will_deal and not room.all_fits(view, layout.memory):
         view.blocks = await places(view, layout, will_deal=False)
-    if reason := room.memory_shortage(view, layout.memory):
+    if reason := room.find_room(view, layout.memory):
         raise Stall(f"too few nodes are left for the job: {reason}")
     view.place_shards(layout.sharding)
 
