@@ -5,7 +5,7 @@ import json
 import math
 import os
 import tempfile
-from collections.abc import Collection, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,6 +25,8 @@ from elastic_cp.tensor.source import PART_KEY, RANGES_KEY, VALUE_KEY
 
 _ROWS_A_GROUP = 250_000
 _ROWS_A_FILE = 10_000_000
+_BYTES_A_FILE = 1 << 29
+"""In memory. An upload takes files of twice that."""
 
 
 @dataclass(frozen=True)
@@ -87,22 +89,32 @@ def as_paths(data: Any, parent: Path | None = None) -> Iterator[list[str]]:
 
 
 def _write_table(table: pa.Table, folder: Path) -> None:
-    digits = len(str(table.num_rows // _ROWS_A_FILE))  # Under a key, the order of the names decides.
-    for number, start in enumerate(range(0, table.num_rows, _ROWS_A_FILE)):
-        part = table.slice(start, _ROWS_A_FILE)
-        part = _as_part(part, number) if table.num_rows > _ROWS_A_FILE else part
+    rows = max(1, min(_ROWS_A_FILE, _BYTES_A_FILE * table.num_rows // (table.nbytes or 1)))
+    digits = len(str(table.num_rows // rows))  # Under a key, the order of the names decides.
+    for number, start in enumerate(range(0, table.num_rows, rows)):
+        part = table.slice(start, rows)
+        part = _as_part(part, number) if table.num_rows > rows else part
         pq.write_table(part, folder / f"table-{number:0{digits}}.parquet", row_group_size=_ROWS_A_GROUP)
 
 
 def _write_parts(parts: Iterator[pa.Table], folder: Path, name: str) -> None:
     """It holds one row group at a time."""
-    groups = enumerate(_row_groups(parts))
-    files = itertools.groupby(groups, lambda each: (each[0] * _ROWS_A_GROUP // _ROWS_A_FILE, each[1].schema))
+    files = itertools.groupby(_with_files(_row_groups(parts)), lambda each: (each[0], each[1].schema))
     for number, ((_, schema), own) in enumerate(files):
         marked = _as_part(pa.Table.from_batches([], schema), number).schema
         with pq.ParquetWriter(folder / f"{name}-{number:06}.parquet", marked) as file:
             for _, group in own:
                 file.write_table(group)
+
+
+def _with_files(groups: Iterator[pa.Table]) -> Iterator[tuple[int, pa.Table]]:
+    """Each with the number of its file."""
+    file = rows = size = 0
+    for group in groups:
+        if rows and (rows >= _ROWS_A_FILE or size + group.nbytes > _BYTES_A_FILE):
+            file, rows, size = file + 1, 0, 0
+        rows, size = rows + len(group), size + group.nbytes
+        yield file, group
 
 
 def _as_part(table: pa.Table, number: int) -> pa.Table:
@@ -125,12 +137,21 @@ def _row_groups(parts: Iterator[pa.Table]) -> Iterator[pa.Table]:
 def _lazy_parts(data: Any) -> Iterator[pa.Table] | None:
     """None for data that is in memory already."""
     if is_a(data, "polars", "LazyFrame") and hasattr(data, "collect_batches"):
-        return map(as_table, data.collect_batches(chunk_size=_ROWS_A_GROUP))
+        return _read(lambda: data.collect_batches(chunk_size=_ROWS_A_GROUP))
     if _is_a_scan(data):
-        return map(as_table, data.to_batches())
+        return _read(data.to_batches)
     if isinstance(data, pa.RecordBatchReader) or is_a(data, "duckdb", "DuckDBPyRelation"):
-        return map(as_table, pa.RecordBatchReader.from_stream(data))
+        return _read(lambda: pa.RecordBatchReader.from_stream(data))
     return None
+
+
+def _read(batches: Callable[[], Iterable[Any]]) -> Iterator[pa.Table]:
+    try:
+        yield from map(as_table, batches())
+    except (InputError, MemoryError):
+        raise
+    except Exception as error:  # Each library has its own errors.
+        raise InputError(f"the data cannot be read: {error}") from error
 
 
 def _is_a_scan(data: Any) -> bool:
