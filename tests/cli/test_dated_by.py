@@ -101,3 +101,11 @@ def test_a_list_is_of_the_mode_with_its_name(cluster, tmp_path):
     save(tmp_path / "a.csv", {"card": rows["card"], "date": list(dates), "time": list(times)})
     modes, holidays = ["card", "date+time:hour", "date"], {"date": ["2025-03-05"]}
     assert fit(tmp_path, 1, cluster=cluster, modes=modes, leave_out=holidays).summary.total == 120
+
+
+def test_columns_that_agree_on_a_period_need_no_word(cluster, tmp_path):
+    rows = taps(range(14))
+    save(tmp_path / "a.csv", rows | {"day": [time[:10] for time in rows["time"]]})
+    assert (
+        fit(tmp_path, 1, cluster=cluster, modes=["day", "time:hour"], since=SECOND_WEEK).summary.total == 140
+    )

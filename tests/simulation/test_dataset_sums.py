@@ -59,7 +59,7 @@ def test_a_client_reads_another_copy(fault):
     async def story(world, _):
         window = await find_window(world.control, NAME, OPTIONS)
         struck, tiles = world.when(request("GetParts"), FAULTS[fault]), window.inputs.sources[0].tiles
-        data = await WindowReader(world.control, window).parts(tiles, span := span_of_index(tiles))
+        data = await WindowReader(world.control, window.holders).parts(tiles, span := span_of_index(tiles))
         assert bytes(data) == bytes(world.written[tiles.file.name][0].data[span.offset :]) and struck.done()
 
     with_a_dataset(story, 1)

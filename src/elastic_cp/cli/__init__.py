@@ -2,6 +2,7 @@
 
 import functools
 import io
+import itertools
 import signal
 import sys
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from elastic_cp.version import __version__
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
+_LISTS = ("--modes", "--key", "--columns", "--missing", "--closed", "--unknown", "--fix", "--by")
 _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Fit": (fitting.demo, data.generate, data.inspect, fitting.fit, fitting.submit),
     "Results": (
@@ -81,6 +83,17 @@ def _root(
     """Generalized CP decompositions of huge sparse tensors, by elastic averaging on a cluster."""
 
 
+def _refuse_lists_given_twice(arguments: list[str]) -> None:
+    """The last value would win, where other options add up."""
+    values: dict[str, str] = {}
+    for word, following in itertools.pairwise([*itertools.takewhile("--".__ne__, arguments), ""]):
+        option, is_joined, value = word.partition("=")
+        value = value if is_joined else following
+        if option in _LISTS and values.setdefault(option, value) != value:
+            joined = "one file with all the rows" if option == "--unknown" else f"{values[option]},{value}"
+            raise InputError(f"{option} is given twice; give it once, as with {joined}")
+
+
 def main() -> None:
     spare_standard_error()
     # As an exception, a request to stop removes half-written results and temporary clusters on its way.
@@ -92,6 +105,7 @@ def main() -> None:
     try:
         for argument in sys.argv[1:]:
             require_utf8(argument)
+        _refuse_lists_given_twice(sys.argv[1:])
         app(prog_name="elastic-cp")
     except MemoryError as error:
         say(f"error: out of memory ({error})" if str(error) else "error: out of memory")

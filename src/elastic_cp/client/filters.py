@@ -4,7 +4,7 @@ import os
 import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
-from datetime import date, timedelta
+from datetime import date, time, timedelta
 from pathlib import Path
 from typing import Any, TypedDict
 
@@ -63,14 +63,17 @@ def _condition(name: str, keeps: bool, given: Any) -> Condition:
     is_file = isinstance(given, os.PathLike)
     if not is_file and (isinstance(given, str | bytes) or not isinstance(given, Iterable)):
         given = [given]
+    given = given if is_file or hasattr(given, "shape") else list(given)
+    # Such a cell is listed in several spellings, of which the input has one.
+    is_respelled = not is_file and any(isinstance(each, time | bytes) for each in given)
     labels = read_lists({name: given}, "--where")[name]
     column, _, part = name.rpartition(":")
     if is_time := bool(column and part in _EXAMPLES):
         texts = (text for text in labels if not text.startswith("#"))
-        labels = list(map(str, sorted({time for text in texts for time in _times(name, part, text)})))
+        labels = list(map(str, sorted({each for text in texts for each in _times(name, part, text)})))
     if not labels and (keeps or not is_file):
         raise InputError(f"--where {name} names no label")
-    is_list = not is_time and (is_file or len(labels) > MOST_NAMED)
+    is_list = not is_time and (is_file or is_respelled or len(labels) > MOST_NAMED)
     return Condition(name=name, keeps=keeps, labels=labels, is_list=is_list)
 
 

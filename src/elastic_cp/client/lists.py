@@ -39,10 +39,12 @@ def read_lists(
 
 
 def _label_on(line: str, option: str, *, is_first: bool) -> str:
-    """A later line may be a name like `King St, North`. In the first, any comma may be a header's."""
+    """A later line may be a name like `King St, North`. In the first, any delimiter may be a header's."""
     if quoted := _QUOTED.fullmatch(label := line.strip()):
         return quoted[1].replace('""', '"')
-    if not label.startswith("#") and (_WITH_A_REMARK.search(label) or (is_first and set(line) & set(",;\t"))):
+    if not label.startswith("#") and (
+        _WITH_A_REMARK.search(label) or (is_first and set(line) & set(",;|\t"))
+    ):
         raise InputError(
             f"{option}: the file needs one label a line, and has {line!r}; "
             "remove the rest, or put a label like that in double quotes"

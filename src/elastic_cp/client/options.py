@@ -6,7 +6,7 @@ import re
 import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date, time
-from typing import Any, Literal, TypeAlias, TypedDict, TypeVar, cast
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypedDict, TypeVar, cast
 
 import msgspec
 
@@ -14,6 +14,9 @@ from elastic_cp.client.filters import Condition, conditions, time_of_day
 from elastic_cp.client.lists import read_lists
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Method
+
+if TYPE_CHECKING:
+    from elastic_cp.tensor.source import InputOptions
 
 MAX_RANK = 256
 LONGEST_NAME = 100
@@ -156,6 +159,16 @@ def settled(options: Options) -> Options:
     # That list is read later, while the nodes start.
     values = checked(1, options | {"unknown": None}) | {"unknown": options.get("unknown")}
     return cast(Options, {name: values[name] for name in options})
+
+
+def with_list_read(options: Options, recorded: "InputOptions") -> Options:
+    """By the spellings that were recorded, where the options state none."""
+    if options.get("unknown") is None:
+        return options
+    from elastic_cp.client.unknown import SPELLING, read_unknown  # It imports Arrow.
+
+    values = checked(1, cast(Options, {name: options.get(name) for name in SPELLING}))
+    return options | Options(unknown=read_unknown(options["unknown"], values, recorded))
 
 
 def _listed(given: Any) -> list[Any]:

@@ -344,6 +344,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The files were cut from one table in memory."""
     dated_by: str | None = None
     """The mode that tells a row's date, if the user has said so or the modes are in another order."""
+    rival_dates: tuple[str, ...] = ()
+    """The modes that may be meant as well. A period must keep the same rows by each."""
     keeps_zeros: bool = False
     """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 
@@ -432,6 +434,8 @@ class Batch:
     """The mode whose `seconds` tell the rows' dates."""
     others: Mapping[str, pa.Array] = field(default_factory=dict)
     """Columns that were asked for besides, as the file has them."""
+    keyed_seconds: Mapping[str, np.ndarray] = field(default_factory=dict)
+    """In an add that may leave rows out: like `seconds`, for the rows that have a key. 0 if one has none."""
 
     @property
     def rows_read(self) -> int:

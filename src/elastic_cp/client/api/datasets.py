@@ -13,7 +13,7 @@ from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.erasing import labels_to_erase
 from elastic_cp.client.api.job import Job
 from elastic_cp.client.input_names import paths_in
-from elastic_cp.client.options import Location, Options, checked, checked_date
+from elastic_cp.client.options import Location, Options, checked, checked_date, with_list_read
 from elastic_cp.client.status import OnStatus
 from elastic_cp.client.tables import as_paths
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError
@@ -80,6 +80,10 @@ class Dataset:
 
         `moved` has folders from which files were added, each with where it is now.
         """
+        if options.get("unknown") is not None and (
+            record := self._run(self._control.registry.dataset(self.name))
+        ):
+            options = with_list_read(options, record.options)
         values = {name: value for name, value in checked(1, options).items() if value is not None}
         party = {name: values.pop(name) for name in ("submitter", "priority") if name in values}
         for name in values.keys() - {"rank"} - ({*InputOptions.__struct_fields__} - _OF_FITS):
@@ -139,7 +143,8 @@ class Dataset:
         lists: dict[str, list[str]] = {}
         for name, own in (each for each in given.items() if each[1]):
             column = erasures.column_called(self.name, record.schema, name)
-            lists[column.name] = erasures.as_stored(lists.get(column.name, []) + own, column, record.options)
+            own = erasures.as_stored(own, column, record.options)
+            lists[column.name] = sorted({*lists.get(column.name, ()), *own})
         erases = tuple(
             (name, erasures.digests(own, record.salt, are_exact=exact_labels)) for name, own in lists.items()
         )

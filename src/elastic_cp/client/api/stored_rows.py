@@ -38,7 +38,7 @@ class StoredRows:
         """Another process's `window` gives the same version."""
         self.window = window = window or bridge.run(find_window(control, name, options))
         self.record, self.schema, self.options = window.record, window.inputs.schema, window.options
-        self._run, self._reader, self._loss = bridge.run, WindowReader(control, window), loss
+        self._run, self._reader, self._loss = bridge.run, WindowReader(control, window.holders), loss
         self._sources = {source.file: source for source in window.inputs.sources}
         holding = window.inputs.sources[0].holding
         assert holding

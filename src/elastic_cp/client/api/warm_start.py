@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from elastic_cp.client.options import Options
+from elastic_cp.client.options import Options, with_list_read
 from elastic_cp.client.results.first_selves import to_hand_on
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days
@@ -32,7 +32,8 @@ _NOTE, _RELISTED = "warm_start", "relisted"
 
 
 def continued(earlier: ResultFolder, options: Options) -> Options:
-    """With the earlier loss where none is given."""
+    """With the earlier loss where none is given, and its spellings for a new list of outages."""
+    options = with_list_read(options, earlier.summary.reading())
     absent = options.get("absent") or earlier.summary.options.get("absent")
     return Options(loss=earlier.summary.loss_name) | options | Options(absent=absent)
 

@@ -91,8 +91,9 @@ class Control:
                     f"{file.path}: its {file.size:,} bytes are over the 1 GiB that can be sent to the nodes; "
                     "split it, or let them read it from one of the cluster's data folders"
                 )
-        # Each upload also gets a checksum and its holders' names.
-        if len(encode((spec, uploads))) + UPLOAD_ENTRY_BYTES * len(uploads) > bounds.SUBMITTED_BYTES:
+        # Each upload also gets a checksum and its holders' names. The outages have their own bound.
+        given = replace(spec, options=replace(spec.options, unknown=None)), uploads
+        if len(encode(given)) + UPLOAD_ENTRY_BYTES * len(uploads) > bounds.SUBMITTED_BYTES:
             raise InputError(
                 f"the names of {max(len(uploads), len(spec.inputs)):,} files are more than the ledger holds "
                 "for a job; give fewer, larger files, or name a folder that the nodes can read"

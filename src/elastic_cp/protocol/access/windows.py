@@ -5,8 +5,10 @@ It pins no version. All its files are named by one record, so a change can only 
 
 import functools
 import math
-from collections.abc import Callable
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
@@ -23,9 +25,12 @@ from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.protocol.windows.parts import Cancelled, GetParts
 from elastic_cp.protocol.windows.versions import existing, readable, tile_files, window_of
+from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored.file_format import Span
 from elastic_cp.tensor.stored.reading import NO_ROWS
+
+T = TypeVar("T")
 
 
 class FoundWindow(NamedTuple):
@@ -39,21 +44,31 @@ class FoundWindow(NamedTuple):
 async def find_window(control: Control, name: str, given: InputOptions) -> FoundWindow:
     """Raises Unreachable if no running node has one of its files."""
     record, _ = existing(name, await control.registry.dataset(name))
-    inputs, options = window_of(name, record, given)
+    stored = await read_whole(control, record.outages, Unknown) if record.outages else record.options.unknown
+    inputs, options = window_of(name, replace(record, options=replace(record.options, unknown=stored)), given)
     files = [file for own in tile_files(inputs.sources) for file in own.named()]
+    inventory = await _find(control, files)
+    holders = {file.name: inventory.of(file.name) for file in files}
+    return FoundWindow(record, readable(inputs, inventory), options, holders)
+
+
+async def read_whole(control: Control, file: Named, kind: type[T]) -> T:
+    holders = {file.name: (await _find(control, [file])).of(file.name)}
+    return await WindowReader(control, holders).whole(file, kind)
+
+
+async def _find(control: Control, files: Sequence[Named]) -> Inventory:
     names, alive = [file.name for file in files], await control.alive()
     inventory = await Inventory.for_files(control.network, alive, names, INVENTORY_TIMEOUT_S)
     inventory.holders.update({name: inventory.damaged(name) for name in names if not inventory.of(name)})
     for file in (file for file in files if not inventory.of(file.name)):
         raise _out_of_reach(file)
-    return FoundWindow(
-        record, readable(inputs, inventory), options, {name: inventory.of(name) for name in names}
-    )
+    return inventory
 
 
 class WindowReader:
-    def __init__(self, control: Control, window: FoundWindow) -> None:
-        self._control, self._holders = control, window.holders
+    def __init__(self, control: Control, holders: dict[str, list[Member]]) -> None:
+        self._control, self._holders = control, holders
 
     @functools.cached_property
     def _roll_call(self) -> RollCall:
@@ -64,11 +79,12 @@ class WindowReader:
         return await self._from_any(tiles.file, request, span.matches)
 
     async def cancelled(self, tiles: TileFile) -> Array:
-        if (file := tiles.cancelled) is None:
-            return NO_ROWS
+        return (await self.whole(tiles.cancelled, Cancelled)).rows() if tiles.cancelled else NO_ROWS
+
+    async def whole(self, file: Named, kind: type[T]) -> T:
         request = Get(file.name, checksum := file.stored.checksum)
         data = await self._from_any(file, request, lambda data: packing.checksum(data) == checksum)
-        return packing.unpack(data, Cancelled).rows()
+        return packing.unpack(data, kind)
 
     async def _from_any(
         self, file: Named, request: Get | GetParts, is_sound: Callable[[Array], bool]

@@ -2,44 +2,67 @@
 
 from collections.abc import Mapping
 from datetime import date
+from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.model.block import Array
+from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import DatasetRecord
-from elastic_cp.protocol.core.records import Spec
-from elastic_cp.tensor.days.calendar import day_of
-from elastic_cp.tensor.input.unknown import gathering
-from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema
-from elastic_cp.tensor.stored import erasures, precedence
+from elastic_cp.protocol.core.stored import Named
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.windows.versions import with_outages
+from elastic_cp.tensor.source import InputOptions, Schema
+from elastic_cp.tensor.stored import precedence
+from elastic_cp.tensor.stored.pruning import Pruner
+
+MOST_RECORDED_BYTES = 32_768
+"""A longer list of outages lies in a file of the version."""
 
 
-def options_after(
-    dataset: DatasetRecord, spec: Spec, columns: Schema, before: date | None, erased: Mapping[str, bytes]
-) -> InputOptions:
-    """`erased` has all the digests, by column. Takes a second for a million outages."""
-    stored = dataset.options
-    options = precedence.options_to_keep(spec.options, stored, columns) if spec.inputs else stored
+class Kept(NamedTuple):
+    stored: InputOptions
+    options: InputOptions
 
-    def are_erased(column: Mode, labels: Labels) -> Array:
-        if column.name not in erased:
-            return np.zeros(len(labels), np.bool_)
-        return erasures.Erased(erased[column.name], dataset.salt).among(labels)
+    @property
+    def adds_facts(self) -> bool:
+        return precedence.adds_facts(self.options, self.stored)
 
-    def cleared(own: Filter) -> Filter:
-        """It keeps its hashes, as one of a list does."""
-        if not (own.labels and (column := columns.mode_called(own.name))) or column.time_part:
-            return own
-        labels = Labels.from_strings(erasures.as_stored(own.labels, column, options))
-        return replace(own, labels=()) if are_erased(column, labels).any() else own
 
-    first_day = day_of(before) if before else None
-    return replace(
-        options,
-        dated_by=stored.dated_by or spec.options.dated_by,
-        where=tuple(map(cleared, options.where)),
-        unknown=options.unknown
-        and gathering.pruned(options.unknown, columns, options, first_day, are_erased),
-    )
+async def kept(
+    view: View, dataset: DatasetRecord, columns: Schema, before: date | None, erased: Mapping[str, bytes]
+) -> Kept:
+    """`erased` has all the digests, by column."""
+    spec, stored = view.spec, dataset.options
+    if dataset.outages and not _may_write(view, dataset):
+        return Kept(stored, replace(stored, dated_by=stored.dated_by or spec.options.dated_by))
+    stored = (await with_outages(view, dataset)).options
+
+    def after() -> InputOptions:
+        own = precedence.options_to_keep(spec.options, stored, columns) if spec.inputs else stored
+        own = replace(own, dated_by=stored.dated_by or spec.options.dated_by)
+        has_lists = own.unknown or own.where
+        return Pruner(columns, own, erased, dataset.salt).pruned(own, before) if has_lists else own
+
+    return Kept(stored, await view.cluster.host.threads.compute(after))
+
+
+async def saved(view: View, dataset: DatasetRecord, new: Kept) -> DatasetRecord:
+    """With the new options, and the file of their outages."""
+    if (unknown := new.options.unknown) == new.stored.unknown and dataset.outages:
+        return replace(dataset, options=replace(new.options, unknown=dataset.options.unknown))
+    is_long = unknown and len(unknown.packed or "") > MOST_RECORDED_BYTES
+    if not (unknown and is_long and _may_write(view, dataset)):
+        return replace(dataset, options=new.options, outages=None)
+    name = f"{dataset.claim_folder}/outages"
+    stored = await view.call(view.workers[0], m.SaveNotes(view.epoch, name, packing.pack(unknown)))
+    options = replace(new.options, unknown=replace(unknown, packed=None))
+    return replace(dataset, options=options, outages=Named(name, stored))
+
+
+def _may_write(view: View, dataset: DatasetRecord) -> bool:
+    """A drop must work on full disks. It leaves a file for the next add to prune, unless that names ids."""
+    if view.spec.inputs or (view.spec.change and view.spec.change.erases):
+        return True
+    named = map(str.lower, dataset.options.unknown.columns if dataset.options.unknown else ())
+    return bool(dataset.schema and dataset.schema.modes[dataset.long_mode].name.lower() in named)

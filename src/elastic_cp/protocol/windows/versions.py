@@ -12,8 +12,10 @@ from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.epochs.view import Superseded, View
 from elastic_cp.protocol.listing.inputs import fix, fixed_inputs
 from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges, sizing
 from elastic_cp.tensor.days.calendar import date_of, day_of
+from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 from elastic_cp.tensor.stored import precedence, schemas
 from elastic_cp.tensor.stored.batches import count_pieces
@@ -95,7 +97,7 @@ async def job_inputs(view: View) -> Inputs:
     if (inputs := await registry.inputs(writer.record)) is None:
         pin = Pin(name, existing(name, await current(registry, name))[0].version)
         await writer.write(lambda record: replace(record, pin=pin))
-        dataset, _ = existing(name, await current(registry, name))
+        dataset = await with_outages(view, existing(name, await current(registry, name))[0])
         found, options = await view.cluster.host.threads.compute(
             lambda: window_of(name, dataset, view.spec.options)
         )
@@ -105,6 +107,15 @@ async def job_inputs(view: View) -> Inputs:
     if not inputs.sources:  # The job has been deleted.
         raise Superseded
     return await _located(view, inputs)
+
+
+async def with_outages(view: View, dataset: DatasetRecord) -> DatasetRecord:
+    """Its options then have the list, wherever that lies."""
+    if (file := dataset.outages) is None:
+        return dataset
+    await ranges.find(view, [file])
+    unknown = await Store(view.cluster.host, view.cluster.peers).load(ranges.locate(view, file), Unknown)
+    return replace(dataset, options=replace(dataset.options, unknown=unknown))
 
 
 async def _located(view: View, inputs: Inputs) -> Inputs:
@@ -120,7 +131,8 @@ async def current(registry: Registry, name: str) -> DatasetRecord | None:
 async def complete_options(view: View, options: InputOptions) -> None:
     if options != view.spec.options:
         view.spec = replace(view.spec, options=options)
-        await view.writer.write(lambda record: replace(record, spec=view.spec))
+        are_long = await view.cluster.registry.add_lists(replace(view.writer.record, spec=view.spec))
+        await view.writer.write(lambda record: replace(record, spec=view.spec, has_long_lists=are_long))
 
 
 def tile_files(sources: Sequence[Source]) -> list[TileFile]:

@@ -77,7 +77,7 @@ def _rows_to_send(placed: Placed, form: RowFormat) -> Iterator[_Rows]:
         is_kept = np.zeros(batch.rows_read, np.bool_)
         is_kept[batch.kept_at] = True
         is_kept = is_kept[keyed_at]
-        void, at = _void([key.filter(as_arrow(~is_kept)) for key in keys], form), keyed_at[~is_kept]
+        void, at = _void(batch, ~is_kept, form), keyed_at[~is_kept]
         yield _Rows(void, _at(placed.piece, at), rows[at], is_void=True)
         keys = [key.filter(as_arrow(is_kept)) for key in keys]
     kept = Batch(batch.labels, batch.values, seconds=batch.seconds, keys=keys)
@@ -88,15 +88,20 @@ def _at(numbers: Array | int, positions: Array | None) -> Array | int:
     return numbers if positions is None or isinstance(numbers, int) else numbers[positions]
 
 
-def _void(keys: list[pa.Array], form: RowFormat) -> Batch:
-    """Any labels will do besides the id, since those that no entry has are dropped."""
+def _void(batch: Batch, is_void: Array, form: RowFormat) -> Batch:
+    """Any labels will do besides the id, since those that no entry has are dropped.
+
+    A dataset stores such rows, and needs their times to drop them with their days.
+    """
+    keys = [key.filter(as_arrow(is_void)) for key in batch.keys]
+    times = {name: seconds[is_void] for name, seconds in batch.keyed_seconds.items()}
     zeros, modes = np.zeros(len(keys[0]), np.int32), form.schema.modes
     blank = pa.DictionaryArray.from_arrays(as_arrow(zeros), text_array([""]), safe=False)
     labels = [blank if mode.kind == "text" else blank.indices for mode in modes]
     assert form.slice_key is not None
     labels[form.grid.slice_mode] = keys[form.slice_key]
     return Batch(
-        labels, np.ones(len(zeros), np.uint8), seconds={mode.name: zeros for mode in modes}, keys=keys
+        labels, np.ones(len(zeros), np.uint8), seconds={mode.name: zeros for mode in modes} | times, keys=keys
     )
 
 

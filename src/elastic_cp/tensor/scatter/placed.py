@@ -43,6 +43,7 @@ class Placed(NamedTuple):
             kept_at=None if batch.kept_at is None else renumbered[batch.kept_at[kept]],
             seconds={name: seconds[kept] for name, seconds in batch.seconds.items()},
             keys=[keys.filter(as_arrow(keyed)) for keys in batch.keys],
+            keyed_seconds={name: seconds[keyed] for name, seconds in batch.keyed_seconds.items()},
             keyed_at=None if batch.keyed_at is None else renumbered[batch.keyed_at[keyed]],
         )
         piece, file = (each if isinstance(each, int) else each[wanted] for each in (self.piece, self.file))

@@ -84,11 +84,9 @@ def column_called(dataset: str, columns: Schema, name: str) -> Mode:
 
 
 def as_stored(labels: Sequence[str], column: Mode, options: InputOptions) -> list[str]:
-    """Each once, as the column would hold it. One of integers may yet become one of text."""
+    """As the column would hold them. One of integers may yet become one of text."""
     texts, of_text = text_array(labels), Mode(name=column.name, kind="text", label_type="string")
-    return sorted(
-        set(pc.coalesce(*(canonical(texts, own, options) for own in (column, of_text))).to_pylist())
-    )
+    return list(pc.coalesce(*(canonical(texts, own, options) for own in (column, of_text))).to_pylist())
 
 
 def digests(labels: Sequence[str], salt: bytes, *, are_exact: bool = False) -> bytes:

@@ -48,7 +48,7 @@ def options_of_add(
     given = _with_times_as_filters(given, given.modes or stored.modes or ())
     given = replace(given, modes=given.modes and tuple(_by_column(given.modes).values()), keeps_times=True)
     if columns is None:
-        return replace(given, unknown=gathering.of_add(None, given.unknown, None, given))
+        return given
     stored = _with_times_as_filters(stored, stored.modes or ())
     if given.modes and _by_column(given.modes).keys() == _by_column(stored.modes or ()).keys():
         given = replace(given, modes=stored.modes)
@@ -62,8 +62,8 @@ def options_of_add(
     free = {*CONSENT, *_LENIENT, *_GATHERED, *(sayable - _stated(stored).keys())}
     in_effect = replace(stored, value=columns.value, count_rows=columns.value is None)
     _refuse_differences(name, given, in_effect, set(given.__struct_fields__) - free)
-    options = replace(_completed(given, stored), **{field: getattr(given, field) for field in CONSENT})
-    return replace(options, unknown=gathering.of_add(stored.unknown, given.unknown, columns, options))
+    own = {field: getattr(given, field) for field in (*CONSENT, "unknown")}
+    return replace(_completed(given, stored), **own)
 
 
 def options_to_keep(options: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
@@ -71,8 +71,9 @@ def options_to_keep(options: InputOptions, stored: InputOptions, columns: Schema
 
     Any add's consent is noted, since `verify` needs it for the same files.
     """
-    if options.unknown:
+    if given := options.unknown:
         matched(columns, options)  # A list that no fit could use is refused before it is kept.
+    options = replace(options, unknown=gathering.of_add(stored.unknown, given, columns, options))
     consent = {field: getattr(options, field) or getattr(stored, field) for field in CONSENT}
     return replace(options, modes=options.modes or tuple(mode.source for mode in columns.modes), **consent)
 

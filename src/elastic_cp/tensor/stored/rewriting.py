@@ -248,11 +248,13 @@ class Rewriter:
         return Ended(written, low, high, int(days.min()), int(days.max()))
 
     def _with_dates(self, rows: Rows) -> Rows:
-        """A void row has no time. It takes the add's middle one, so that it is dropped with the rest."""
+        """A void row without a time takes the add's middle one, so that it is dropped with the rest."""
         if not (self._dated and np.any(rows.columns[VOID])):
             return rows
         middle, columns = np.argsort(self._days)[len(self._days) // 2], list(rows.columns)
-        columns[self._dated] = np.where(each(columns[VOID], rows.size), middle, columns[self._dated])
+        codes = each(columns[self._dated], rows.size)
+        is_timeless = (self._lists[self._dated].values == 0)[codes] & (columns[VOID] != 0)
+        columns[self._dated] = np.where(is_timeless, middle, codes)
         return rows._replace(columns=columns)
 
     def _still_wanted(self, rows: Rows) -> Rows:

@@ -43,9 +43,10 @@ def settled(schema: Schema, options: InputOptions) -> Schema:
     if name := options.dated_by:
         is_idle = name.strip().lower() in schema.others and not (options.keeps_times or _asker(options))
         return replace(schema, dated_by=NO_MODE) if is_idle else dated_by(schema, name)
-    if options.reader_edition >= 7 and not options.keeps_times:
-        require_one(schema, options)
-    return schema
+    if options.reader_edition < 7 or options.keeps_times or not (is_in_doubt(schema) and _asker(options)):
+        return schema
+    require_one(schema, replace(options, since=None, until=None))
+    return replace(schema, rival_dates=tuple(mode.name for mode in dated_columns(schema).values())[1:])
 
 
 def of_job(schema: Schema, columns: Schema, options: InputOptions) -> Schema:
@@ -64,15 +65,19 @@ def of_job(schema: Schema, columns: Schema, options: InputOptions) -> Schema:
 
 
 def require_one(schema: Schema, options: InputOptions) -> None:
-    if is_in_doubt(schema) and (option := _asker(options)):
-        raise InputError(
-            f"{option} could go by the dates in {' or in '.join(map(repr, dated_columns(schema)))}; "
-            f"say which tells a row's date, by giving the fit {choices(schema)}"
-        )
+    if is_in_doubt(schema) and _asker(options):
+        raise doubt(schema, options)
+
+
+def doubt(schema: Schema, options: InputOptions) -> InputError:
+    return InputError(
+        f"{_asker(options)} could go by the dates in {' or in '.join(map(repr, dated_columns(schema)))}; "
+        f"say which tells a row's date, by giving the fit {choices(schema)}"
+    )
 
 
 def _asker(options: InputOptions) -> str | None:
-    """An option whose effect depends on the rows' dates."""
-    given = {"--since": options.since, "--until": options.until, "--closed": options.closed}
-    timed = "--unknown" if options.unknown and options.unknown.for_other_input() else None
-    return next((option for option, value in given.items() if value), timed)
+    """An option that chooses rows by their dates."""
+    if options.since or options.until:
+        return "--since" if options.since else "--until"
+    return "--unknown" if options.unknown and options.unknown.for_other_input() else None

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text, text_array
 from elastic_cp.tensor.days.calendar import MORNING, day_of
-from elastic_cp.tensor.input.columns import cells, listed_dates
+from elastic_cp.tensor.input.columns import cells, listed_dates, near_misses
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, time_labels
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS, fractions_in
@@ -169,6 +169,10 @@ def listed(option: str, mode: Mode, hashes: str, labels: pa.Array, options: Inpu
         found |= left_out.among_as_uuids(labels, hashes)
         cause = f"and one in the list of {option} differ only in case, and {TWO_SPELLINGS}"
         cells.refuse(labels, left_out.among_but_for_case(labels, hashes) & ~found, cause)
+    if options.reader_edition >= 7 and not (options.exact_labels or mode.time_part):
+        if option == "--where" and is_text(labels.type) and left_out.among(text_array(["0"]), hashes)[0]:
+            found |= as_numpy(pc.is_in(labels, text_array(["-0"])))  # A column of floats has two zeros.
+        near_misses.refuse(option, hashes, labels, found)
     return found
 
 

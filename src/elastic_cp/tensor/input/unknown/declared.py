@@ -15,10 +15,12 @@ FOREVER = 1 << 40
 """Seconds. A range without a start or an end reaches so far."""
 WHOLE, NO_COLUMN = -1, -2
 """In place of a label's code: the cell was empty, or the row is from a list without that column."""
+UNNAMED = ""
+"""Stands for a column without a name, such as a table's index, which may hold labels."""
 SAID, UNSURE = 1, 2
 """A row's origin may be a command, or a result that did not tell a command's rows from a dataset's."""
-MOST_BYTES = 3_000_000
-"""The list is part of a job's record in the ledger. An outage takes 1 to 8."""
+MOST_BYTES = 7_000_000
+"""A job's lists are one value of the ledger. An outage takes 1 to 8."""
 
 
 class Rows(NamedTuple):
@@ -81,12 +83,17 @@ class Unknown(msgspec.Struct, frozen=True):
             raise InputError("the list of --unknown was stripped from this result; use the whole result")
         return _unpacked(self.columns, self.count, self.packed)
 
+    def only(self, is_kept: Array) -> "Unknown":
+        if is_kept.all():
+            return self
+        some = Unknown.of(self.rows().chosen(np.flatnonzero(is_kept)))
+        return msgspec.structs.replace(self, count=some.count, packed=some.packed)
+
     def for_other_input(self) -> "Unknown | None":
         """The rows that name their time, which hold for any input of the same source."""
         if self.packed is None or not (is_timed := (abs(self.rows().times) < FOREVER).any(axis=0)).any():
             return None
-        timed = self if is_timed.all() else Unknown.of(self.rows().chosen(np.flatnonzero(is_timed)))
-        return msgspec.structs.replace(timed, is_inherited=True, is_handed_on=True)
+        return msgspec.structs.replace(self.only(np.asarray(is_timed)), is_inherited=True, is_handed_on=True)
 
     def after_a_dataset(self) -> "Unknown":
         """As the result of a dataset hands it on. Before format 4 those noted no origins."""

@@ -7,8 +7,6 @@ Rules:
   had from a command holds until the dataset says something new of that outage.
 """
 
-from collections.abc import Callable
-
 import numpy as np
 import xxhash
 from msgspec.structs import replace
@@ -19,19 +17,19 @@ from elastic_cp.tensor.days.calendar import TIME_PARTS
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.input.unknown.declared import NO_COLUMN, SAID, UNSURE, WHOLE, Rows, Unknown
 from elastic_cp.tensor.input.unknown.matching import local_times, spelled
-from elastic_cp.tensor.labelling.labels import Labels, row_hashes
+from elastic_cp.tensor.labelling.labels import row_hashes
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
 
 
 def of_add(
-    stored: Unknown | None, given: Unknown | None, columns: Schema | None, options: InputOptions
+    stored: Unknown | None, given: Unknown | None, columns: Schema, options: InputOptions
 ) -> Unknown | None:
     """It need not match anything."""
-    if not (stored and given and columns) or stored == given:
-        return replace(given, is_inherited=True) if given else stored
-    rows = _stacked(stored.rows(), given.rows())
-    outages, is_given = _outages(rows, columns, options), np.arange(len(rows.weights)) >= stored.count
-    return _settled(rows, outages, is_given)
+    if given is None:
+        return stored
+    rows = _stacked(*(own.rows() for own in (stored, given) if own)).from_origin(0)
+    is_given = np.arange(len(rows.weights)) >= len(rows.weights) - given.count
+    return _settled(rows, _outages(rows, columns, options), is_given)
 
 
 def of_job(
@@ -45,13 +43,10 @@ def of_job(
     """`stored` is of the dataset with that name, whose days before the first are dropped."""
     if given is None:
         return stored and Unknown.of(stored.rows().from_origin(_origin_of(name)), is_inherited=True)
-    own = given.rows()
-    own = own.from_origin(np.where(own.origins == 0, SAID, own.origins))
     if stored is None:
-        return Unknown.of(own, is_inherited=given.is_inherited)
-    if given.is_handed_on:
-        may_be_pruned = (own.origins == UNSURE) & (own.times[0] < first_day * DAY_S)
-        own = own.chosen(np.flatnonzero((own.origins != _origin_of(name)) & ~may_be_pruned))
+        return given
+    own = beside_dataset(name, given, first_day).rows()
+    own = own.from_origin(np.where(own.origins == 0, SAID, own.origins))
     rows = _stacked(stored.rows().from_origin(_origin_of(name)), own)
     outages, is_given = _outages(rows, columns, options), np.arange(len(rows.weights)) >= stored.count
     words = np.full(len(outages), SAID)
@@ -64,23 +59,13 @@ def of_job(
     return _settled(rows.from_origin(origins), outages, is_given)
 
 
-def pruned(
-    unknown: Unknown,
-    columns: Schema,
-    options: InputOptions,
-    first_day: int | None,
-    are_erased: Callable[[Mode, Labels], Array],
-) -> Unknown:
-    """Without the outages of dropped days and of erased labels. A fit's days may begin at another hour."""
-    rows = unknown.rows()
-    is_gone = np.zeros(unknown.count, np.bool_)
-    if first_day is not None:
-        is_gone |= local_times(rows, options)[1] <= (first_day - 1) * DAY_S
-    for name, texts, codes in zip(rows.columns, rows.labels, rows.codes, strict=True):
-        if (column := columns.mode_called(name)) and not column.time_part:
-            labels = Labels.from_arrow(spelled(text_array(texts), column, options))
-            is_gone |= np.isin(codes, np.flatnonzero(are_erased(column, labels)))
-    return Unknown.of(rows.chosen(np.flatnonzero(~is_gone)), is_inherited=True) if is_gone.any() else unknown
+def beside_dataset(name: str, given: Unknown, first_day: int) -> Unknown:
+    """Without what a result had from the list of that dataset."""
+    if not given.is_handed_on:
+        return given
+    rows = given.rows()
+    may_be_pruned = (rows.origins == UNSURE) & (rows.times[0] < first_day * DAY_S)
+    return given.only((rows.origins != _origin_of(name)) & ~may_be_pruned)
 
 
 def _origin_of(dataset: str) -> int:

@@ -19,7 +19,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, text_array
 from elastic_cp.tensor.days.calendar import TIME_PARTS
 from elastic_cp.tensor.input.columns import cells, timestamps
-from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, WHOLE, Rows
+from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, UNNAMED, WHOLE, Rows
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.forms import canonical
 from elastic_cp.tensor.labelling.spellings import as_read
@@ -53,7 +53,8 @@ def matched(schema: Schema, options: InputOptions) -> Matched:
     assert options.unknown
     rows, labels, codes, notes = options.unknown.rows(), {}, {}, []
     others = {*schema.others, *(mode.source.lower() for mode in (*schema.filters, *schema.key))}
-    is_usable, said = (rows.weights < 1), (abs(rows.times) < FOREVER).any(axis=0).astype(int)
+    is_timed = (abs(rows.times) < FOREVER).any(axis=0)
+    is_usable, said = (rows.weights < 1), is_timed.astype(int)
     remarks = {}
     for name, texts, own in zip(rows.columns, rows.labels, rows.codes, strict=True):
         markers = [code for code, text in enumerate(texts) if text.strip() in options.markers]
@@ -79,6 +80,10 @@ def matched(schema: Schema, options: InputOptions) -> Matched:
             notes.append(f"{count:,} of its rows had no effect, since {name} is not a mode")
             is_usable = is_usable & (own < 0)
         said += own != NO_COLUMN
+    if (unnamed := remarks.pop(UNNAMED, None)) is not None and (unnamed & (said == is_timed)).any():
+        raise InputError(
+            "--unknown has a column without a name, and none that is named like a mode; name or remove it"
+        )
     for name in (name for name, is_filled in remarks.items() if (is_filled & (said < 2)).any()):
         raise InputError(
             f"--unknown has the column {name!r}, which is none of the modes "

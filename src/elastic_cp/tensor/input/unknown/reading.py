@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
@@ -14,13 +14,13 @@ from msgspec.structs import replace
 from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, plain_text
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_bytes, is_text, plain_text, text_array
 from elastic_cp.tensor.input.columns import cells, timestamps
 from elastic_cp.tensor.input.formats import open_table, suffix_of
 from elastic_cp.tensor.input.formats.delimited import is_unnamed
 from elastic_cp.tensor.input.formats.lines import BOM, TextFile, open_bytes
 from elastic_cp.tensor.input.formats.table import Chunk, Table
-from elastic_cp.tensor.input.unknown.declared import FOREVER, WHOLE, Rows, Unknown
+from elastic_cp.tensor.input.unknown.declared import FOREVER, SAID, UNNAMED, WHOLE, Rows, Unknown
 from elastic_cp.tensor.source import InputOptions
 
 _START, _END, _WEIGHT = _SPECIAL = "start", "end", "weight"
@@ -67,6 +67,7 @@ class _List:
         named = [own for own in columns if not is_unnamed(own) and not own.startswith("__index_level_")]
         self._special = {own.lower(): own for own in named if own.lower() in set(_SPECIAL) - modes}
         self._others = tuple(own for own in named if own not in self._special.values())
+        self._unnamed = [own for own in columns if own not in named]
 
     def read(self) -> Unknown:
         if (_START in self._special) != (_END in self._special):
@@ -77,7 +78,15 @@ class _List:
                 coded = _as_text(column).dictionary_encode()
                 labels.append(coded.dictionary.to_pylist())
                 out[rows] = as_numpy(coded.indices)
-        return Unknown.of(Rows(self._others, labels, codes, *self._times(), self._weights()))
+        columns = self._others
+        if any(map(self._may_hold_labels, self._unnamed)):
+            columns, labels, codes = (*columns, UNNAMED), [*labels, ["?"]], np.pad(codes, ((0, 1), (0, 0)))
+        return Unknown.of(Rows(columns, labels, codes, *self._times(), self._weights()).from_origin(SAID))
+
+    def _may_hold_labels(self, name: str) -> bool:
+        """Unless it is empty, or numbers the rows."""
+        texts = list(map(str, self._filled(name)[0].to_pylist()))
+        return all(texts != list(map(str, range(first, first + len(texts)))) for first in (0, 1))
 
     def _times(self) -> tuple[Array, Array]:
         times, is_utc = np.repeat([[-FOREVER], [FOREVER]], self._count, 1), np.zeros((2, self._count), bool)
@@ -143,14 +152,21 @@ class _List:
 
 
 def _alike(times: pa.Array) -> list[Array]:
-    """The rows with a time of day, and those with only a date. A list that people keep has both."""
-    has_clock = np.ones(len(times), bool)
+    """The rows with a zone, with a local time, and with only a date. A list that people keep mixes them."""
+    has_clock, has_zone = np.ones(len(times), bool), np.zeros(len(times), bool)
     if is_text(times.type):
         has_clock = as_numpy(pc.match_substring(times, ":"))
-    return [rows for rows in (has_clock, ~has_clock) if rows.any()]
+        has_zone = as_numpy(pc.match_substring_regex(times, r":[0-9.]+ ?(Z|UTC|[-+][0-9:]+)\s*$"))
+    return [rows for rows in (has_zone, has_clock & ~has_zone, ~has_clock) if rows.any()]
 
 
 def _as_text(column: pa.Array) -> pa.Array:
+    if column.type == pa.uuid():
+        return text_array(list(map(str, column.to_pylist())))
     if pa.types.is_floating(column.type) and not (as_numpy(column) % 1).any():
         column = cells.integer_labels(column)
+    if is_bytes(column.type):
+        with suppress(cells.BadCell):
+            return cells.text_labels(column)
+        return cells.text_labels(column, hexadecimal=True)
     return column.cast(pa.string())

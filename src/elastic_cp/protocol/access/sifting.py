@@ -1,0 +1,49 @@
+"""Takes a dataset's erased labels out of what a client is about to send with a fit of it."""
+
+from collections.abc import Mapping
+from datetime import date
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.windows import read_whole
+from elastic_cp.protocol.changes.notes import Notes
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.ports import Unreachable
+from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.core.traces import SIFTED_NOTE
+from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.input.unknown.gathering import beside_dataset
+from elastic_cp.tensor.stored.pruning import Pruner
+
+
+async def without_erased(
+    control: Control, dataset: DatasetRecord, spec: Spec, rows: Mapping[str, EarlierRows]
+) -> tuple[Spec, Mapping[str, EarlierRows]]:
+    """`rows` are a warm start's. If the erasures are out of reach, `dataset show` will list the job."""
+    assert dataset.schema
+    if not (rows or spec.options.unknown or any(own.labels for own in spec.options.where)):
+        return spec, rows
+    if spec.options.unknown and dataset.options.unknown:  # The ledger need not hold its outages twice.
+        own = beside_dataset(dataset.name, spec.options.unknown, day_of(dataset.before or date.min))
+        spec = replace(spec, options=replace(spec.options, unknown=own))
+    version = dataset.version
+    if dataset.erased_in and dataset.notes:
+        try:
+            erased = (await read_whole(control, dataset.notes, Notes)).erased
+        except Unreachable:
+            erased, version = {}, 0
+        pruner = Pruner(dataset.schema, dataset.options, erased, dataset.salt)
+        spec = replace(spec, options=pruner.pruned(spec.options))
+        rows = {mode: _others(pruner, mode, own) for mode, own in rows.items()}
+    return replace(spec, notes=spec.notes | {SIFTED_NOTE: str(version)}), rows
+
+
+def _others(pruner: Pruner, mode: str, own: EarlierRows) -> EarlierRows:
+    if not (is_erased := pruner.are_erased(mode, own.labels)).any():
+        return own
+    kept = np.flatnonzero(~is_erased)
+    first_selves = None if own.first_selves is None else own.first_selves[kept]
+    return EarlierRows(own.labels.take(kept), own.rows[kept], first_selves)
