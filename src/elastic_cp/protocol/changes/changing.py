@@ -114,17 +114,14 @@ class Changing:
             lambda: any(old.path != new.path for old, new in pairs)
         )
 
-    async def _options_after(self, columns: Schema) -> InputOptions:
-        spec, dataset = self._view.spec, self._dataset
-        planned = dropping.planned(dataset, self._change, spec.options, columns)
-        return await self._view.cluster.host.threads.compute(
-            lambda: lists.options_after(dataset, spec, *planned, self._notes.erased)
-        )
+    async def _options_after(self, columns: Schema) -> lists.Kept:
+        planned = dropping.planned(self._dataset, self._change, self._view.spec.options, columns)
+        return await lists.kept(self._view, self._dataset, *planned, self._notes.erased)
 
     async def _options_differ(self) -> bool:
         if self.inputs or (columns := self._dataset.schema) is None:
             return False
-        return precedence.adds_facts(await self._options_after(columns), self._dataset.options)
+        return (await self._options_after(columns)).adds_facts
 
     async def _make_version(self, changed: Changed) -> Changed:
         view, dataset, inputs, notes = self._view, self._dataset, self.inputs, self._notes
@@ -170,14 +167,16 @@ class Changing:
         seen = dataset.seen | Seen(numerals=unsent.seen.numerals) | _former_integers(dataset.schema, columns)
         if inputs and dataset.exists and not (notes.has_all_facts or view.spec.options.exact_labels):
             seen |= await spellings.stored_signs(view, replace(kept, tile_files=tuple(files)), plan.form)
+        with_lists = await lists.saved(view, dataset, await self._options_after(columns))
         new = replace(
             rereading.after(kept, {*known.values()}, plan.first_day, max(own.dropped_from for own in counts)),
             schema=_with_clocks(columns, dataset.schema, replies),
             long_mode=grid.slice_mode,
-            options=_with_closed(await self._options_after(columns), unsent.seen),
+            options=_with_closed(with_lists.options, unsent.seen),
             seen=seen,
             tile_files=tuple(files),
             sample=None,
+            outages=with_lists.outages,
             salt=plan.salt,
             rows_by_day=writing.rows_by_day(kept, plan, replies),
             before=before,
