@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
-from elastic_cp.cluster.storage import mounts
+from elastic_cp.cluster.storage import disk, mounts
 
 LOOK_EVERY_S = 1.0
 
@@ -28,7 +28,7 @@ class DataDisks:
 
     @classmethod
     def of_nodes(cls, data_dir: Path) -> "DataDisks":
-        return cls([data_dir / "nodes", *data_dir.glob("nodes/*")])
+        return cls([data_dir / "nodes", *disk.node_folders(data_dir)])
 
     def have_changed(self) -> bool:
         return self._among(mounts.table()) != self._at_first

@@ -37,8 +37,11 @@ async def with_ledger(
     holding = current(reports, len(hosts)).items()
     voters = {name for name, each in holding if each.votes and not each.flaw and not each.standing.is_learner}
     voters &= {host.hostname for host, serves in zip(hosts, serving, strict=True) if serves}
-    others = [host.hostname for host in hosts if host.hostname not in voters]
-    idle = (await asyncio.to_thread(addresses.resolve_those_known, others)).values()
+    found = await asyncio.to_thread(addresses.resolve_those_known, [host.hostname for host in hosts])
+    if voters <= found.keys():  # The roster's word on a stopped machine may be older than its replacement.
+        running = {node.member.machine for node in nodes if node.alive}
+        leaving = {name: at for name, at in leaving.items() if name in running or at in found.values()}
+    idle = [address for name, address in found.items() if name not in voters]
     left = max(0, len(voters) - sum(address not in idle for address in leaving.values()))
     if 2 * left > len(hosts):
         return list(nodes)

@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Any
 
 from elastic_cp import resources
-from elastic_cp.cluster import belonging, stopping
+from elastic_cp.cluster import belonging, removed_nodes, stopping
 from elastic_cp.cluster.config import DEFAULT_GRACE_S, ClusterConfig
 from elastic_cp.cluster.data_disks import DataDisks
 from elastic_cp.cluster.ledger import host_list, prerequisites
@@ -30,7 +30,7 @@ from elastic_cp.cluster.node_disks import NodeDisks
 from elastic_cp.cluster.processes.backoff import Backoff
 from elastic_cp.cluster.processes.launch import Launch, NodePlan, Plan
 from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
-from elastic_cp.cluster.storage import disk_ids, files
+from elastic_cp.cluster.storage import disk, disk_ids, files
 from elastic_cp.errors import ElasticError, InputError
 
 LOOK_EVERY_S = 2.0
@@ -168,6 +168,7 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
         )
         must_start = is_first and not any(each.lacks_disk for each in plan.nodes)
         keeping = [_keep_nodes(plan, options.entry, must_start=must_start)] if nodes else []
+        keeping += [removed_nodes.forget(config, records, nodes)] if nodes else []
         try:
             await _until_one_ends(note_ledger(), folders.keep_stamped(), *keeping)
         finally:
@@ -182,7 +183,9 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
         member = [EtcdMember(config, etcd, records, options.zone or "").run()] if etcd else []
         telling = [host_list.keep_ledger_current(config)] if etcd else []
-        renamed = _until_another_host(config, data_dir, options, ledger_host)
+        renamed = _until_another_host(
+            config, data_dir, options, ledger_host, known[ledger_host.hostname] if ledger_host else None
+        )
         await _while_unchanged(disks, follow_node_disks(), renamed, *member, *telling)
     finally:
         os.close(lock)
@@ -191,15 +194,24 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
 
 
 async def _until_another_host(
-    config: ClusterConfig, data_dir: Path, options: MachineOptions, current: LedgerHost | None
+    config: ClusterConfig,
+    data_dir: Path,
+    options: MachineOptions,
+    current: LedgerHost | None,
+    found_at: str | None,
 ) -> None:
-    """After a power cut names may resolve late, and after a change of addresses they may be stale."""
+    """After a power cut names may resolve late, and after a change of addresses they may be stale.
+
+    `found_at` is where the name of the `current` host led when its member started.
+    """
 
     def look(hosts: list[str]) -> tuple[bool, bool]:
         known, found = addresses.resolve_those_known(hosts), None
         with contextlib.suppress(InputError):
             _, found = _find_place(config, options, known)
         is_another = found not in (None, current) and not _is_misnamed(config, data_dir, options, found)
+        if current and found != current:  # Two members with one name would evict each other without end.
+            is_another |= known.get(current.hostname, found_at) != found_at
         return is_another, len(known) == len(hosts) and not os.path.exists(data_dir / "etcd")
 
     unlikely: list[LedgerHost] = []
@@ -259,7 +271,7 @@ def _plan_nodes(
     memory = resources.parse_memory(options.memory)
     count = resources.usual_nodes(memory) if options.nodes is None else options.nodes
     first_port = config.file.node_port if options.port is None else options.port
-    folders = [path for path in data_dir.glob("nodes/*") if path.name.isdecimal()]
+    folders = disk.node_folders(data_dir)
     keeping = sorted(
         int(path.name) for path in folders if int(path.name) >= count and any(path.glob("files/*"))
     )
@@ -320,7 +332,8 @@ async def _keep_nodes(plan: Plan, entry: Sequence[str], *, must_start: bool) -> 
         if status == _NAME_IS_TAKEN:
             name = plan.nodes[0].machine
             raise InputError(
-                f"another running machine is named {name}; give this one its own name with --machine"
+                f"another running machine is named {name}; give this one its own name with --machine. "
+                f"If this one replaces it, run `elastic-cp cluster drain {name}`, and stop that one first"
             )
         await asyncio.sleep(backoff.after_end_s())
 

@@ -27,7 +27,7 @@ async def until_stopped(config: ClusterConfig, data_dir: Path, grace_s: float) -
 
 async def _hand_over(config: ClusterConfig, data_dir: Path, grace_s: float) -> None:
     try:
-        if not (own := [node for folder in data_dir.glob("nodes/*") if (node := disk.occupant(folder))]):
+        if not (own := [node for folder in disk.node_folders(data_dir) if (node := disk.occupant(folder))]):
             return
         log.info("handing over work and files, for at most %g s", grace_s)
         async with connect(config) as (network, _), asyncio.timeout(grace_s):

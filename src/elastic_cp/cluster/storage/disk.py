@@ -53,6 +53,11 @@ def claim(folder: Path, member: Member) -> int:
     return lock
 
 
+def node_folders(data_dir: Path) -> list[Path]:
+    """Of a machine. The top of a disk also has others, such as `lost+found`, which only root may enter."""
+    return [path for path in data_dir.glob("nodes/*") if path.name.isdecimal()]
+
+
 def occupant(folder: Path) -> Member | None:
     """The node that runs in the folder now."""
     try:
@@ -154,7 +159,10 @@ class FolderDisk:
         with self._tree_lock, contextlib.suppress(FileNotFoundError, NotADirectoryError):
             self._check_folder()
             if path.is_dir():
-                shutil.rmtree(path)
+                try:
+                    path.rmdir()  # This needs no right to read it, which a restore's mark may lack.
+                except OSError:
+                    shutil.rmtree(path)
             else:
                 path.unlink()
             files.sync(path.parent)

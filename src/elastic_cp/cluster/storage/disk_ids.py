@@ -41,7 +41,8 @@ class Stamp(msgspec.Struct, frozen=True, omit_defaults=True):
     format: int
     id: str
     starts: int = 0
-    """Stops count too, so that a copy of a running folder is an earlier one."""
+    """Stops count too, so that a copy of a running folder is an earlier one. The record counts each
+    beforehand, since a crash would not."""
     path: str = ""
     place: str = ""
     mount_point: str = ""
@@ -80,8 +81,15 @@ class Records:
 
     def of_node(self, folder: Path) -> "DiskId":
         blank = Stamp(FORMAT, secrets.token_hex(16), machine=self._machine)
-        nodes = _hash(f"{self._machine} {folder.parent}")
-        return DiskId(folder, self._paths(f"nodes-{nodes}/{folder.name}"), blank)
+        return DiskId(folder, self._paths(self._name_of(folder)), blank)
+
+    def node_folders(self, parent: Path) -> set[Path]:
+        """Those in `parent` that have a record."""
+        patterns = self._paths(self._name_of(parent / "*"))
+        return {parent / path.stem for pattern in patterns for path in pattern.parent.glob(pattern.name)}
+
+    def _name_of(self, folder: Path) -> str:
+        return f"nodes-{_hash(f'{self._machine} {folder.parent}')}/{folder.name}"
 
     def _paths(self, name: str) -> list[Path]:
         paths = [folder / f"{self._cluster}-{name}.json" for folder in self._folders]
@@ -157,40 +165,42 @@ class DiskId:
             self._close()
             self._opened = os.open(self._folder, os.O_RDONLY)
             (self._folder / NOT_IN_USE).unlink(missing_ok=True)
-            self._write(self._folder, stamp)
+            self._write(self._folder, stamp, _stopped(stamp))
 
     def require_same_mount(self) -> None:
         if mounts.holding(mounts.real(self._folder), mounts.table()) != self._mount:
             raise OSError(errno.ESTALE, "another disk has taken its place", str(self._folder))
 
     def release(self) -> None:
-        """Once nothing uses the folder. If a new disk now hides it, its files are copied there."""
+        """Once nothing uses the folder. If a new disk now hides it, its files are moved there."""
         table = mounts.table()
         try:
             if self._opened is None or self._mount not in table:
                 return
             held = Path(f"/proc/self/fd/{self._opened}")
+            stopped, record = _stopped(self._stamp), read_stamp(self._record_paths[0])
             with contextlib.suppress(OSError):
-                if self._stamp == read_stamp(held / STAMP) == read_stamp(self._record_paths[0]):
-                    self._write(held, msgspec.structs.replace(self._stamp, starts=self._stamp.starts + 1))
-            if mounts.holding(self._real, table) != self._mount:
-                _copy(held, self._folder)
+                if self._stamp == read_stamp(held / STAMP) and record in (self._stamp, stopped):
+                    self._write(held, stopped, stopped)
+            is_copied = mounts.holding(self._real, table) != self._mount and _copy(held, self._folder)
+            if is_copied and self._stamp == stopped and (held / "files").exists():
+                shutil.rmtree(held / "files")  # No erasure or deletion would reach them there.
         except OSError as error:
-            log.warning("cannot copy %s onto the disk that hides it: %s", self._folder, error)
+            log.warning("cannot move %s onto the disk that hides it: %s", self._folder, error)
         finally:
             self._close()
 
-    def _write(self, folder: Path, stamp: Stamp) -> None:
+    def _write(self, folder: Path, stamp: Stamp, record: Stamp) -> None:
         """A record on the folder's own disk is copied and hidden with it, so then the others are kept too."""
         files.write_durably(folder / STAMP, json_files.encode(stamp))
         self._stamp = stamp
         first, *others = self._record_paths
-        _write_record(first, stamp)
-        self._record = stamp
+        _write_record(first, record)
+        self._record = record
         if self._mount.point.name and mounts.real(first).is_relative_to(self._mount.point):
             for path in others:
                 with contextlib.suppress(OSError):
-                    _write_record(path, stamp)
+                    _write_record(path, record)
 
     def _record_of_another(self) -> Stamp | None:
         record, stamp = self._record, self._stamp
@@ -214,21 +224,26 @@ def giving_up(records: Iterable[Path]) -> str:
     return f"only if that data is gone for good, run `{command}` on that machine, and restart it"
 
 
+def _stopped(stamp: Stamp) -> Stamp:
+    return msgspec.structs.replace(stamp, starts=stamp.starts + 1)
+
+
 def _write_record(path: Path, stamp: Stamp) -> None:
     files.make_folder(path.parent)
     files.write_durably(path, json_files.encode(stamp))
 
 
-def _copy(hidden: Path, folder: Path) -> None:
+def _copy(hidden: Path, folder: Path) -> bool:
     """The stamp goes last, so a copy that is cut short leaves the folder missing."""
     if (folder / STAMP).exists() or (folder / "member").exists():
-        return  # That disk has been in use, so the operator must choose.
+        return False  # That disk has been in use, so the operator must choose.
     log.warning("copying %s onto the disk that was mounted over it", folder)
     files.make_folder(folder)
     shutil.copytree(hidden, folder, symlinks=True, ignore=shutil.ignore_patterns(STAMP), dirs_exist_ok=True)
     for path in (*folder.rglob("*"), folder):
         files.sync(path)
     files.write_durably(folder / STAMP, (hidden / STAMP).read_bytes())
+    return True
 
 
 def _state_folders(data_dir: Path) -> list[Path]:

@@ -25,13 +25,11 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.jobs import saved_records
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.nodes.membership import Membership
-from elastic_cp.protocol.storage.messages import Put, Remove
+from elastic_cp.protocol.storage.messages import RESTORED, Put, Remove
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
 
 KEPT = "kept"
 """Has a file for each `keep-files` in force, while the dataset is whole. It goes before any other file."""
-RESTORED = "restored"
-"""Is left by a restore."""
 TIMEOUT_S = 30.0
 
 Listings: TypeAlias = Mapping[Member, Mapping[str, list[str]]]
@@ -107,8 +105,17 @@ class Backups:
                 name, lambda old: replace(old, marked=tuple(sorted({*old.marked} - clean)))
             )
 
+    def may_be_behind(self, record: DatasetRecord, listings: Listings) -> bool:
+        """Whether a disk has a later version than the ledger, which no operator is known to have given up."""
+        names = (name for own in saved_records.copies_in(record, listings).values() for name in own)
+        return (
+            record.exists
+            and not is_as_restored(record)
+            and any(saved_records.version_in(name) > record.version for name in names)
+        )
+
     async def make_whole(self, record: DatasetRecord, listings: Listings, present: Container[str]) -> None:
-        """Replaces a version that lacks files by one that the disks have, where no promise forbids it."""
+        """Replaces a version that lacks files, or is behind, by one that the disks have, if there is one."""
         down, saved = self._down(), saved_records.copies_in(record, listings)
         other = await saved_records.later(down, record, saved, present)
         if other is None and is_as_restored(record) and self._lacks_a_file(record, listings, present):

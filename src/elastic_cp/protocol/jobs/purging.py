@@ -124,8 +124,12 @@ class Purging:
             present.update(f"{path}/{each}" for path, names in listing.items() for each in names)
             await asyncio.sleep(0)
         is_whole = saved_records.is_whole(before, present)
-        if not is_whole and record.version == before.version:
+        if record.version == before.version and (
+            not is_whole or self._backups.may_be_behind(record, listings)
+        ):
             await self._backups.make_whole(record, listings, present)
+            if catalog.datasets[name].version != record.version:
+                return set(), set()
         if keeps_files:
             copies = await saved_records.save(down, record, saved, members.usable()) if is_whole else None
             await self._backups.keep(record, kept, listings, copies)

@@ -143,7 +143,8 @@ class Membership:
             self.slow = roster.slow
         has_other_drains = (before.drained, before.leaving) != (roster.drained, roster.leaving)
         self.drain_serial += has_other_drains
-        if has_other_drains or (before.members.keys(), before.left) != (roster.members.keys(), roster.left):
+        old, new = ((each.members.keys(), each.left, each.unwiped.keys()) for each in (before, roster))
+        if has_other_drains or old != new:
             self._change()
         for presence in self.nodes.values():
             if before.is_drained(presence.member) and not roster.is_drained(presence.member):
@@ -444,7 +445,7 @@ class Membership:
     def _is_twin(self, member: Member) -> bool:
         namesakes = (self.nodes[node] for node in self._on_machine[member.machine] if node in self.nodes)
         rivals = [each for each in namesakes if are_twins(each.member, member)]
-        was_refused = self._stand_in_of(member) is not None
+        was_refused = self._stand_in_of(member) is not None and not self._is_being_replaced(member, rivals)
         if not any(was_refused or each.alive is not False for each in rivals):
             self.twins.pop(member, None)
             return False
@@ -463,6 +464,10 @@ class Membership:
             self._enter(stand_in(member, self.nodes), False)
             self._change()
         return True
+
+    def _is_being_replaced(self, twin: Member, rivals: Sequence[Presence]) -> bool:
+        """Whether the operator has drained the first machine of this name, and it has stopped."""
+        return twin.machine in self.roster.drained and all(each.alive is False for each in rivals)
 
     def _stand_in_of(self, member: Member) -> str | None:
         standing = sorted(node for node in self._stand_ins if node in self.nodes)

@@ -4,6 +4,7 @@ A node whose machine's name is in use at another home is not taken in. If the fi
 meanwhile, it has only moved. If it is still heard a patience later, the second is told to end. That one may
 hold input, so the roster keeps a stand-in for it, until it is forgotten or joins under a name of its own.
 While that stands, the second stays refused even if the first is down: they are known to be two machines.
+The exception is a first machine that the operator has drained and stopped, which is how one is replaced.
 """
 
 from collections.abc import Container

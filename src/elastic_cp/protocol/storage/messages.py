@@ -8,6 +8,8 @@ from elastic_cp.tensor.stored.file_format import Span
 
 DAMAGED = " (damaged)"
 """In a listing, this follows the name of a copy that did not match its checksum at its last reading."""
+RESTORED = "restored"
+"""The empty folder that a restore leaves in each dataset's. It may be root's, so it is never opened."""
 
 
 class Located(msgspec.Struct, frozen=True, array_like=True):

@@ -1,0 +1,54 @@
+"""Steps of the manual that come late or early, and a ledger that goes back while no node runs."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S
+from elastic_cp.protocol.nodes.membership import LEFT_FOR_GOOD_S
+from tests.simulation import users
+from tests.simulation.scenarios import followers, scenario
+from tests.simulation.stored_datasets import add, erase, record_of, state_of
+from tests.simulation.test_dataset_upkeep import notes
+from tests.simulation.test_going_back import Backup
+from tests.simulation.test_namesakes import FIRST, TWIN_AGAIN, hear, node, refused
+
+
+@scenario()
+async def test_forgetting_a_machine_that_left_long_ago_ends_the_erasure(world):
+    await add(world)
+    await users.give_notice(world, (left := followers(world)[0]).machine)
+    left.kill()
+    await erase(world)
+    await asyncio.sleep(LEFT_FOR_GOOD_S + 2 * AUDIT_EVERY_S)
+    assert (await state_of(world)).erasure.machines == (left.machine,)
+    await forget(world.control, left.machine)
+    await users.until(world, lambda: not record_of(world).is_purging, 15)
+
+
+def test_a_replacement_that_started_too_early_joins_once_the_drained_machine_has_stopped():
+    members = refused()
+    members.adopt(replace(members.roster, drained=("m",)))
+    assert hear(members, FIRST, TWIN_AGAIN).refuses(TWIN_AGAIN)
+    assert hear(members, later := node("b:1", incarnation="3")).roster.members == {"m-0": later}
+
+
+async def go_back_unseen_over(world, change):
+    backup, records = Backup(world), dict(world.datasets.records)
+    await change(world)
+    await asyncio.sleep(10)
+    for place in world.places:
+        place.kill()
+    backup.restore_ledger()
+    world.datasets.records = records
+    for place in world.places:
+        place.start()
+    await asyncio.sleep(60)
+
+
+@scenario()
+async def test_an_add_that_the_ledger_lost_while_no_node_ran_comes_back_from_the_disks(world):
+    await add(world)
+    await go_back_unseen_over(world, add)
+    assert record_of(world).version == 2 and "has gone back to version 2" in await notes(world)
