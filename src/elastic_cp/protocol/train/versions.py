@@ -201,7 +201,7 @@ class Versions:
             abandon(scoring)
         if not math.isfinite(score.loss):
             raise Diverged
-        if layout.problem.sampling == "model":
+        if layout.problem.sampling != "margins":
             score = layout.baseline.possible(score)
         predicted = await predicting.concluded(view, layout, pin.step, sums, score.loss, validated)
         held_out_score = None
