@@ -38,4 +38,4 @@ The case then peaked at 1.35 GB. Those are single runs on a loaded machine. The 
 A later run, beside four other cases on four cores, peaked at 2.2 GB with etcd 3.4.23, which is over the case's limit. `status` took 3 s at most, and the leader did not change.
 
 The cause was that every write of a record repeated its list, and a job that runs writes its record about a hundred times. Long lists of `--leave-out` and `--unknown` now have a key of their own, which is written once and erased with the job
-(`protocol/core/long_lists.py`). The case then peaked at 0.51 GB, in one run. A client that dies between the two writes leaves that key behind. **Test.** `test_long_lists_are_written_once_and_erased_with_their_job`.
+(`protocol/core/long_lists.py`). The case then peaked at 0.51 GB, in one run. A client that dies between the two writes leaves that key behind, [which the leader now erases](erased-labels-stayed-in-lists-jobs-and-logs.md). **Test.** `test_long_lists_are_written_once_and_erased_with_their_job`.

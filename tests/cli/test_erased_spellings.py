@@ -2,9 +2,11 @@
 
 import uuid
 
+import pyarrow as pa
 import pytest
 
 from elastic_cp import InputError, fit
+from elastic_cp.tensor.labelling import left_out
 from tests.cli.running import run
 from tests.tensor.reading_support import save
 
@@ -88,3 +90,11 @@ def test_the_least_integer_is_a_label_like_any_other(add, dataset, cluster):
     add([least := -(2**63), 1, 2])
     assert fit(dataset, 1, cluster=cluster, leave_out={"card": [least, 1]}).summary.total == 1
     assert dataset.erase({"card": [least]}).erased == 1
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/a-filters-hash-outlives-an-erasure.md")
+def test_a_filter_keeps_no_hash_of_an_erased_label(add, dataset):
+    add(["a", "b", "c"], leave_out={"card": ["b", "c"]})
+    dataset.erase({"card": ["b"]})
+    ((_, listed),) = dataset._record().options.leave_out
+    assert left_out.among(pa.array(["b", "c"]), listed).tolist() == [False, True]

@@ -149,7 +149,7 @@ def test_a_date_that_a_filter_empties_is_not_missing(tmp_path):
 def test_the_service_day_moves_no_column_of_dates(tmp_path, issued):
     path = write(tmp_path / "a.parquet", {"issued": [issued], "t": [datetime(2025, 3, 4, 1, 30)]})
     options = {"modes": ["t:date", "issued:month"], "day_starts": "04:00", "until": "2025-03-03"}
-    assert read(path, dated_by="t", **options).rows == [("2025-03-03", "2025-01-01", 1)]
+    assert read(path, **options).rows == [("2025-03-03", "2025-01-01", 1)]
     with pytest.raises(InputError, match="a whole quarter"):
         read(path, **options | {"day_starts": "04:10"})
     with pytest.raises(InputError, match="--day-starts needs"):

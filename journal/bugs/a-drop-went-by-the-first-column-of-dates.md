@@ -1,0 +1,18 @@
+# A drop and a period went by the first column of dates
+
+Status: fixed.
+Cases: datasets-12, loader-5, loader-17
+
+**Found by** independent testing of datasets and of the loader (model-run), with no fault.
+
+**How it showed.** With a card's day of issue before the tap's time in `--modes`, `drop --before` deleted all 5,600 taps for good, and `--since` fitted 654 taps for 14,538. `--leave-out date=FILE` was applied to an earlier mode `date+time:hour`.
+
+**Cause.** `Schema.dated_mode` and `mode_called` took the first mode that could do.
+
+**Fix.** `--dated-by` names the column, and [it is asked for only where the columns disagree](../which-column-tells-the-date.md). A dataset keeps the word, and files its rows again if need be. That needs nothing stored, so it holds for the datasets of e85b66e. A mode's own name now beats another's column.
+
+**Tests.** `tests/cli/test_dated_by.py`. They were written with the fix, and the cases were the evidence that it failed before.
+
+**What went wrong.** The first version refused every period beside two dated modes. That failed 18 seeds of `test_any_form.py`, whose `day` is the date of `time`.
+
+**Cost.** Until the column is named, a drop reads the weeks that it drops, and a fit of files skips no piece by its dates. Rows that e85b66e dropped wrongly need a new dataset.

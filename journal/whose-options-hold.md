@@ -1,0 +1,14 @@
+# Whose options hold
+
+**The problem.** One `InputOptions` held a command's word, a result's and a dataset's, and [the oldest could win](bugs/options-forgot-where-they-came-from.md). The order is now the command, the dataset, the result. Outages were the hard part. The first two options were only reasoned about.
+
+| Option | Verdict |
+|---|---|
+| Join the inherited list as the earlier one | Once a drop prunes the ended outage, the result's open row has no rival, and holds again. A fit's own correction would be undone a week later. |
+| A warm start on a dataset inherits no list | It loses the lists that were given to fits, which the manual promises to keep |
+| **Note each row's origin** | Chosen |
+
+A row from a dataset is never handed back to it. A row from a command notes a hash of what the dataset then said of that outage, and holds until that changes. The origin is one more column of the packed list, so `strip` and `erase` needed no change.
+Results of e85b66e have no origins. Their rows lose to the dataset's, and those that begin before its first kept day are let go, since their end may have been pruned.
+
+A dataset's filters are added to a result when it is exported, and not to the job, since they may name columns that are not stored. A list of `--leave-out` is recorded as a `--where`, because its column may be no mode of the fit.
