@@ -15,7 +15,7 @@ Cases: review-5, datasets-2a, datasets-2b, review-3, review-16; the review's lea
 
 **Fix.** [A label is listed in its column's spelling and in its loosest](../accounting-for-an-erasure.md). Sieve and hash must be of one digest, which also mends what e85b66e stored, but for one chance in four million for each such pair.
 
-**Tests.** `tests/cli/test_erased_spellings.py`, written after the fix; `tests/upgrade/test_datasets.py` for stored digests.
+**Tests.** `tests/cli/test_erased_spellings.py`, which were written after the fix, and all fail on e85b66e; `tests/upgrade/test_datasets.py` for stored digests.
 
 **Cost.** Whole commands on four cores and four nodes, with 5 million rows a file and 2 million cards of 12 hexadecimal digits, in three alternate runs. They include the round's other changes up to then.
 

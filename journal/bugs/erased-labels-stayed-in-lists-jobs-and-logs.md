@@ -19,7 +19,7 @@ Cases: datasets-10, datasets-18, datasets-19, review-11, review-14, record-2a, r
 | A new dataset, begun by an add that was unfinished at `dataset delete` | The deletion cancels unfinished changes |
 | The long list of a client that died before its job was recorded | The leader erases it after 10 to 20 minutes |
 
-**Tests.** `tests/cli/test_nothing_is_left.py` runs seeded histories, and searches every unpacked file, ledger value, log and result. Before each erasure it shows that the search finds those labels. It has no object store and no killed client; `tests/simulation/test_traces.py` has the dead clients. Both were written after the fixes.
+**Tests.** `tests/cli/test_nothing_is_left.py` runs seeded histories, and searches every unpacked file, ledger value, log and result. Before each erasure it shows that the search finds those labels. It has no object store and no killed client; `tests/simulation/test_traces.py` has the dead clients. Both were written after the fixes. The first was also run on e85b66e, and fails there.
 
 **Cost.** A warm start on a dataset with erasures first fetches its notes. With a key and a filter, an add also parses the times of rows that it leaves out. Neither was measured. An operator reads a refusal with `status`, and no longer in the log. Logs of earlier releases stay as they are.
 

@@ -15,6 +15,6 @@ Cases: datasets-1a, datasets-1b, review-1, answers-1a, answers-1b, datasets-16, 
 
 `tensor/stored/precedence.py` states the rules.
 
-**Tests.** `tests/cli/test_dataset_options.py`, written after the fixes. `test_a_later_list_adds_ranges_ends_them_and_takes_them_back` calls the function under its new name.
+**Tests.** `tests/cli/test_dataset_options.py`, which were written after the fixes, and all fail on e85b66e. `test_a_later_list_adds_ranges_ends_them_and_takes_them_back` calls the function under its new name.
 
 **Cost.** A feed whose rows rightly repeat needs `--allow-overlap` in every add and warm start. A stripped result of a dataset with a private filter no longer reads plain files without that filter.
