@@ -151,7 +151,7 @@ def sample_of(
     unfitted = [name for name in schema.others if name not in ignored]
     fitted = {name.lower() for mode in schema.modes for name in (*mode.sources, schema.value) if name}
     parts, censuses, wanted = [], [], None
-    for batch in read([*unfitted, *(fitted if unfitted and not order.roles else ())]):
+    for batch in read((*unfitted, *sorted(fitted if unfitted and not order.roles else ()))):
         censuses.append(census := _census(batch, unfitted, order))
         if wanted or not len(batch.values):
             continue
