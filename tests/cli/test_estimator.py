@@ -33,10 +33,21 @@ def test_scikit_learns_own_check(cluster, check):
     check(ElasticCP(2 if ALL else 1, cluster=str(cluster.config.path)))
 
 
+def exact_tensor():
+    patterns = np.array([np.outer([9, 1, 0], [1, 0]), np.outer([0, 1, 9], [0, 1])])
+    return np.tensordot(np.random.default_rng(0).integers(9, size=(50, 2)), patterns, 1)
+
+
+@pytest.mark.parametrize("seed", [1, 5, 7])
+def test_least_squares_rebuilds_an_exact_tensor_whatever_its_search_found(cluster, seed):
+    tensor = exact_tensor()
+    model = ElasticCP(loss="gaussian", random_state=seed, cluster=cluster.config.path).fit(tensor[:40])
+    np.testing.assert_allclose(model.inverse_transform(model.transform(tensor[40:])), tensor[40:], atol=0.05)
+
+
 @pytest.mark.parametrize("loss", ["poisson", "gaussian"])
 def test_new_samples_are_rebuilt_from_their_weights(cluster, loss):
-    patterns = np.array([np.outer([9, 1, 0], [1, 0]), np.outer([0, 1, 9], [0, 1])])
-    tensor = np.tensordot(np.random.default_rng(0).integers(9, size=(50, 2)), patterns, 1)
+    tensor = exact_tensor()
     tensor[45] = 0
     model = ElasticCP(loss=loss, cluster=cluster.config.path).fit(tensor[:40])
     weights = model.transform(scipy.sparse.coo_array(tensor[40:]))

@@ -36,6 +36,9 @@ DIVERGENCE = 0.5
 WORSE_THAN_NULL = 0.01
 """Of the deviance. A fit that is so much worse may have diverged."""
 REMEMBERED_PACES = 8
+CLOSING_IN, ROUNDING = 0.1, 1e-7
+"""Least squares is not at rest while a round removes this part of what is left, down to the gauge's rounding.
+Of a nearly exact tensor that is next to nothing of the deviance, but a cell's error goes as its root."""
 
 
 class Round(NamedTuple):
@@ -72,6 +75,7 @@ class Stationarity:
         self._has_small_groups = (
             loss_of(problem).by_counts and problem.shape[problem.slice_mode] < MANY_SLICES
         )
+        self._is_quadratic = loss_of(problem).quadratic
         self._group_paces = list(earlier.paces)
         self.residual = np.inf
         """At most 1 at rest: what `HORIZON` passes would gain, over what they may."""
@@ -185,7 +189,12 @@ class Stationarity:
         # Groups follow the momentum's swings, also where the center gets no further.
         swung = travelled + [self._lateness.forgone[step] for step in steps]
         pace = float(np.max(_slopes(swung, groups)[0] / np.maximum(np.abs(groups[0]), least)))
-        return max(overall, pace * self._lasting(pace) / GROUP_GAIN)
+        return max(overall, pace * self._lasting(pace) / GROUP_GAIN, self._part_removed() / CLOSING_IN)
+
+    def _part_removed(self) -> float:
+        """By the latest round, of the squares that were left."""
+        before, left = (each.loss - self._total.saturated for each in self.rounds[-2:])
+        return 1 - left / before if self._is_quadratic and before > left > ROUNDING * self._deviance else 0.0
 
     def _lasting(self, pace: float) -> float:
         """How many passes at this pace the horizon is worth, for the fastest group.
