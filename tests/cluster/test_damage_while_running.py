@@ -27,7 +27,7 @@ FORMS = {
 def asking(cluster, first, call):
     async def main():
         ledger = EtcdLedger(cluster.config.file.ledger_hosts, cluster.config.caller_tls)
-        ledger.gateway._preferred = first
+        ledger.gateway._preferred = first % len(cluster)
         try:
             return await call(ledger)
         finally:
@@ -45,7 +45,7 @@ def own_copy(cluster, number):
 
 
 @contextlib.contextmanager
-def damaged(folder, form):
+def damaged(folder, form, hosts=3):
     def damage():
         right, wrong = FORMS[form]
         with database.open("r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
@@ -53,7 +53,7 @@ def damaged(folder, form):
                 pages[at : at + len(wrong)] = wrong
         return own_copy(cluster, 0) not in (None, sound)
 
-    with Machines(folder, nodes=0) as cluster:
+    with Machines(folder, hosts, ledgers=hosts, nodes=0) as cluster:
         os.kill(cluster[0].process.pid, signal.SIGSTOP)
         assert asking(cluster, 1, lambda ledger: ledger.swap("record", 0, VALUE)) == REVISION
         database = cluster[0].data_dir / "etcd/member/snap/db"
@@ -75,6 +75,12 @@ def test_a_member_whose_database_is_damaged_as_it_runs_gives_no_wrong_answer(tmp
                 "record": Entry(VALUE, REVISION)
             }
             assert asking(cluster, first, lambda ledger: ledger.revisions("r")) == {"record": REVISION}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lone member has nobody to agree with")
+def test_a_lone_member_with_a_damaged_key_gives_no_wrong_answer(tmp_path):
+    with damaged(tmp_path, "key", hosts=1) as cluster, contextlib.suppress(LedgerUnavailable):
+        assert asking(cluster, 0, lambda ledger: ledger.read("record")) == Entry(VALUE, REVISION)
 
 
 def test_a_write_that_only_the_damaged_member_takes_is_not_confirmed(tmp_path):

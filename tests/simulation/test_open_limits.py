@@ -4,7 +4,10 @@ import asyncio
 
 import pytest
 
-from tests.simulation.scenarios import holders, play, spoil_a_copy_at_rest
+from tests.simulation import stored_datasets, users
+from tests.simulation.scenarios import followers, holders, play, spoil_a_copy_at_rest
+from tests.simulation.test_dataset_upkeep import notes
+from tests.simulation.test_operators_steps import go_back_unseen_over
 from tests.simulation.world import World
 
 
@@ -21,3 +24,34 @@ def test_a_copy_that_is_damaged_at_rest_is_replaced_within_minutes():
 
     play(story, World(0, 4, 1))
     assert not any(flaws)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="no copy is quicker than its link")
+def test_a_dataset_outlives_machines_that_go_faster_than_a_file_is_copied():
+    async def story(world):
+        await users.assembled(world)
+        await stored_datasets.add(world)
+        held = ((name, holders(world, name)) for name in sorted(stored_datasets.names_of(world)))
+        name, places = next(each for each in held if {*each[1]} <= {*followers(world)})
+        world.wires.delays.append(lambda flight: flight.kind == "Get" and 10.0)
+        for place in places:
+            place.lose_power()
+            place.platter.become({})
+            await asyncio.sleep(4)
+        await asyncio.sleep(60)
+        return holders(world, name)[0]
+
+    World(0, 8).run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a node that ran throughout remembers it")
+def test_a_job_that_the_ledger_lost_while_no_node_ran_is_missed():
+    said = []
+
+    async def story(world):
+        await users.assembled(world)
+        await go_back_unseen_over(world, stored_datasets.idle_job)
+        said.append(await notes(world))
+
+    World(0).run(story)
+    assert "gone back" in said[0]

@@ -5,6 +5,7 @@ import asyncio
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.jobs.messages import GetOverview
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S
 from elastic_cp.protocol.nodes.membership import LEFT_FOR_GOOD_S
 from tests.simulation import users
@@ -52,3 +53,28 @@ async def test_an_add_that_the_ledger_lost_while_no_node_ran_comes_back_from_the
     await add(world)
     await go_back_unseen_over(world, add)
     assert record_of(world).version == 2 and "has gone back to version 2" in await notes(world)
+
+
+@scenario()
+async def test_the_note_of_undone_erasures_outlasts_the_nightly_add(world):
+    await add(world)
+    await erase(world)
+    await world.control.registry.update_datasets(lambda old: old.restored())
+    await add(world)
+    assert "gone back to version 2. Later erasures cannot be applied" in await notes(world)
+    await erase(world)
+    assert "gone back" not in await notes(world)
+
+
+@scenario()
+async def test_a_vanished_leader_is_waited_for_only_once_in_a_row_of_questions(world):
+    for place in world.places:
+        place.lose_power()
+    await asyncio.sleep(5)
+    began = world.now
+    for _ in range(6):
+        assert await world.control.ask_leader(GetOverview()) is None
+    assert world.now - began < 3
+    for place in world.places:
+        place.start()
+    await users.assembled(world)

@@ -175,7 +175,8 @@ async def resume_ledger(config: ClusterConfig, *, lose_history: bool) -> None:
         if rollback.lost and not lose_history:
             raise ElasticError(rollback.reason)
         if rollback.lost or has_ordered:
-            await registry.update_datasets(lambda found: found.restored())
+            if lose_history:
+                await registry.update_datasets(lambda found: found.restored())
             await registry.update_rollback(lambda found: found.accepted(token))
         elif config.is_local:
             raise InputError(f"{config.path} is a local cluster; start it with `elastic-cp cluster up`")

@@ -98,6 +98,8 @@ def goes_on_unasked(me: str, reports: Reports, hosts: int) -> bool:
     if loses_history(reports, hosts) or left_behind(me, reports):
         return False
     able = sum(each.flaw in (None, Flaw.FAILING, Flaw.CONTESTED) for each in members.values())
+    if any(votes := [may_vote(name, reports) for name, each in members.items() if not each.flaw]):
+        able -= votes.count(False)  # These wait until the others serve.
     return mine.flaw == Flaw.AHEAD or (hosts > 1 and (able == 1 or 2 * able <= mine.seats))
 
 

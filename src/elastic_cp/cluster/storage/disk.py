@@ -27,7 +27,7 @@ from typing import TypeVar
 
 import msgspec
 
-from elastic_cp.cluster.storage import files
+from elastic_cp.cluster.storage import files, reserve
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Member
 
@@ -72,8 +72,10 @@ def occupant(folder: Path) -> Member | None:
 class FolderDisk:
     """A Disk. The caller must have claimed the folder."""
 
-    def __init__(self, folder: Path, nodes_on_host: int = 1, lacks_disk: str = "") -> None:
-        self._lacks_disk = lacks_disk
+    def __init__(
+        self, folder: Path, nodes_on_host: int = 1, lacks_disk: str = "", reserve_bytes: int = 0
+    ) -> None:
+        self._lacks_disk, self._reserve_bytes = lacks_disk, reserve_bytes
         self._nodes_on_host = nodes_on_host
         self._folder = folder
         self._opened = os.open(folder, os.O_RDONLY)
@@ -122,7 +124,7 @@ class FolderDisk:
         return str(self._locate(name))
 
     async def free_bytes(self) -> int:
-        return (await self._off_loop(shutil.disk_usage, self._scratch)).free
+        return await self._off_loop(reserve.free_bytes, self._scratch, self._reserve_bytes)
 
     def _locate(self, name: str) -> Path:
         parts = name.removesuffix("/").split("/")
@@ -145,7 +147,7 @@ class FolderDisk:
     def _write(self, path: Path, data: bytes | memoryview) -> None:
         if self._lacks_disk:
             raise OSError(errno.ENODEV, self._lacks_disk)
-        temporary = files.write_temporary(self._scratch, data, self._nodes_on_host)
+        temporary = files.write_temporary(self._scratch, data, self._nodes_on_host, self._reserve_bytes)
         try:
             with self._tree_lock:
                 files.make_folder(path.parent)

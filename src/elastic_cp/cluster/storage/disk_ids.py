@@ -239,8 +239,10 @@ def _copy(hidden: Path, folder: Path) -> bool:
         return False  # That disk has been in use, so the operator must choose.
     log.warning("copying %s onto the disk that was mounted over it", folder)
     files.make_folder(folder)
-    shutil.copytree(hidden, folder, symlinks=True, ignore=shutil.ignore_patterns(STAMP), dirs_exist_ok=True)
-    for path in (*folder.rglob("*"), folder):
+    shutil.copytree(
+        hidden, folder, symlinks=True, ignore=shutil.ignore_patterns(STAMP, "lost+found"), dirs_exist_ok=True
+    )
+    for path in (*(each for each in folder.rglob("*") if each.name != "lost+found"), folder):
         files.sync(path)
     files.write_durably(folder / STAMP, (hidden / STAMP).read_bytes())
     return True

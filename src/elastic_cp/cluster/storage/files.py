@@ -6,6 +6,8 @@ import os
 import tempfile
 from pathlib import Path
 
+from elastic_cp.cluster.storage import reserve
+
 UNSYNCED_BYTES = 16 << 20
 """Bounds the data that another fsync on the disk, such as the ledger's, can be stuck behind."""
 FEWEST_SYNCED_BYTES = 256 << 10
@@ -29,7 +31,7 @@ def make_folder(folder: Path) -> None:
         sync(folder.parent)
 
 
-def write_temporary(folder: Path, data: bytes | memoryview, writers: int = 1) -> Path:
+def write_temporary(folder: Path, data: bytes | memoryview, writers: int = 1, reserve_bytes: int = 0) -> Path:
     """A new private file in `folder` whose contents are durable. `writers` may be using the disk at once."""
     step = max(FEWEST_SYNCED_BYTES, UNSYNCED_BYTES // writers)
     descriptor, name = tempfile.mkstemp(dir=folder, prefix=".writing-")
@@ -37,6 +39,7 @@ def write_temporary(folder: Path, data: bytes | memoryview, writers: int = 1) ->
         with open(descriptor, "wb") as file:
             view = memoryview(data).cast("B")
             for start in range(0, max(len(view), 1), step):
+                reserve.require_room(folder, len(view) - start, reserve_bytes)
                 file.write(view[start : start + step])
                 file.flush()
                 os.fsync(descriptor)

@@ -15,6 +15,7 @@ from concurrent import futures
 from pathlib import Path
 from typing import IO, TypeVar
 
+from elastic_cp.cluster.storage import reserve
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core.watched_disk import FIRST_PATIENCE_S
 
@@ -30,6 +31,7 @@ class _File:
         self._descriptor, self._disk = file.fileno(), disk
 
     def write(self, offset: int, data: Array) -> None:
+        reserve.require_room(Path(self._disk.name), len(data), self._disk.reserve_bytes)
         done = 0
         while done < len(data):
             done += os.pwrite(self._descriptor, data.data[done:], offset + done)
@@ -47,7 +49,8 @@ class _File:
 class SpillFolder:
     """A SpillDisk. Its threads start with the first spill, and only they wait for the disk."""
 
-    def __init__(self, folder: Path, patience_s: float = FIRST_PATIENCE_S) -> None:
+    def __init__(self, folder: Path, patience_s: float = FIRST_PATIENCE_S, reserve_bytes: int = 0) -> None:
+        self.reserve_bytes = reserve_bytes
         self.name, self.steps, self._patience_s = str(folder), 0, patience_s
         self._waiting: queue.SimpleQueue[Callable[[], object]] = queue.SimpleQueue()
         """Unlike an executor, it may be used by a finalizer."""

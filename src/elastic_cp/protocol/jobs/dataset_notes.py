@@ -29,8 +29,8 @@ def of(
         )
     if is_as_restored(record) and not record.exists:
         yield f"the restored backup has no dataset {record.name}; if it should exist, add its files again"
-    if is_as_restored(record) and record.exists:
+    if record.exists and (is_as_restored(record) or (record.erased_in and record.may_lack_erasures)):
         yield (
-            f"dataset {record.name} has gone back to version {record.version}. Later erasures cannot be "
+            f"dataset {record.name} has gone back to version {record.restored_in}. Later erasures cannot be "
             "applied, since the ledger no longer has them: repeat them, and any later adds and drops"
         )
