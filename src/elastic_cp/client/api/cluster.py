@@ -22,8 +22,8 @@ from elastic_cp.client.api.machines import Machine, machines
 from elastic_cp.client.api.own_files import Comparison
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.indices import counted_as
-from elastic_cp.client.input_names import paths_in
-from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks
+from elastic_cp.client.input_names import dataset_in, paths_in
+from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, with_list_read
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
@@ -36,6 +36,7 @@ from elastic_cp.protocol.access import backups, datasets, forgetting
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.access.patience import Patience
+from elastic_cp.protocol.access.sifting import without_erased
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import named_by
 from elastic_cp.protocol.core.ports import Network
@@ -145,6 +146,8 @@ class Cluster:
         earlier = warm_start if isinstance(warm_start, Result | None) else Result(warm_start)
         if earlier:
             rank, options = earlier.rank if rank is None else rank, warm.continued(earlier, options)
+        if options.get("unknown") is not None and (name := dataset_in(data)):
+            options = with_list_read(options, self._run(datasets.dataset_record(self._control, name)).options)
         *smaller_ranks, largest = checked_ranks(rank)
         if smaller_ranks and earlier:
             raise InputError("a warm start keeps the earlier result's rank, so it cannot try several")
@@ -193,7 +196,9 @@ class Cluster:
         if not self.config.is_local:
             self._run(control.until_assembled())
         if name := named_by(spec.inputs):
-            self._run(datasets.dataset_record(control, name))  # So that a typo is refused now.
+            dataset = self._run(datasets.dataset_record(control, name))
+            spec, sifted = self._run(without_erased(control, dataset, spec, rows[1] if rows else {}))
+            rows = rows and (rows[0], sifted)
         if uploads := [] if name else self._uploads(control, list(spec.inputs), upload):
             manifests.check_here(spec.inputs, uploads, spec.options)
         spec = msgspec.structs.replace(spec, submitter=spec.submitter or _user())
