@@ -176,7 +176,6 @@ def test_a_results_own_input_can_be_laid_beside_it(cluster):
     assert inspect(values, 1, loss="gaussian", absent="unknown").rows == values.count()
 
 
-@pytest.mark.xfail(strict=True, reason="a result settles every doubt about the columns of later input")
 def test_sums_are_not_counted_as_ones(first):
     taps = week(1, cards=100).assign(card="C1")
     hourly = (

@@ -12,6 +12,7 @@ from elastic_cp.model.solvers.cells import MOST_RANK, Cells
 LEAST_SHARE = np.float32(1e-4)
 """A share is 1 less a float32 sum, which resolves little less."""
 MOST_COPIED_ROWS = 1 << 16
+FEW_EVENTS, LEAST_OF_NULL = 100, 0.75
 LEAST_PACE = 0.75
 """Of a row's level in a step of EM. Several modes move at once, so with more they could overshoot."""
 
@@ -60,6 +61,22 @@ def shares_of_columns(mask: Mask, columns: Sequence[Array], modes: Sequence[int]
     overall = column_sums(columns[0] * by_row[0])[None].astype(np.float32)
     losses = (by_row[mask.modes.index(mode)] if mode in mask.modes else overall for mode in modes)
     return [np.maximum(1 - each, LEAST_SHARE) for each in losses]
+
+
+def bounded_filling(
+    counts: Array, seen: Array, model: Array, of_rows: Array, unit: float, *, is_warm: bool
+) -> Array:
+    """A mode's `counts`, which are those `seen` and the filling, without growth that a few events ask for.
+
+    If a component lies mostly on a dark station, a few events elsewhere set its entry for that hour, and the
+    loss alone would multiply them without bound. An entry may have the null model's, or keep what
+    a warm start gave it. `of_rows` has the null model's observed shares, and `unit` is an event.
+    journal/bugs/dark-hours-were-overfilled.md has the trials.
+    """
+    least_shares = LEAST_OF_NULL * of_rows[:, None] * FEW_EVENTS / (FEW_EVENTS + seen / unit)
+    null = np.outer(model.sum(axis=1), model.sum(axis=0) / (model.sum() + 1e-30))
+    most = np.maximum(np.maximum(model * is_warm, null), seen / (least_shares + 1e-30))
+    return np.asarray(np.minimum(counts, most), np.float32)
 
 
 def hasten_levels(counts: Array, rows: Array, seen: Array, model: Array, observed: Array) -> None:

@@ -27,7 +27,12 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
 from elastic_cp.model.solvers import faint
 from elastic_cp.model.solvers.drowning import floor_lift, hubs_hide_patterns, is_drowned
-from elastic_cp.model.solvers.exposure import LEAST_PACE, hasten_levels, observed_shares
+from elastic_cp.model.solvers.exposure import (
+    LEAST_PACE,
+    bounded_filling,
+    hasten_levels,
+    observed_shares,
+)
 from elastic_cp.model.solvers.steps import lists_its_cells
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.budget import Budget, has_long_passes
@@ -283,6 +288,18 @@ class PoissonReplica:
             self._mixed((seen, scale), (rows * (1 - shares), mass / (sums + 1e-30)))
             for seen, rows, shares, sums in zip(counts, start.shared, observed, start.sums, strict=True)
         ]
+        for mode, lifts in zip(mask.modes, mask.lifts, strict=True):
+            if mode in self._shared_modes:
+                n, of_rows = self._shared_modes.index(mode), mask.observed / lifts.clip(mask.observed)
+                model = start.shared[n] * (mass / (start.sums[n] + 1e-30))
+                full[n] = bounded_filling(
+                    full[n],
+                    counts[n] * np.float64(scale),
+                    model,
+                    of_rows,
+                    self._unit,
+                    is_warm=self._problem.warm,
+                )
         # That is free of bias only where all blocks lack the same cells, and the fit keeps the margins.
         if self._private and not (self._ridge or self._block.slice_mode in mask.modes):
             for n, lifts in zip(map(self._shared_modes.index, mask.modes), mask.lifts, strict=True):
