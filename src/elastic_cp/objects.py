@@ -58,7 +58,9 @@ _MOST_UNWANTED_BYTES = 64 << 20
 usual_patience_s = STALL_TIMEOUT_S
 """A node's is endless: its job shows a read that takes long as a stall."""
 has_answered = False
-"""Until then, a client takes a server that is away for a wrong setting."""
+"""Until then, a client takes a server that stays away for a wrong setting."""
+_FIRST_PATIENCE_S = 30.0
+"""For a server that has never answered, and takes no connection. It may be restarting."""
 _patience_s: ContextVar[float] = ContextVar("patience")
 _checks: ContextVar[tuple[Callable[[], object], ...]] = ContextVar("checks", default=())
 _heads: dict[str, Any] = {}
@@ -79,6 +81,10 @@ def patience(seconds: float) -> Iterator[None]:
         yield
     finally:
         _patience_s.reset(token)
+
+
+def patience_s() -> float:
+    return _patience_s.get(usual_patience_s)
 
 
 @contextlib.contextmanager
@@ -280,7 +286,7 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
     global has_answered
     from botocore import exceptions, httpsession
 
-    (bucket, key), left_s, counted_at = _split(url), _patience_s.get(usual_patience_s), time.monotonic()
+    (bucket, key), left_s, counted_at = _split(url), patience_s(), time.monotonic()
     parameters |= {"Bucket": bucket} if "Prefix" in parameters else {"Bucket": bucket, "Key": key}
     has_new_keys = False
     for attempt in itertools.count():
@@ -308,7 +314,7 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
             httpsession.URLLib3SSLError,  # Within a body, botocore does not translate it.
         ) as error:
             trouble = str(error)
-            if attempt and not has_answered:
+            if attempt and not has_answered and _is_a_wrong_setting(error, left_s):
                 raise OSError(errno.EIO, trouble, url) from None
         except (exceptions.BotoCoreError, ValueError) as error:
             raise OSError(errno.EIO, str(error), url) from None
@@ -318,6 +324,17 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
             raise Stalled(f"{url}: the server is busy or away ({trouble})")
         time.sleep(random.uniform(0.5, 1) * min(_LONGEST_PAUSE_S, 0.1 * 2 ** min(attempt, 8)))
         _check()
+
+
+def _is_a_wrong_setting(error: Exception, left_s: float) -> bool:
+    """A server that takes connections and drops them is there, so that is an outage."""
+    from botocore import exceptions
+
+    if isinstance(error, exceptions.ConnectionClosedError | exceptions.ReadTimeoutError):
+        return False
+    return isinstance(error, exceptions.SSLError) or left_s < max(
+        _LONGEST_PAUSE_S, patience_s() - _FIRST_PATIENCE_S
+    )
 
 
 def _body(answer: Any, url: str, is_ranged: bool) -> bytes:
@@ -379,6 +396,13 @@ def server() -> Server:
     meta, keys = _client().meta, botocore.session.Session().get_credentials()
     region = "us-east-1" if meta.region_name in (None, "aws-global") else meta.region_name
     return Server(meta.endpoint_url, region, *(keys.get_frozen_credentials()[:3] if keys else ()))
+
+
+def authorities() -> str | None:
+    """The file of certificates that this process's settings trust, if they name one."""
+    import botocore.session
+
+    return botocore.session.Session().get_config_variable("ca_bundle") or None
 
 
 def _client() -> Any:

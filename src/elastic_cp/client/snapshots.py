@@ -1,20 +1,25 @@
 """The current rows of a Delta or an Iceberg table, as its own library reads them, deletes applied."""
 
 import importlib
+import os
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
 import pyarrow as pa
 
 from elastic_cp import objects
-from elastic_cp.client.lake_names import Lake, lake_named
+from elastic_cp.client.lake_names import METADATA, VERSION_HINT, Lake, lake_named
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.tensor.input.lakes import SNAPSHOT_KEY
 
 _FILES_AT_ONCE = 4
 """PyIceberg holds in memory all the files that it is asked for together."""
+_AUTHORITIES, _ENVIRONMENT = "SSL_CERT_FILE", threading.Lock()
+DELTA_VERSION = "delta-version-"
 
 
 class Snapshot(NamedTuple):
@@ -29,7 +34,7 @@ def snapshot_of(data: Any) -> Snapshot | None:
         with _explained(lake.place):
             data = _delta_table(lake) if lake.kind == "delta" else _iceberg_table(lake)
     if is_a(data, "deltalake", "DeltaTable"):
-        return Snapshot(f"delta-version-{data.version()}", _marked(data.table_uri, _delta_batches(data)))
+        return Snapshot(f"{DELTA_VERSION}{data.version()}", _marked(data.table_uri, _delta_batches(data)))
     if is_a(data, "pyiceberg.table", "Table"):
         name = f"iceberg-snapshot-{data.metadata.current_snapshot_id}"
         return Snapshot(name, _marked(data.location(), _iceberg_batches(data)))
@@ -51,22 +56,63 @@ def _delta_table(lake: Lake) -> Any:
             "aws_secret_access_key",
             "aws_session_token",
         )
+        objects.is_prefix(lake.place)  # It tells a wrong setting, for which the library would wait too.
         settings = _named(names, server := objects.server())
         settings["aws_allow_http"] = str(server.endpoint.startswith("http:")).lower()
         settings["aws_skip_signature"] = str(not server.key_id).lower()
-    return library.DeltaTable(lake.place, storage_options=settings)
+        patience = {"max_retries": "1000000", "retry_timeout": f"{min(objects.patience_s(), 1e9):.0f}s"}
+        settings |= patience | {"backoff_config.max_backoff": "4s"}
+    with _trusting(objects.authorities() if settings else None):
+        return _interruptibly(lambda: library.DeltaTable(lake.place, storage_options=settings))
+
+
+@contextmanager
+def _trusting(bundle: str | None) -> Iterator[None]:
+    """deltalake has no option for it, and reads this variable when it opens a table."""
+    if bundle is None:
+        yield
+        return
+    with _ENVIRONMENT:
+        before, os.environ[_AUTHORITIES] = os.environ.get(_AUTHORITIES), bundle
+        try:
+            yield
+        finally:
+            del os.environ[_AUTHORITIES]
+            os.environ.update({} if before is None else {_AUTHORITIES: before})
+
+
+def _interruptibly(call: Callable[[], Any]) -> Any:
+    """deltalake waits in native code, during which the main thread could not handle a signal."""
+    outcome: Future[Any] = Future()
+
+    def work() -> None:
+        try:
+            outcome.set_result(call())
+        except BaseException as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=work, daemon=True).start()
+    return outcome.result()
 
 
 def _iceberg_table(lake: Lake) -> Any:
     if lake.kind == "catalog":
         catalog, _, name = lake.place.partition(".")
         return _library("pyiceberg.catalog", "iceberg", lake).load_catalog(catalog).load_table(name)
-    names = ("s3.endpoint", "s3.region", "s3.access-key-id", "s3.secret-access-key", "s3.session-token")
-    settings = _named(names, objects.server()) if objects.is_url(lake.place) else {}
-    settings["py-io-impl"] = "pyiceberg.io.pyarrow.PyArrowFileIO"
-    if objects.is_url(lake.place) and "s3.access-key-id" not in settings:
-        settings["s3.anonymous"] = "true"
-    return _library("pyiceberg.table", "iceberg", lake).StaticTable.from_metadata(lake.place, settings)
+    library = _library("pyiceberg.table", "iceberg", lake)
+    from elastic_cp.client.iceberg_files import PATIENCE, Files
+
+    settings = {"py-io-impl": f"{Files.__module__}.{Files.__name__}", PATIENCE: str(objects.patience_s())}
+    place = lake.place if lake.place.endswith(METADATA) else _hinted(lake.place, Files(settings))
+    return library.StaticTable.from_metadata(place, settings)
+
+
+def _hinted(folder: str, files: Any) -> str:
+    """The metadata file that the folder's hint names. It may be compressed."""
+    with files.new_input(f"{folder}/{VERSION_HINT}").open() as file:
+        hint = file.read().decode("utf-8-sig").strip().removesuffix(METADATA)
+    places = [f"{folder}/metadata/{'v' * hint.isdecimal()}{hint}{kind}{METADATA}" for kind in ("", ".gz")]
+    return next((place for place in places if files.new_input(place).exists()), places[0])
 
 
 def _named(names: tuple[str, ...], server: objects.Server) -> dict[str, str]:
@@ -81,7 +127,9 @@ def _library(module: str, extra: str, lake: Lake) -> Any:
 
 
 def _delta_batches(table: Any) -> Iterator[pa.RecordBatch]:
-    yield from pa.RecordBatchReader.from_stream(table.scan())
+    batches = _interruptibly(lambda: iter(pa.RecordBatchReader.from_stream(table.scan())))
+    while (batch := _interruptibly(lambda: next(batches, None))) is not None:
+        yield batch
 
 
 def _iceberg_batches(table: Any) -> Iterator[pa.RecordBatch]:
@@ -106,5 +154,8 @@ def _explained(place: str) -> Iterator[None]:
     except (ElasticError, MemoryError):
         raise
     except Exception as error:  # Neither library's errors have a base of their own.
+        if objects.is_url(place):
+            with suppress(OSError), objects.patience(0):
+                objects.is_prefix(place.rstrip("/"))  # Raises Stalled if it is the server that has failed.
         cause = str(error).strip() or type(error).__name__
         raise InputError(f"{place} cannot be read as a table of Delta Lake or Iceberg: {cause}") from error

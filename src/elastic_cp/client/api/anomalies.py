@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 from collections.abc import Sequence
 from datetime import date
 from typing import Any, Literal
@@ -19,6 +20,7 @@ from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_i
 from elastic_cp.client.options import Location, Options, several
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Fingerprint
+from elastic_cp.client.snapshots import DELTA_VERSION
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.verify.entries import files_of
 from elastic_cp.errors import ElasticError, InputError
@@ -93,7 +95,12 @@ def _own_files(result: ResultFolder, paths: list[str]) -> list[InputFile]:
         files = files_of(result, paths)
     except (ElasticError, OSError):
         return []
-    return files if _identities(files) == _identities(result.summary.inputs) else []
+    # A Delta table gives its rows in another order each time, so its copies are known by their version.
+    own, theirs = (
+        sorted(os.path.basename(file.path) for file in each) for each in (result.summary.inputs, files)
+    )
+    is_that_version = own == theirs and all(name.startswith(DELTA_VERSION) for name in own)
+    return files if is_that_version or _identities(files) == _identities(result.summary.inputs) else []
 
 
 def _own_margin(
