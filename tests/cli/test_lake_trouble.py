@@ -108,17 +108,15 @@ def test_a_delta_table_in_another_order_is_still_the_results_input(cluster, tmp_
     assert anomalies(result, CURRENT, ["station"], earlier=tmp_path) == []
 
 
-@pytest.mark.xfail(strict=True, reason="frames are cut by their rows alone")
 @pytest.mark.parametrize("form", [lambda table: table, lambda table: table.to_reader(100)])
 def test_a_wide_frame_is_cut_into_files_that_can_be_sent(monkeypatch, form):
-    monkeypatch.setattr(tables, "_BYTES_A_FILE", 100_000, raising=False)
+    monkeypatch.setattr(tables, "_BYTES_A_FILE", 100_000)
     monkeypatch.setattr(tables, "_ROWS_A_GROUP", 100)
     table = pa.table({"card": [np.random.default_rng(row).bytes(200) for row in range(2000)]})
     with tables.as_paths(form(table)) as (folder,):
         assert max(path.stat().st_size for path in Path(folder).iterdir()) < 150_000
 
 
-@pytest.mark.xfail(strict=True, reason="only one kind of error is caught")
 def test_a_bad_cell_in_lazy_input_is_bad_input():
     def batches():
         yield pa.record_batch({"card": [1]})

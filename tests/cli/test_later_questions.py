@@ -10,6 +10,7 @@ from elastic_cp import (
     erase,
     expected,
     fit,
+    generate_raw,
     inspect,
     save_part,
     track,
@@ -183,3 +184,13 @@ def test_sums_are_not_counted_as_ones(first):
     )
     with pytest.raises(InputError, match="n_taps"):
         expected(first, ["station"], beside=hourly)
+
+
+def test_a_quiet_dark_hour_is_not_filled_with_many_times_its_taps(tmp_path):
+    for name, outages in (("whole", 0), ("dark", 0.03)):
+        generate_raw(tmp_path / name, 5000, 60, weeks=2, outages=outages, seed=2)
+    taps = pd.concat(map(pd.read_parquet, (tmp_path / "whole").glob("*.parquet")))
+    counts = taps.groupby([taps.station.astype(str), (taps.time - at(0)) // pd.Timedelta(hours=1)]).size()
+    result = fit(tmp_path / "dark", 10, modes=MODES, unknown=tmp_path / "dark/_outages.csv", **period(0))
+    filled = sums(result, ["station", "hour-of-week"]).expected
+    assert (filled <= 5 * counts.reindex(filled.index, fill_value=0) + 50).all()

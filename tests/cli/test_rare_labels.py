@@ -129,3 +129,11 @@ def test_a_warm_start_that_its_release_did_not_judge_is_not_copied(tmp_path):
     (result.path / "previous").mkdir()
     pq.write_table(result.factor("hour"), result.path / "previous/hour.parquet")
     assert result.strip(tmp_path / "copy").previous_factor("hour") is None
+
+
+@pytest.mark.xfail(strict=True, reason="only its spelling tells such a number from a line")
+def test_a_telephone_number_that_a_hundred_riders_share_is_hidden(cluster, tmp_path):
+    rows = taps().to_pandas()
+    rows["line"] = "07700 90000" + rows.station.astype("category").cat.codes.astype(str)
+    result = fit(rows, 2, tmp_path / "whole", cluster=cluster, modes=["card", "line", "fare"])
+    assert "07700 9" not in passed_on(result, tmp_path)
