@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import secrets
 from collections.abc import Sequence
+from datetime import date
 
 from msgspec.structs import replace
 
@@ -51,6 +52,7 @@ class Changing:
     def __init__(self, view: View, change: Change, dataset: DatasetRecord) -> None:
         self._view, self._change, self._dataset = view, change, dataset
         self._notes = self._stored_notes = Notes()
+        self._compute = view.cluster.host.threads.compute
         self.stored_rows = dataset.rows
         self.inputs: Inputs | None = None
         """The new files, if there are any."""
@@ -88,7 +90,8 @@ class Changing:
         notes = self._stored_notes = await notes_of.load(view, dataset, needs_files=needs_files)
         if not view.spec.inputs:
             columns = existing(dataset.name, dataset)[1].schema
-            self._notes = replace(notes, erased=erasing.erased_after(notes.erased, dataset, change))
+            erased = await self._compute(lambda: erasing.erased_after(notes.erased, dataset, change))
+            self._notes = replace(notes, erased=erased)
         else:
             options = precedence.options_of_add(
                 dataset.name, view.spec.options, dataset.options, dataset.schema
@@ -110,7 +113,7 @@ class Changing:
     async def _have_files_moved(self) -> bool:
         """Only with a key do their paths matter."""
         pairs = zip(self._stored_notes.added, self._notes.added, strict=True)
-        return bool(self._view.spec.options.key) and await self._view.cluster.host.threads.compute(
+        return bool(self._view.spec.options.key) and await self._compute(
             lambda: any(old.path != new.path for old, new in pairs)
         )
 
@@ -140,26 +143,8 @@ class Changing:
 
         view.writer.enter("build")
         recognized = (inputs and inputs.recognized) or Recognized()
-        known, fresh, compute = (
-            recognized.again,
-            itertools.count(len(notes.added)),
-            view.cluster.host.threads.compute,
-        )
-        added, kept = [own for own in read if own.file.path not in known], self._kept()
-        numbers = [known[own.file.path] if own.file.path in known else next(fresh) for own in read]
-        file_of_piece, rows = (
-            adding.file_of_piece(inputs, numbers),
-            shuffling.rows_of(inputs) if inputs else 0,
-        )
-        plan = Plan(
-            stored_form(columns, grid.slice_mode, grid.blocks, len(file_of_piece), rows),
-            file_of_piece,
-            await compute(lambda: ordering.ranks([*notes.added, *added])) if columns.key else None,
-            day_of(before) if before else None,
-            notes.erased,
-            dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
-            rereading.weeks_to_store(dataset, {*known.values()}.difference(recognized.risen)),
-        )
+        added, kept = [own for own in read if own.file.path not in recognized.again], self._kept()
+        plan = await self._compute(lambda: self._plan(columns, grid, before, read, recognized))
         matches = bool(inputs and (columns.key or not view.spec.options.allow_overlap))
         with_erased, absent = await writing.find_erased(view, kept, plan, self._change)
         files, replies = await writing.write(view, kept, plan, with_erased=with_erased, matches=matches)
@@ -169,7 +154,9 @@ class Changing:
             seen |= await spellings.stored_signs(view, replace(kept, tile_files=tuple(files)), plan.form)
         with_lists = await lists.saved(view, dataset, await self._options_after(columns))
         new = replace(
-            rereading.after(kept, {*known.values()}, plan.first_day, max(own.dropped_from for own in counts)),
+            rereading.after(
+                kept, {*recognized.again.values()}, plan.first_day, max(own.dropped_from for own in counts)
+            ),
             schema=_with_clocks(columns, dataset.schema, replies),
             long_mode=grid.slice_mode,
             options=_with_closed(with_lists.options, unsent.seen),
@@ -182,7 +169,7 @@ class Changing:
             before=before,
             erased_in=dataset.version + 1 if self._change.erases else dataset.erased_in,
         )
-        contests = await compute(lambda: {pair for own in counts for pair in own.contests})
+        contests = await self._compute(lambda: {pair for own in counts for pair in own.contests})
         if inputs:
             await self._judge(inputs, new, plan, replies)
             if columns.key and not view.spec.options.allow_overlap:
@@ -195,7 +182,7 @@ class Changing:
             return replace(notes, added=rereading.with_weeks(whole, weeks))
 
         view.writer.enter("save")
-        notes = await compute(noted) if notes.added or added else notes
+        notes = await self._compute(noted) if notes.added or added else notes
         new = await notes_of.saved_in(view, new, notes, self._stored_notes)
         superseded, erased = sum(own.superseded for own in counts), sum(own.erased for own in counts)
         rows_read = replies[0].rows_read - sum(own.passed_over for own in counts)
@@ -213,6 +200,25 @@ class Changing:
         await _await_third_copies(view, dataset.claim_folder)
         await claims.commit(view, dataset, new, changed)
         return changed
+
+    def _plan(
+        self, columns: Schema, grid: Grid, before: date | None, read: Sequence[Added], recognized: Recognized
+    ) -> Plan:
+        inputs, notes, known = self.inputs, self._notes, recognized.again
+        fresh = itertools.count(len(notes.added))
+        numbers = [known[own.file.path] if own.file.path in known else next(fresh) for own in read]
+        files = [*notes.added, *(own for own in read if own.file.path not in known)]
+        file_of_piece = adding.file_of_piece(inputs, numbers)
+        rows = shuffling.rows_of(inputs) if inputs else 0
+        return Plan(
+            stored_form(columns, grid.slice_mode, grid.blocks, len(file_of_piece), rows),
+            file_of_piece,
+            ordering.ranks(files) if columns.key else None,
+            day_of(before) if before else None,
+            notes.erased,
+            self._dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
+            rereading.weeks_to_store(self._dataset, {*known.values()}.difference(recognized.risen)),
+        )
 
     async def _judge(
         self, inputs: Inputs, new: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]
@@ -233,11 +239,9 @@ class Changing:
         )
 
     async def _gather(self, inputs: Inputs) -> tuple[Grid, list[Added]]:
-        """Brings the new rows to the nodes of their ranges."""
+        """Brings the new rows to the nodes of their ranges, with all their seconds."""
         view = self._view
-        inputs = replace(
-            inputs, schema=facts.with_precision(inputs.schema, by_minute=False)
-        )  # All seconds stay.
+        inputs = replace(inputs, schema=facts.with_precision(inputs.schema, by_minute=False))
         view.writer.enter("survey")
         await check_readers(view, inputs.sources)
         resumed = gridding.resume(view, inputs)

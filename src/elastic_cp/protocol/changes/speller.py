@@ -3,12 +3,14 @@
 from collections.abc import AsyncIterator, Collection, Sequence
 from functools import partial
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.handouts import Handout, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.windows.parts import LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
@@ -47,6 +49,14 @@ class ShowPrecision(Request[np.ndarray], frozen=True):
     added: int
 
 
+class Sought(msgspec.Struct, frozen=True):
+    searches: tuple[Search, ...]
+    probes: tuple[Probes, ...]
+    """What the first step gave."""
+    are_precise: dict[int, np.ndarray]
+    """What `ShowPrecision` gave, by the place of a search for times that were cut."""
+
+
 class SearchSpellings(Request[list[Probes]], frozen=True):
     """The first step of each search, or the second. A key's spellings lie in one range, and need only one."""
 
@@ -54,11 +64,8 @@ class SearchSpellings(Request[list[Probes]], frozen=True):
     block: int
     form: RowFormat
     files: tuple[LocatedTiles, ...]
-    searches: tuple[Search, ...]
     step: int
-    probes: tuple[Probes, ...]
-    are_precise: dict[int, np.ndarray]
-    """What `ShowPrecision` gave, by the place of a search for times that were cut."""
+    sought: Handout
 
 
 async def show_signs(session: Session, parts: Parts, request: ShowSigns) -> frozenset[Numerals]:
@@ -85,21 +92,22 @@ async def show_precision(session: Session, parts: Parts, request: ShowPrecision)
 
 
 async def search_spellings(session: Session, parts: Parts, request: SearchSpellings) -> list[Probes]:
-    found = [Probes()] * len(request.searches)
+    sought = await received(session, request.sought, Sought)
+    found = [Probes()] * len(sought.searches)
 
     def look(at: int, cells: Sequence[pa.Array]) -> None:
-        if (search := request.searches[at]).mode is not None:
-            found[at] |= probed(search, [cells], request.probes[at] if request.step else None)
+        if (search := sought.searches[at]).mode is not None:
+            found[at] |= probed(search, [cells], sought.probes[at] if request.step else None)
             return
         offered = keys = cells[:-1]
-        if at in request.are_precise:
-            is_cut = as_arrow(np.unpackbits(request.are_precise[at])[as_numpy(cells[-1])] == 0)
+        if at in sought.are_precise:
+            is_cut = as_arrow(np.unpackbits(sought.are_precise[at])[as_numpy(cells[-1])] == 0)
             offered = [own.filter(is_cut) for own in keys]
         if len(offered[0]):
             search.refuse(replace(search, most=len(keys[0])).collect(offered), keys)
 
-    async for mode, cells in _cells(session, parts, request, {search.mode for search in request.searches}):
-        for at in (at for at, search in enumerate(request.searches) if search.mode == mode):
+    async for mode, cells in _cells(session, parts, request, {search.mode for search in sought.searches}):
+        for at in (at for at, search in enumerate(sought.searches) if search.mode == mode):
             await session.threads.compute(partial(look, at, cells))
     return found
 

@@ -6,9 +6,10 @@ from functools import partial, reduce
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes.speller import SearchSpellings, ShowPrecision, ShowSigns
+from elastic_cp.protocol.changes.speller import SearchSpellings, ShowPrecision, ShowSigns, Sought
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.epochs.handouts import hand_out
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles
@@ -41,11 +42,12 @@ async def refuse_two_spellings(view: View, dataset: DatasetRecord, form: RowForm
         if doubt.tick
     }
     for step, own in enumerate([due, [search for search in due if search.mode is not None]]):
-        requests = [
-            (node, SearchSpellings(view.epoch, at, form, files, tuple(own), step, probes, are_precise))
-            for at, node, files in (await _shares(view, dataset) if own else ())
-        ]
-        if requests:
+        if own:
+            common = await hand_out(view, view.blocks, Sought(tuple(own), probes, are_precise))
+            requests = [
+                (node, SearchSpellings(view.epoch, at, form, files, step, common))
+                for at, node, files in await _shares(view, dataset)
+            ]
             probes = await view.cluster.host.threads.compute(partial(merged, await view.calls(requests)))
 
 
@@ -60,7 +62,5 @@ async def _precise_files(
 async def _shares(view: View, dataset: DatasetRecord) -> list[tuple[int, Member, tuple[LocatedTiles, ...]]]:
     """Each range with its node and its files."""
     await ranges.find(view, (file for own in dataset.tile_files for file in own.named()))
-    return [
-        (at, view.blocks[at], tuple(ranges.locate_tiles(view, file) for file in own))
-        for at, own in enumerate(ranges.by_range(dataset.tile_files, len(view.blocks)))
-    ]
+    located = await ranges.located_by_range(view, dataset.tile_files, len(view.blocks))
+    return [(at, view.blocks[at], own) for at, own in enumerate(located)]
