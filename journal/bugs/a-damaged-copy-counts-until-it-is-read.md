@@ -1,7 +1,7 @@
 # A damaged copy counts as a copy until it is read
 
-Status: no fix exists.
-Cases: none; from the project's records (fault-tests.md, finding 4)
+Status: open. No fix exists.
+Cases: cluster 9; from the project's records (fault-tests.md, finding 4)
 
 **How it showed.** With two copies, one disk was corrupted and the other wiped, and versions were lost.
 

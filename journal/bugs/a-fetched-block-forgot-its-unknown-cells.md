@@ -15,6 +15,6 @@ Cases: core-1a, core-1b
 
 The reading found one more fault: a fetched mask was a view of its file, which kept the whole file in memory. It is now copied.
 
-**Tests.** `tests/simulation/test_fetched_blocks.py` stores and fetches 100 seeded blocks in 1, 2 and 7 files, with files that get no slice and masks on the slice mode, and compares their bytes. It fails if `Block` gains a field that it does not fill. It also restarts a node under a job that spills. On real machines the cases now report and recompute 0.50122 and 0.36445.
+**Tests.** `tests/simulation/test_fetched_blocks.py` stores and fetches 100 seeded blocks in 1, 2 and 7 files, with files that get no slice and masks on the slice mode, and compares their bytes. It fails if `Block` gains a field that it does not fill. It also restarts a node under a job that spills. `tests/faults/test_large_blocks.py` kills two of five real machines under fits that are cut up, spilled and masked, and recomputes each loss. The cases now report and recompute 0.50122 and 0.36445.
 
 **Cost.** A copy of the mask for each fetched file. Not timed.

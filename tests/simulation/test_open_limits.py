@@ -6,6 +6,7 @@ import pytest
 
 from tests.simulation import stored_datasets, users
 from tests.simulation.scenarios import followers, holders, play, spoil_a_copy_at_rest
+from tests.simulation.test_backups_beside_changes import contents, put_back
 from tests.simulation.test_dataset_upkeep import notes
 from tests.simulation.test_operators_steps import go_back_unseen_over
 from tests.simulation.world import World
@@ -55,3 +56,21 @@ def test_a_job_that_the_ledger_lost_while_no_node_ran_is_missed():
 
     World(0).run(story)
     assert "gone back" in said[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that is restored knows of it")
+def test_an_erasure_outlives_the_restore_of_an_earlier_backup():
+    async def erase_and_restore(world):
+        disks = {place: contents(place) for place in world.places}
+        await stored_datasets.erase(world)
+        for place in world.places:
+            place.kill()
+            put_back(place, disks[place])
+
+    async def story(world):
+        await users.assembled(world)
+        await stored_datasets.add(world)
+        await go_back_unseen_over(world, erase_and_restore)
+        return stored_datasets.record_of(world).erased_in
+
+    assert World(0).run(story)
