@@ -4,6 +4,7 @@ import random
 import shutil
 from collections import Counter
 from datetime import date, datetime
+from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
@@ -75,6 +76,9 @@ def test_an_unloaded_week_comes_back_from_tables_with_a_key(cluster, tmp_path):
     for table in tables:
         dataset.add(table, modes=MODES, key=["card", "id"])
     whole = dataset.show().rows_by_day
+    lost = next(own.file.name for own in dataset._record().tile_files if own.monday.day == 10)
+    for node in cluster.nodes():
+        Path(node.data_dir, "files", lost).unlink(missing_ok=True)
     dataset.unload("2025-03-10")
     with pytest.raises(InputError, match=r"input 1 \(a table\) comes before input 2.*from the last back"):
         dataset.add(tables[0])

@@ -20,6 +20,7 @@ from elastic_cp.protocol.changes import (
     overlaps,
     rereading,
     spellings,
+    unloading,
     writing,
 )
 from elastic_cp.protocol.changes import messages as m
@@ -100,6 +101,7 @@ class Changing:
             self.inputs, self._notes = await adding.planned(view, dataset, notes)
             columns = self.inputs.schema if self.inputs else existing(dataset.name, dataset)[1].schema
         dropping.planned(dataset, change, view.spec.options, schemas.as_stored(columns))  # It may refuse.
+        await unloading.refuse_a_loss(view, dataset, self._kept(), self._notes.added)
 
     def _kept(self) -> DatasetRecord:
         if (day := self._change.unloads) is None:
