@@ -9,7 +9,7 @@ from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.warm_start import require_lists
 from elastic_cp.client.input_names import cluster_of_dataset
-from elastic_cp.client.options import Location, Options, checked
+from elastic_cp.client.options import Location, Options, checked, with_list_read
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.days.closed_dates import require_dates
@@ -23,7 +23,10 @@ from elastic_cp.tensor.source import InputFile, InputOptions
 
 def later_reading(result: ResultFolder, stated: Options, multiline: bool) -> InputOptions:
     """The result's options, with the stated period and kind of value."""
-    own, options = InputOptions.for_new_job(checked(result.rank, stated)), result.summary.reading()
+    own, options = (
+        InputOptions.for_new_job(checked(result.rank, with_list_read(stated, result.summary.reading()))),
+        result.summary.reading(),
+    )
     options = replace(
         options,
         since=own.since,
