@@ -72,6 +72,6 @@ Under these losses components multiply, so no one of them is the staff's. At ran
 A lower threshold would mend nothing, since the components that are left mean something else without the others. So `strip` now refuses such a result if it has riders, until `--all-components`.
 `--public card --omit-mode card` would have needed no new option, but the copy records that name, and its warm starts would show the cards.
 
-## A limit, and no bug
+## Since then
 
-That a mode named `station`, `stop`, `route`, `line` or `fare` is shown whatever it holds is the rule itself: the name is the declaration, and `--hide-mode` withdraws it. The table above is the attempt to do better.
+A name is no longer enough: [it shows only the labels that ten riders use](labels-that-many-use.md). The exception for 20 riders [is gone](bugs/strip-judged-patterns-by-other-riders.md).
