@@ -24,7 +24,7 @@ from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.own_memory import resident_bytes
 from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.cluster.processes.trimming import keep_within
-from elastic_cp.cluster.storage import disk
+from elastic_cp.cluster.storage import disk, reserve
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.model.paging.pool import Pools
 from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
@@ -97,11 +97,12 @@ async def _note_mounts(host: Host) -> None:
 
 def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:
     threads = ThreadPools()
+    reserve_bytes = reserve.for_node(Path(me.data_dir)) if me.on_ledger_host else 0
     return Host(
         me=me,
         network=network,
         ledger=ledger,
-        disk=disk.FolderDisk(Path(me.data_dir), plan.nodes_on_host, plan.lacks_disk),
+        disk=disk.FolderDisk(Path(me.data_dir), plan.nodes_on_host, plan.lacks_disk, reserve_bytes),
         threads=threads,
         data_folders=config.data_folders,
         wall_clock=time.time,
@@ -113,5 +114,9 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         mounts=mounts.table,
         speed=threads.speedometer.read,
         ping=ping,
-        pools=Pools(SpillFolder(Path(me.data_dir, "scratch")), me.memory_bytes, plan.nodes_on_host),
+        pools=Pools(
+            SpillFolder(Path(me.data_dir, "scratch"), reserve_bytes=reserve_bytes),
+            me.memory_bytes,
+            plan.nodes_on_host,
+        ),
     )
