@@ -54,12 +54,12 @@ def test_no_node_sends_the_erased_labels_more_than_a_few_times():
         await finished(world, await taps.erase(STRANGERS))
         copies, ranges = Counter(), set()
         world.watchers.append(count)
-        assert (await finished(world, await taps.add(list(taps.feed.files)))).state == "converged"
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(allocation, "ROWS_PER_SMALLEST_BLOCK", 1)
+            assert (await finished(world, await taps.add(list(taps.feed.files)))).state == "converged"
         assert len(ranges) > 4 * handouts.FAN_OUT and 0 < max(copies.values()) <= 1 + handouts.FAN_OUT
 
-    world = World(0, 6, 4)
-    world.limits.append((allocation, "ROWS_PER_SMALLEST_BLOCK", 1))
-    play(story, world)
+    play(story, World(0, 6, 4))
 
 
 def test_an_erasure_outlives_a_node_that_was_to_pass_its_labels_on():
@@ -129,7 +129,7 @@ def test_choosing_them_does_not_square_a_weeks_files():
     files = [tile_file(str(at), *bounds(at % 1024, 1024), 100) for at in range(2048)]
     tracemalloc.start()
     try:
-        assert len(list(compaction.due(files))) == len(files)
+        assert len(set(compaction.due(files))) == len(files)
         assert tracemalloc.get_traced_memory()[1] < 1000 * len(files)
     finally:
         tracemalloc.stop()
