@@ -25,6 +25,8 @@ ROUNDED = 1e-5
 """A column that lacks less of its sum has lost no label. Its rounding may exceed a faint table's gain."""
 SAME_MARGINS = 0.02
 """Hellinger's distance. A quiet week of a million riders has 0.013, and a closed station 0.046 or more."""
+CUT_SHORT = "the time limit cut the search short"
+"""The end of the note by which a result tells that."""
 
 
 class Earlier(msgspec.Struct, frozen=True):
@@ -35,6 +37,8 @@ class Earlier(msgspec.Struct, frozen=True):
     """Over the null model, for each count."""
     weekdays: tuple[int, ...] = ()
     """How many Mondays, Tuesdays and so on it had. Empty unless that is certain."""
+    is_settled: bool = True
+    """Whether its search and its training both came to their end. If not, as good a gain proves nothing."""
 
 
 class Counted(msgspec.Struct, frozen=True, eq=False):
@@ -44,6 +48,7 @@ class Counted(msgspec.Struct, frozen=True, eq=False):
     variances: np.ndarray
     """By earlier component, and last for all new patterns. The second come of the choice of slices."""
     gain: float
+    """Of the rows that were counted with, or of those that training would start from if that is less."""
     distance: float
     """The largest between a mode's margins and those of the earlier result. The same for every sample."""
     unobserved: float = 0.0
@@ -75,7 +80,8 @@ def counted(
     distance = float(np.sqrt(max(0.0, 1 - min(overlaps))))
     if not len(block.values):
         return Counted(np.zeros(rank + 1), np.zeros(rank + 1), 0.0, distance)
-    rows = [own if dated is None else dated for own, dated in zip_longest(rows, by_days)]
+    pairs = list(zip_longest(rows, by_days))
+    rows = [own if dated is None else dated for own, dated in pairs]
 
     def count(patterns: list[Array]) -> list[Any]:
         """The counts and their variances, with all new patterns as one; the gain; and the observed total."""
@@ -96,6 +102,9 @@ def counted(
         more := with_new_patterns(block, unit, rows, lifted, np.array(earlier.weights), problem.threads)
     ):
         sums = count(more)[:2]
+    if any(dated is not None and not np.allclose(own, dated, ROUNDED, 0) for own, dated in pairs):
+        # New dates start as the mean of their weekday, which may not tell the patterns apart.
+        gain = min(gain, count([each / each.sum(axis=0) for each in shared])[2])
     counts, variances = (np.pad(each, (0, rank + 1 - len(each))) for each in sums)
     return Counted(counts, variances, gain, distance, float(counts.sum()) - observed if block.mask else 0.0)
 
@@ -140,9 +149,9 @@ def judge(
     counts = np.sum([term.counts for term in terms], axis=0)
     observed = counts.sum() - sum(term.unobserved for term in terms)
     gain = sum(term.gain for term in terms) / observed
-    has_changed = _has_changed(earlier, gain, terms[0].distance)
+    could_pay = _has_changed(earlier, gain, terms[0].distance) or not earlier.is_settled
     scale, errors = problem.totals.total / observed, np.sqrt(sum(term.variances for term in terms))
-    return tuple((counts * scale).tolist()), tuple((errors * scale).tolist()), has_changed
+    return tuple((counts * scale).tolist()), tuple((errors * scale).tolist()), could_pay
 
 
 def score_to_beat(score: float, earlier: Earlier | None, counts: Sequence[float]) -> float:

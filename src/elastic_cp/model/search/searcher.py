@@ -36,6 +36,12 @@ class Searcher(Protocol):
         """
 
 
+def may_decline(problem: Problem) -> bool:
+    """Then no trial would judge a guess at a new date's row, so the parent should have none."""
+    loss = loss_of(problem)
+    return loss.positive or (problem.settings.only_given and loss.nonnegative)
+
+
 def make_searcher(problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> Searcher:
     if problem.settings.only_given and not loss_of(problem).nonnegative:
         return RestartingSearcher(problem, training, validation, margins)
@@ -84,7 +90,11 @@ def _for_positive(problem: Problem, training: Sample, validation: Sample, margin
 
 
 class _Declining:
-    """Its rows are a random start, for a caller that needs some."""
+    """Its rows are a random start, for a caller that needs some.
+
+    A warm start's new labels get theirs too, and such a model beats the earlier one. Rows that are alike in
+    every component would make the components one, and no step parts those.
+    """
 
     def __init__(self, rank: int, shares: list[Array]) -> None:
         self._rank, self._shares = rank, shares
@@ -93,7 +103,11 @@ class _Declining:
         self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
     ) -> tuple[float, list[Array]]:
         random = np.random.default_rng(trial.seed)
-        return DECLINED, [around(each, random.random((len(each), self._rank))) for each in self._shares]
+        drawn = [around(each, random.random((len(each), self._rank))) for each in self._shares]
+        if parent is None or not any(np.isnan(rows).any() for rows in parent):
+            return DECLINED, drawn
+        pairs = zip(parent, drawn, strict=True)
+        return float(trial.heat > 0), [np.where(np.isnan(rows), new, rows) for rows, new in pairs]
 
 
 class _BothWays:

@@ -99,15 +99,16 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
             break
         await view.writer.write(commit)
     with_samples = [*nodes, *(node for node, opened in view.opened.items() if rank in opened.trials)]
-    why_none = _why_no_stability(view, layout)
+    is_cut = _time_left_s(view, layout) == 0 and found.standings.generations > 0
+    why_none = continuing.CUT_SHORT if is_cut else _why_no_stability(layout)
     steadiness, _ = await both(
         _stability(view, nodes[0], Found() if why_none else found),
         view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank)),
     )
     ended = replace(found.standings, done=True)
     found = replace(found, standings=ended, models=found.models[:1], stability=steadiness)
-    if why_none and not layout.problem.warm:
-        text = f"no stability at rank {rank}: {why_none}"
+    if why_none and (is_cut or not layout.problem.warm):
+        text = why_none if layout.problem.warm else f"no stability at rank {rank}: {why_none}"
         return await view.writer.write(lambda record: view.writer.noted(commit(record), text))
     await view.writer.write(commit)
 
@@ -163,12 +164,12 @@ def _trials(view: View, layout: Layout, searchers: list[int], standings: Standin
     return [by_block.get(block) or next(others) for block in searchers]
 
 
-def _why_no_stability(view: View, layout: Layout) -> str | None:
+def _why_no_stability(layout: Layout) -> str | None:
     """Where the lineages say too little of what other seeds find. journal/stability.md has the errors."""
     problem = layout.problem
     if loss_of(problem).signed and is_sparse(problem.totals.nnz, problem.shape):
         return "under this loss, a search of sparse data does not tell it"
-    return "the time limit cut the search short" if _time_left_s(view, layout) == 0 else None
+    return None
 
 
 async def _stability(view: View, node: Member, found: Found) -> tuple[float, ...]:
