@@ -91,7 +91,7 @@ class Partitioned:
             totals=self.totals,
             warm=warm,
             epsilon=loss_named(settings.loss).epsilon_for(self.shape, self.totals),
-            sampling="model",
+            sampling="strata",
         )
 
     def block_margins(self, index):

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.model.losses import NAMES, loss_named
 from elastic_cp.model.problem import Settings
@@ -17,9 +18,9 @@ from elastic_cp.model.training.replica import make_replica
 from tests.model.planted import partitioned, planted, total_loss
 
 
-def by_workers(tensor, settings, factors):
+def by_workers(tensor, settings, factors, deviance=None):
     """Loss, variance, null loss and saturated loss."""
-    problem, sums = tensor.problem(settings), np.zeros(4)
+    problem, sums = replace(tensor.problem(settings), deviance=deviance), np.zeros(4)
     for index, (block, layers) in enumerate(zip(tensor.blocks, tensor.layers, strict=True)):
         margins = tensor.block_margins(index)
         rows = [factors[mode][tensor.rows[mode][layer]] for mode, layer in enumerate(layers)]
@@ -29,7 +30,7 @@ def by_workers(tensor, settings, factors):
     return sums
 
 
-def by_recomputation(tensor, settings, factors, data):
+def by_recomputation(tensor, settings, factors, data, deviance=None):
     """As from an export: rows in the layers' order, and components reordered and rescaled."""
     orders = [np.concatenate(layers) for layers in tensor.rows]
     exported = [rows[order, ::-1] for rows, order in zip(factors, orders, strict=True)]
@@ -42,6 +43,7 @@ def by_recomputation(tensor, settings, factors, data):
         tensor.slice_mode,
         [[len(layer) for layer in layers] for layers in tensor.rows],
         np.count_nonzero(data),
+        deviance=deviance,
     )
     data = data[np.ix_(*orders)]
     batches = np.array_split(np.random.default_rng(0).permutation(np.argwhere(data)), 7)
@@ -114,7 +116,7 @@ def test_sampled_zeros_are_found_again_and_are_within_their_error(name, mean, mo
     workers, exact = by_workers(tensor, settings, factors), by_brute_force(name, data, factors)
     np.testing.assert_allclose(by_recomputation(tensor, settings, factors, data), workers, rtol=1e-5)
     error = np.sqrt(workers[1])
-    assert abs(workers[0] - exact[0]) < 4 * error < 0.1 * abs(exact[0])
+    assert abs(workers[0] - exact[0]) < 4 * error + 1e-14 * abs(exact[0]) < 0.1 * abs(exact[0])
     assert workers[2] == pytest.approx(exact[2], rel=0.01)
 
 

@@ -10,9 +10,9 @@ Method = Literal["elastic", "tied", "average", "sync"]
 machines `sync` is as quick. See journal/comparing-the-methods.md."""
 EPSILON = 1e-10
 """Added to the model under a logarithm, for counts and binary data, unless the tensor needs a smaller one."""
-Sampling = Literal["margins", "model"]
-"""What the cells follow from which the absent ones' cost is estimated. New jobs follow the model. What was
-stored without saying followed the margins, and is scored and verified so."""
+Sampling = Literal["margins", "model", "strata"]
+"""How the absent cells' cost is estimated. New jobs sum the heaviest cells, and sample the rest by the model.
+Earlier ones sampled all, by the model or by the margins, and are scored and verified so."""
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -63,6 +63,8 @@ class Problem(msgspec.Struct, frozen=True, kw_only=True):
     """Whether the first center holds an earlier result's rows, in every mode but the slice mode."""
     epsilon: float = EPSILON
     sampling: Sampling = "margins"
+    deviance: float | None = None
+    """The null model's, once loading has found it. A sampled score is made precise beside it."""
     assigning: bool = False
     """Whether only the slice mode is fitted, and the earlier rows stay as they are."""
     fixed: tuple[int, ...] = ()

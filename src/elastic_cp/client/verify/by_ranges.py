@@ -24,7 +24,7 @@ from elastic_cp.client.results.factor import Factor
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.verify.entries import Entries, OnStep, Rows, budget, comparable
-from elastic_cp.client.verify.verification import Verification, judge
+from elastic_cp.client.verify.verification import Verification, judge, total_of
 from elastic_cp.client.verify.weights import mask_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -150,7 +150,12 @@ def recompute(
         )  # Its cells are not these.
     score, baseline = whole.result()
     return judge(
-        summary, score, baseline.null + math.fsum(own.entropy for own in found), baseline.saturated, nnz
+        summary,
+        score,
+        baseline.null + math.fsum(own.entropy for own in found),
+        baseline.saturated,
+        nnz,
+        totals=total_of(whole),
     )
 
 

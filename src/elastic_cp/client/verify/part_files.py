@@ -19,7 +19,7 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.tensor.labelling.labels import Labels
 
-FORMAT = 3
+FORMAT = 4
 
 
 class Margin(msgspec.Struct, frozen=True, eq=False):
@@ -41,6 +41,8 @@ class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """`digest_of` the result that the sums were made with. Format 1 has none."""
     nonzero_rows: int = 0
     nnz: int = 0
+    total: float = 0.0
+    """Of the values. Formats below 4 have none."""
     terms: Terms = (0.0, 0.0, 0.0)
     margins: list[Margin] = []
     """By mode, unless the files have no entry."""

@@ -12,7 +12,7 @@ from elastic_cp.client.verify.weights import mask_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.scoring.recompute import Recomputation
+from elastic_cp.model.scoring.recompute import Recomputation, SecondSum
 
 TOLERANCE = 1e-6
 FIT_TOLERANCE = 1e-5
@@ -23,6 +23,8 @@ REDRAWN = 0.1
 """Of the standard error. That rounding changes a few cells of a sample that follows the model."""
 MOST_DEVIATIONS, NEGLIGIBLE_FIT = 6, 1e-3
 """A sampled loss is wrong if a sum without its sample is so many standard errors away, and the fit so far."""
+MOST_DOUBT = 0.01
+"""A sampled fit is not confirmed if, at two standard errors, the one over all cells may be further away."""
 
 
 class Verification(msgspec.Struct, frozen=True, kw_only=True):
@@ -50,18 +52,28 @@ def recompute(
     if not recomputation.nnz:
         raise InputError("the input has no entries")
     score, baseline = recomputation.result(pool.map)
-    other = second_sum(result.summary, recomputation, score, pool)
+    other = second_sum(recomputation, score, pool)
     return judge(
-        result.summary, score, baseline.null, baseline.saturated, recomputation.nnz, other, superseded
+        result.summary,
+        score,
+        baseline.null,
+        baseline.saturated,
+        recomputation.nnz,
+        other,
+        superseded,
+        total_of(recomputation, recomputation.total),
     )
 
 
-def second_sum(
-    summary: Summary, recomputation: Recomputation, score: Score, pool: ThreadPoolExecutor
-) -> Score | None:
-    """The job's own sample cannot show its error. An earlier release's was never meant to be so close."""
-    is_sampled = score.variance > 0 and summary.sampling == "model"
-    return recomputation.without_the_sample(pool.map) if is_sampled else None
+def second_sum(recomputation: Recomputation, score: Score, pool: ThreadPoolExecutor) -> SecondSum | None:
+    """The job's own sample cannot show its error."""
+    return recomputation.without_the_sample(pool.map) if score.variance > 0 else None
+
+
+def total_of(recomputation: Recomputation, total: float | None = None) -> tuple[float, float]:
+    """The sum of the values, and that of their magnitudes. Without a `total`, no value is negative."""
+    absolute = float(recomputation.margins[0].sum())
+    return absolute if total is None else total, absolute
 
 
 def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomputation:
@@ -77,6 +89,7 @@ def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomput
         summary.epsilon,
         summary.sampling,
         mask_of(result),
+        summary.null_loss - summary.saturated_loss if summary.sampling == "strata" else None,
     )
 
 
@@ -86,15 +99,13 @@ def judge(
     null: float | None,
     saturated: float | None,
     nnz: int | None,
-    other: Score | None = None,
+    other: SecondSum | None = None,
     superseded: int | None = None,
+    totals: tuple[float, float] | None = None,
 ) -> Verification:
-    """Compares the reported figures with those that were recomputed, which are the ones that are not None.
-
-    `other` is the loss again, summed without the job's sample of absent cells.
-    """
+    """Compares the reported figures with those that were recomputed, which are the ones that are not None."""
     loss, error = score.loss, math.sqrt(score.variance)
-    redrawn = REDRAWN * error if summary.sampling == "model" else 0.0
+    redrawn = REDRAWN * error if summary.sampling != "margins" else 0.0
     null_size = abs(summary.null_loss if null is None else null)
     # A near-perfect fit has a loss near zero, which is only known to a share of the null loss.
     # And one whose terms cancel is only known to a share of its deviance.
@@ -104,9 +115,10 @@ def judge(
     checks: dict[str, tuple[float, float | None, float]] = {
         "loss": (summary.loss, loss, max(TOLERANCE * scale, rounding, redrawn)),
         "null loss": (summary.null_loss, null, TOLERANCE * null_size),
+        "saturated loss": (summary.saturated_loss, saturated, TOLERANCE * (null_size + scale)),
     }
-    if null is None:
-        checks["saturated loss"] = (summary.saturated_loss, saturated, TOLERANCE * (null_size + scale))
+    if totals and summary.total is not None:
+        checks["total"] = (summary.total, totals[0], TOLERANCE * totals[1])
     # What could not be recomputed is taken as reported, so that the fit still has to follow from the rest.
     baseline = Baseline(
         summary.null_loss if null is None else null,
@@ -118,7 +130,7 @@ def judge(
         fit,
         FIT_TOLERANCE * max(1.0, abs(fit)) + abs(baseline.fit(loss + redrawn) - fit),
     )
-    if summary.sampling == "model" or not 0 <= summary.standard_error < math.inf:
+    if summary.sampling != "margins" or not 0 <= summary.standard_error < math.inf:
         checks["standard error"] = (summary.standard_error, error, 2 * REDRAWN * error + 1e-12 * scale)
     checks["number of nonzeros"] = (summary.nnz, nnz, 0)
     checks["number of superseded rows"] = (
@@ -139,6 +151,8 @@ def judge(
                 f"{error:.3g}, but {other.loss:.12g} without that sample, for a fit of "
                 f"{baseline.fit(other.loss):.6g}"
             )
+        elif doubt := _doubt_of(fit, baseline, other):
+            disagreements.append(doubt)
     if max(fit, summary.fit) > 1 + FIT_TOLERANCE:
         cause = (
             "its sample of the absent cells is too noisy for this tensor; fit it again"
@@ -154,4 +168,18 @@ def judge(
         null_loss=null,
         fit=None if null is None or saturated is None else fit,
         nnz=nnz,
+    )
+
+
+def _doubt_of(fit: float, baseline: Baseline, other: SecondSum) -> str | None:
+    """An honest standard error does not make a fit right."""
+    baseline = Baseline(baseline.null + other.null_shift, baseline.saturated)
+    again = baseline.fit(other.loss)
+    noise = abs(baseline.fit(other.loss + 2 * math.sqrt(other.variance)) - again)
+    if abs(again - fit) + noise <= MOST_DOUBT * max(1.0, abs(again)):
+        return None
+    source = f"by another, give or take {noise:.2g}" if other.variance else "over all cells"
+    return (
+        f"the fit is {fit:.4g} by the job's sample of the absent cells, but {again:.4g} {source}: "
+        "that sample is too noisy for this tensor; fit it again"
     )

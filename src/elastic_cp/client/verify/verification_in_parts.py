@@ -33,7 +33,7 @@ from elastic_cp.client.verify.entries import (
 )
 from elastic_cp.client.verify.key_files import KeyFile, write_keys
 from elastic_cp.client.verify.part_files import Margin, Part, check_coverage, check_replaceable, digest_of
-from elastic_cp.client.verify.verification import Verification, judge, recomputation_of, second_sum
+from elastic_cp.client.verify.verification import Verification, judge, recomputation_of, second_sum, total_of
 from elastic_cp.client.verify.weights import mask_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -117,7 +117,7 @@ def verify_parts(
         tell("reading the factors", 0.0)
         model, unbound = pool.submit(digest_of, result), False
         recomputation, nonzero_rows = recomputation_of(result, pool), 0
-        superseded, lack_keys = 0, False
+        superseded, lack_keys, total, lack_totals = 0, False, 0.0, False
         for done, path in enumerate(paths):
             part = Part.read(path, summary)
             if part.model not in (None, model.result()):
@@ -130,6 +130,7 @@ def verify_parts(
             margins = [(np.cumsum(margin.gaps, dtype=np.int64), margin.sums) for margin in part.margins]
             recomputation.add_sums(part.nnz, part.terms, margins, part.anchors)
             nonzero_rows += part.nonzero_rows
+            total, lack_totals = total + part.total, lack_totals or part.format < 4
             tell("adding the parts", (done + 1) / len(paths))
         if lack_keys and superseded < summary.superseded_rows:
             raise InputError(
@@ -142,7 +143,7 @@ def verify_parts(
         if split:
             recomputation.nnz = summary.nnz
         score, baseline = recomputation.result(pool.map)
-        other = second_sum(summary, recomputation, score, pool)
+        other = second_sum(recomputation, score, pool)
 
     null = baseline.null if recomputation.knows_null else None
     unchecked = []
@@ -155,7 +156,11 @@ def verify_parts(
     if split:
         unchecked.append("the fit and the number of nonzeros, since some cells have rows in several parts")
     saturated, nnz = (None, None) if split else (baseline.saturated, recomputation.nnz)
-    found = judge(summary, score, null, saturated, nnz, other, superseded)
+    totals: tuple[float, float] | None = total_of(recomputation, None if lack_totals else total)
+    if lack_totals and loss_named(summary.loss_name).signed:
+        totals = None
+        unchecked.append("the total, since an earlier release made the parts")
+    found = judge(summary, score, null, saturated, nnz, other, superseded, totals)
     return msgspec.structs.replace(found, unchecked=unchecked)
 
 
@@ -227,6 +232,7 @@ def _with_sums(
         part,
         nonzero_rows=nonzero_rows,
         nnz=sums.nnz,
+        total=sums.total,
         terms=sums.terms(),
         margins=margins,
         anchors=anchors.found().tolist(),

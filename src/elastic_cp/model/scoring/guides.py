@@ -17,6 +17,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import Loss
+from elastic_cp.model.scoring.heavy import LightCells
 from elastic_cp.model.solvers.arithmetic import all_but_each
 from elastic_cp.model.solvers.cells import Cells
 
@@ -44,10 +45,12 @@ def sample(
     anchors: Array,
     draws: int,
     entropy: Sequence[int],
+    light: LightCells | None = None,
 ) -> tuple[list[Array], Array]:
     """Cells, and the inverse of their chances: a row for each guide, and a column for each independent round.
 
-    `plain` holds each mode's chances by the margins. Only a log link has `anchors`.
+    `plain` holds each mode's chances by the margins. Only a log link has `anchors`. Beside a giant nearly all
+    of those draws fall on heavy cells, so as many as follow the margins go to the `light` ones alone.
     """
     used = np.flatnonzero(np.all([weights != 0, *(rows.any(axis=0) for rows in factors)], axis=0))
 
@@ -59,20 +62,25 @@ def sample(
 
     guided = len(anchors) if loss.log_link else len(used) * len(loss.absent_powers)
     unguided = guided // GUIDED_PER_PLAIN + 1
-    rounds = max(2, draws // (guided + unguided))
+    each_round = guided + unguided * (2 if light else 1)
+    rounds = max(2, draws // each_round)
     parts = [_drawn(plain, unguided * rounds, [*entropy, 0])]
     for chances, streams in guides():
         for guide, stream in enumerate(streams):
             parts.append(_drawn([each[:, guide] for each in chances], rounds, [*entropy, 1, stream]))
+    if light:
+        parts.append(light.drawn(unguided * rounds, [*entropy, 2]))
     cells = [np.concatenate(rows) for rows in zip(*parts, strict=True)]
 
     total = unguided * np.prod([each[rows] for each, rows in zip(plain, cells, strict=True)], axis=0)
+    if light:
+        total += unguided * light.chances(cells)
     order = np.argsort(cells[0], kind="stable")
     starts = np.searchsorted(cells[0][order], np.arange(len(plain[0]) + 1))
     by_row = Cells(starts, np.column_stack([rows[order] for rows in cells[1:]]))
     for chances, _ in guides():
         total[order] += by_row.predict(chances[0], chances[1:], exactly=True)
-    return cells, ((guided + unguided) / total).reshape(-1, rounds)
+    return cells, (each_round / total).reshape(-1, rounds)
 
 
 def _drawn(chances: Sequence[Array], count: int, entropy: Sequence[int]) -> list[Array]:

@@ -7,7 +7,7 @@ import os
 import tempfile
 import threading
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -20,7 +20,15 @@ from elastic_cp.model.null_model import LEAST_SHARE, MOST_SWEEPS, SETTLED
 from elastic_cp.model.problem import EPSILON, Sampling, Settings
 from elastic_cp.model.scoring.anchors import Anchors
 from elastic_cp.model.scoring.baseline import null_needs_only_margins
-from elastic_cp.model.scoring.zeros import LEAST_BLOCK_SAMPLE, ZERO, AllCells, Cells, Guidance, beyond_absent
+from elastic_cp.model.scoring.zeros import (
+    LEAST_BLOCK_SAMPLE,
+    ZERO,
+    AllCells,
+    Cells,
+    Guidance,
+    beyond_absent,
+    heavy_count,
+)
 
 MOST_MODES = 8
 MOST_CELLS_SUMMED = 1 << 27
@@ -29,6 +37,15 @@ _BlockCells = tuple[Callable[[], AllCells], tuple[slice, ...]]
 Map = Callable[..., Iterable[Any]]
 Terms = tuple[float, float, float]
 """For some cells: their own loss, what they cost beyond absent cells, and their term of the baseline."""
+
+
+class SecondSum(NamedTuple):
+    """The loss again, without the job's own sample of absent cells."""
+
+    loss: float
+    variance: float
+    null_shift: float
+    """What that adds to the null loss."""
 
 
 class EntrySums:
@@ -45,7 +62,7 @@ class EntrySums:
     ) -> None:
         if len(factors) > MOST_MODES or any(rows.shape[1] != len(weights) for rows in factors):
             raise ValueError("the factors and the weights do not make a model")
-        self.nnz, self.anchors = 0, anchors
+        self.nnz, self.total, self.anchors = 0, 0.0, anchors
         self.margins = [np.zeros(len(rows)) for rows in factors]
         self._loss, self._mask, self._only_given = loss, mask, only_given
         number = np.float32 if all(rows.dtype == np.float32 for rows in factors) else np.float64
@@ -76,6 +93,7 @@ class EntrySums:
 
         with self._lock:
             self.nnz += len(x)
+            self.total += float(x.sum())
             self._terms.append((own, beyond, float(reference.sum())))
         if self._kept is not None:
             self._kept.add(x, cells)
@@ -114,9 +132,11 @@ class Recomputation(EntrySums):
         layer_sizes: Sequence[Sequence[int]],
         expected_nnz: int = 0,
         epsilon: float = EPSILON,
-        sampling: Sampling = "model",
+        sampling: Sampling = "strata",
         mask: Mask | None = None,
+        deviance: float | None = None,
     ) -> None:
+        """`deviance` is the job's own, by which it chose the size of its sample."""
         super().__init__(
             loss_named(settings.loss, epsilon),
             factors,
@@ -127,7 +147,7 @@ class Recomputation(EntrySums):
         )
         self.knows_null = True
         """If not, the null loss in `result` means nothing."""
-        self._seed, self._guided = settings.seed, sampling == "model"
+        self._seed, self._sampling, self._deviance = settings.seed, sampling, deviance
         self._blocks = math.prod(grid)
         self._layers = [
             [slice(*ends) for ends in itertools.pairwise([0, *itertools.accumulate(sizes)])]
@@ -158,7 +178,7 @@ class Recomputation(EntrySums):
         own, _, reference = self.terms()
         self._null = self._null_margins()
         total = float(self._null[0].sum())
-        blocks = self._all_cells(self._seed, LEAST_BLOCK_SAMPLE)
+        blocks = self._all_cells(self._seed, LEAST_BLOCK_SAMPLE, self._sampling)
         shape = list(map(len, self._factors))
         dark = self._mask.dark_cells(shape) if self._mask else 0
         is_dense = self._only_given or self.nnz + dark == math.prod(shape)
@@ -166,20 +186,26 @@ class Recomputation(EntrySums):
         if loss.signed:
             baseline = Baseline(reference, 0.0)
         else:
-            null = sum(
-                map_with(
-                    lambda block: block[0]().null_cost(loss, total),
-                    [] if loss.positive or self._only_given else blocks,
-                )
-            )
-            baseline = Baseline(null + self._null_at_nonzeros(total, map_with), reference)
-        return baseline.possible(score) if self._guided else score, baseline
+            self._null_if_absent = self._null_cost(blocks, map_with)
+            baseline = Baseline(self._null_if_absent + self._null_at_nonzeros(total, map_with), reference)
+        return baseline.possible(score) if self._sampling != "margins" else score, baseline
 
-    def without_the_sample(self, map_with: Map = map) -> Score:
-        """The loss from every cell if that is affordable, and otherwise from another sample."""
+    def without_the_sample(self, map_with: Map = map) -> SecondSum:
+        """From every cell if that is affordable, and otherwise from another sample. After `result`."""
         cells = math.prod(map(len, self._factors))
-        draws = cells if cells <= MOST_CELLS_SUMMED else LEAST_BLOCK_SAMPLE
-        return self._score(self._all_cells(self._seed + 1, draws), map_with)
+        blocks = self._all_cells(
+            self._seed + 1, cells if cells <= MOST_CELLS_SUMMED else LEAST_BLOCK_SAMPLE, "strata"
+        )
+        null_shift = 0.0 if self._loss.signed else self._null_cost(blocks, map_with) - self._null_if_absent
+        score = self._score(blocks, map_with)
+        # No absent cell costs less than nothing, whatever peaks both samples have missed.
+        return SecondSum(max(score.loss, self.terms()[0]), score.variance, null_shift)
+
+    def _null_cost(self, blocks: list[_BlockCells], map_with: Map) -> float:
+        if self._loss.positive or self._only_given:
+            return 0.0
+        total = float(self._null[0].sum())
+        return float(sum(map_with(lambda block: block[0]().null_cost(self._loss, total), blocks)))
 
     def _null_margins(self) -> list[Array]:
         """Those of the null model over all cells. Under a mask, each mode is fitted to the data's in turn."""
@@ -204,9 +230,9 @@ class Recomputation(EntrySums):
                 break
         return [share * total for share in shares]
 
-    def _all_cells(self, seed: int, least_draws: int) -> list[_BlockCells]:
+    def _all_cells(self, seed: int, least_draws: int, sampling: Sampling) -> list[_BlockCells]:
         """Each block's are made when they are needed, since they keep their sample."""
-        fullness = self.nnz / math.prod(map(len, self._factors))
+        fullness, total = self.nnz / math.prod(map(len, self._factors)), float(self._null[0].sum())
 
         def make(block: int, layers: tuple[slice, ...]) -> AllCells:
             margins = [margin[layer] for margin, layer in zip(self._null, layers, strict=True)]
@@ -214,8 +240,15 @@ class Recomputation(EntrySums):
             for mode, layer in enumerate(layers):
                 if mask and mode in mask.modes and len(self._layers[mode]) > 1:
                     mask = mask.taken(mode, np.arange(layer.start, layer.stop))
-            guidance = Guidance(fullness, lambda: self.anchors.within(layers)) if self._guided else None
-            return AllCells(seed, block, self._blocks, margins, least_draws, guidance=guidance, mask=mask)
+            guidance = (
+                Guidance(fullness, lambda: self.anchors.within(layers), self._deviance)
+                if sampling != "margins"
+                else None
+            )
+            heavy = heavy_count(margins, total, self.nnz, self._blocks) * (sampling == "strata")
+            return AllCells(
+                seed, block, self._blocks, margins, least_draws, guidance=guidance, mask=mask, heavy=heavy
+            )
 
         every = enumerate(itertools.product(*self._layers))
         return [(functools.partial(make, block, layers), layers) for block, layers in every]

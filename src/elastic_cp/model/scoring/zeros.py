@@ -1,8 +1,9 @@
 """What a block would cost if all its cells were absent. A loss is that, plus a correction at each nonzero.
 
-The sum is exact where it has a closed form, or the tensor is small or mostly nonzero. Otherwise it is
-estimated from a sample, which follows the margins for the null model, and the fitted model (`guides.py`) for
-that. A recomputation from the export finds the same cells, also from parts.
+The sum is exact where it has a closed form, or the tensor is small or mostly nonzero. Otherwise the
+heaviest cells are summed (`heavy.py`), and the rest are estimated from a sample, which follows the margins
+for the null model, and the fitted model (`guides.py`) for that. A recomputation from the export finds the
+same cells, also from parts.
 """
 
 import functools
@@ -16,9 +17,10 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Score
 from elastic_cp.model.losses import Loss, NearZero
 from elastic_cp.model.mask import Mask
-from elastic_cp.model.null_model import full_margins
+from elastic_cp.model.null_model import full_margins, full_total
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring import anchors, guides
+from elastic_cp.model.scoring.heavy import HeavyCells, LightCells
 from elastic_cp.model.solvers.arithmetic import row_chances
 
 Cells = list[Array]
@@ -30,6 +32,13 @@ EXACT_TENSOR_CELLS = 1 << 23
 """A tensor with no more cells is summed cell by cell."""
 EXACT_CELLS_PER_ENTRY = 2
 """Nor one so full. What its few absent cells cost would be lost in the noise of a sum over all cells."""
+HEAVY_CELLS_PER_ENTRY = 2
+"""One would do for a block whose own nonzeros were counted. A verification in parts knows only their sum."""
+PRECISION = 1e-3
+"""Of the deviance. A score with a larger standard error is taken again, from more samples or all cells."""
+SAMPLES = (1, 4, 16)
+EXACT_CELLS_PER_DRAW = 8
+"""So many are summed in the time that one is drawn."""
 CHUNK = 1 << 15
 """Entries handled at a time, so that the temporary arrays stay in the cache."""
 ZERO = np.zeros(1)
@@ -50,6 +59,13 @@ class Guidance(NamedTuple):
     """The whole tensor's share of nonzeros."""
     anchors: Callable[[], Array]
     """The block's. Only a log link asks for them."""
+    deviance: float | None = None
+
+
+def heavy_count(margins: Sequence[Array], total: float, nnz: int, blocks: int) -> int:
+    """How many of a block's cells are summed. One that holds a giant may hold most of the nonzeros too."""
+    share = math.prod(float(margin.sum()) / total for margin in margins)
+    return HEAVY_CELLS_PER_ENTRY * max(nnz // blocks, min(round(nnz * share), EXACT_TENSOR_CELLS))
 
 
 class AllCells:
@@ -65,42 +81,58 @@ class AllCells:
         *,
         guidance: Guidance | None = None,
         mask: Mask | None = None,
+        heavy: int | None = None,
     ) -> None:
         """Without `guidance`, the sample of any model follows the margins, which are the null model's."""
-        self._guidance, self._mask = guidance, mask
+        self._guidance, self._mask, self._heavy_count = guidance, mask, heavy
         self._entropy = [seed % 2**64, index]
-        self._margins = margins
+        self._margins, self._blocks = margins, blocks
         self._sizes = [len(margin) for margin in margins]
         self._count = math.prod(self._sizes)
         self._draws = max(TENSOR_SAMPLE // blocks, least_draws)
-        self._small = self._count <= max(EXACT_TENSOR_CELLS // blocks, self._draws)
+        self._small = self._count <= max(EXACT_TENSOR_CELLS // blocks, self._draws, heavy or 0)
         self._small |= guidance is not None and guidance.fullness * EXACT_CELLS_PER_ENTRY >= 1
 
     @classmethod
     def of_block(cls, problem: Problem, index: int, block: Block, margins: Sequence[Array]) -> "AllCells":
         nnz, guidance = problem.totals.nnz, None
-        if problem.sampling == "model":
+        if problem.sampling != "margins":
             chance = anchors.chance(problem.shape, problem.grid, nnz)
             guidance = Guidance(
-                nnz / math.prod(problem.shape), functools.cache(lambda: anchors.of_block(block, chance))
+                nnz / math.prod(problem.shape),
+                functools.cache(lambda: anchors.of_block(block, chance)),
+                problem.deviance,
             )
         margins = full_margins(block, margins, problem)
-        return cls(problem.settings.seed, index, problem.blocks, margins, guidance=guidance, mask=block.mask)
+        heavy = heavy_count(margins, full_total(problem, block), nnz, problem.blocks)
+        return cls(
+            problem.settings.seed,
+            index,
+            problem.blocks,
+            margins,
+            guidance=guidance,
+            mask=block.mask,
+            heavy=heavy if problem.sampling == "strata" else None,
+        )
 
     def cost(
         self, loss: Loss, factors: Sequence[Array], weights: Array, model: Callable[[Cells], Array]
     ) -> Score:
         """Of the CP model with these rows and weights, which `model` evaluates in float64."""
 
-        def sample() -> tuple[Cells, Array]:
+        def sample(number: int) -> tuple[Cells, Array]:
             if self._guidance is None:
                 return self._sample
             chances = list(map(row_chances, self._margins))
             near = anchors.ordered(self._guidance.anchors()) if loss.log_link else np.zeros(0)
-            return guides.sample(loss, factors, weights, chances, near, self._draws, self._entropy)
+            entropy = [*self._entropy, 3, number] if number else self._entropy
+            return guides.sample(
+                loss, factors, weights, chances, near, self._draws, entropy, self._light(loss)
+            )
 
         cost = functools.partial(loss.of_entries, ZERO)
-        return self._estimate(cost, loss.near_zero, factors, weights, model, sample)
+        deviance = self._guidance.deviance if self._guidance else None
+        return self._estimate(cost, loss.near_zero, factors, weights, model, sample, deviance)
 
     def null_cost(self, loss: Loss, total: float) -> float:
         """Of the product of the margins, for a tensor whose values add up to `total`."""
@@ -112,9 +144,15 @@ class AllCells:
         def cost(means: Array, observed: Array | None) -> Array:
             return loss.of_entries(ZERO, loss.model_for(means), observed)
 
+        def sample(_: int) -> tuple[Cells, Array]:
+            if (light := self._light(loss)) is None:
+                return self._sample
+            cells = light.drawn(self._draws, self._entropy)
+            return cells, 1 / light.chances(cells)[None]
+
         columns = [share[:, None] for share in shares]
         weights = np.array([total])
-        return self._estimate(cost, loss.null_near_zero, columns, weights, mean, lambda: self._sample).loss
+        return self._estimate(cost, loss.null_near_zero, columns, weights, mean, sample).loss
 
     def _estimate(
         self,
@@ -123,30 +161,69 @@ class AllCells:
         factors: Sequence[Array],
         weights: Array,
         model: Callable[[Cells], Array],
-        sample: Callable[[], tuple[Cells, Array]],
+        sample: Callable[[int], tuple[Cells, Array]],
+        deviance: float | None = None,
     ) -> Score:
         """A sample's weights have a column for each of its independent rounds."""
         if self._count == 0:
             return Score(0.0)
         if near_zero is not None and math.isinf(near_zero.reach):
             return Score(self._closed_form(near_zero, factors, weights))
-        if self._small:
+
+        def exactly() -> Score:
             return Score(
                 math.fsum(cost(model(cells), self._observed(cells)).sum() for cells in self._every_cell())
             )
 
-        cells, stands_for = sample()
-        chunks = ([i[start : start + CHUNK] for i in cells] for start in range(0, stands_for.size, CHUNK))
-        m = np.concatenate([model(chunk) for chunk in chunks])
-        observed = self._observed(cells)
-        terms, closed_form = cost(m, observed), 0.0
-        if near_zero is not None and typical_size(factors, weights, near_zero.power) < near_zero.reach:
-            terms = terms - near_zero.coefficient * m**near_zero.power * (1 if observed is None else observed)
-            closed_form = self._closed_form(near_zero, factors, weights)
-        terms = (terms.reshape(stands_for.shape) * stands_for).mean(axis=0)
-        with np.errstate(over="ignore"):
-            variance = min(float(terms.var(ddof=1)) / len(terms), 1e300)
-        return Score(closed_form + float(terms.mean()), variance)
+        if self._small:
+            return exactly()
+        if near_zero is not None and not typical_size(factors, weights, near_zero.power) < near_zero.reach:
+            near_zero = None
+
+        def beyond_closed_form(cells: Cells) -> Array:
+            m, observed = model(cells), self._observed(cells)
+            if near_zero is None:
+                return cost(m, observed)
+            known = near_zero.coefficient * m**near_zero.power * (1 if observed is None else observed)
+            return np.asarray(cost(m, observed) - known)
+
+        def of_light_cells(number: int) -> Score:
+            cells, stands_for = sample(number)
+            chunks = ([i[start : start + CHUNK] for i in cells] for start in range(0, stands_for.size, CHUNK))
+            terms = np.concatenate(
+                [np.where(heavy.include(each), 0, beyond_closed_form(each)) for each in chunks]
+            )
+            terms = (terms.reshape(stands_for.shape) * stands_for).mean(axis=0)
+            with np.errstate(over="ignore"):
+                return Score(float(terms.mean()), min(float(terms.var(ddof=1)) / len(terms), 1e300))
+
+        heavy = self._heavy
+        scores = [of_light_cells(0)]
+        if (count := self._samples_needed(scores[0], deviance)) > 1:
+            if self._count <= count * self._draws * EXACT_CELLS_PER_DRAW:
+                return exactly()
+            # Without the first, which was chosen for its large error.
+            scores = [of_light_cells(1 + number) for number in range(count)]
+        summed = math.fsum(beyond_closed_form(cells).sum() for cells in heavy.chunks(CHUNK))
+        summed += self._closed_form(near_zero, factors, weights) if near_zero else 0.0
+        return Score(
+            summed + sum(each.loss for each in scores) / count,
+            sum(each.variance for each in scores) / count**2,
+        )
+
+    def _samples_needed(self, first: Score, deviance: float | None) -> int:
+        """In few steps, so that an export's rounding hardly ever changes the choice."""
+        if not deviance:
+            return 1
+        allowed = PRECISION * max(deviance / math.sqrt(self._blocks), abs(first.loss))
+        return next((n for n in SAMPLES if not math.sqrt(first.variance / n) > allowed), SAMPLES[-1])
+
+    @functools.cached_property
+    def _heavy(self) -> HeavyCells:
+        return HeavyCells(self._margins, self._heavy_count or 0)
+
+    def _light(self, loss: Loss) -> LightCells | None:
+        return None if self._heavy_count is None else LightCells(self._heavy, loss.absent_powers[-1])
 
     def _observed(self, cells: Cells) -> Array | None:
         return self._mask.at([cells[mode] for mode in self._mask.modes]) if self._mask else None
