@@ -43,6 +43,7 @@ PROGRESS_TIMEOUT_S = 3.5
 """No answer shows as a stall. That is due within 5 s, and a busy leader must not cause it."""
 LEAST_TIMEOUT_S = 0.75
 """What the leader gets, however much of the time the ledger has taken."""
+SILENCE_KEPT_S = 2.0
 LEASE_KEPT_S = 0.5
 """Each reading of the ledger is a commit, on machines that may be training."""
 FEW_PROBES, PROBES_AT_ONCE = 3, 64
@@ -65,7 +66,9 @@ class Control:
         self.wall_clock = wall_clock
         self._on_stall = on_stall
         self._stall_timeout_s: float | None = None
-        self._lease: tuple[Lease | None, float] = None, 0.0
+        self._lease: tuple[Lease | None, int, float] = None, 0, 0.0
+        self._silence = 0, 0.0
+        """The lease's revision when its leader last gave no answer, and until when that counts."""
 
     def with_stall_timeout(self, timeout_s: float) -> "Control":
         """For one submission. It raises Stalled after so long without the ledger, or a second machine."""
@@ -317,12 +320,18 @@ class Control:
                     _existing(job, record)
 
     async def ask_leader(self, request: Request[T], timeout_s: float = ASK_TIMEOUT_S) -> T | None:
-        (lease, read_at), due_at = self._lease, now() + timeout_s
+        """One that has just been silent, and has not renewed its lease since, is not waited for again."""
+        (lease, revision, read_at), due_at = self._lease, now() + timeout_s
         if lease is None or now() - read_at > LEASE_KEPT_S:
-            lease, _ = await self.registry.lease()
-            self._lease = lease, now()
-        left_s = max(due_at - now(), LEAST_TIMEOUT_S)
-        return await ask(self.network, lease.leader.address, request, left_s) if lease else None
+            lease, revision = await self.registry.lease()
+            self._lease = lease, revision, now()
+        if lease is None or (revision == self._silence[0] and now() < self._silence[1]):
+            return None
+        began = now()
+        answer = await ask(self.network, lease.leader.address, request, max(due_at - began, LEAST_TIMEOUT_S))
+        if answer is None and now() - began >= LEAST_TIMEOUT_S:
+            self._silence = revision, now() + SILENCE_KEPT_S
+        return answer
 
     def _noted(self, record: JobRecord, text: str) -> JobRecord:
         return record.with_event(Event(self.wall_clock(), "note", text))
