@@ -11,7 +11,8 @@ Cases: datasets-12, loader-5, loader-17
 
 **Fix.** `--dated-by` names the column, and [it is asked for only where the columns disagree](../which-column-tells-the-date.md). A dataset keeps the word, and files its rows again if need be. That needs nothing stored, so it holds for the datasets of e85b66e. A mode's own name now beats another's column.
 
-**Tests.** `tests/cli/test_dated_by.py`. They were written after the fix. On e85b66e all fail, but for the one of ordinary input.
+**Tests.** `tests/cli/test_dated_by.py`. They were written after the fix. On e85b66e all fail, but for the one of ordinary input. `tests/upgrade/test_stored_guesses.py` has a stored dataset.
+`test_anomalies_filters_by_the_column_that_the_fit_did` relied on the first column. It now says `dated_by`, and asserts the same.
 
 **What went wrong.** The first version refused every period beside two dated modes. That failed 18 seeds of `test_any_form.py`, whose `day` is the date of `time`.
 

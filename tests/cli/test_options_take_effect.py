@@ -114,5 +114,7 @@ def test_anomalies_filters_by_the_column_that_the_fit_did(cluster, tmp_path):
     days = {0: "2025-03-06,2025-03-07 01:00", 1: "2025-03-05,2025-03-06 02:00"}
     text = "card,stop,service,t\n" + "".join(f"C{n % 40},S{n % 3},{days[n % 2]}\n" for n in range(6000))
     path, day = write(tmp_path / "a.csv", text), {"since": "2025-03-06", "until": "2025-03-06"}
-    result = fit(path, 1, cluster=cluster, modes=["card", "stop", "service", "t:hour"], **day)
+    result = fit(
+        path, 1, cluster=cluster, modes=["card", "stop", "service", "t:hour"], dated_by="service", **day
+    )
     assert anomalies(result, path, ["stop", "hour"], **day) == []
