@@ -15,8 +15,6 @@ from elastic_cp.tensor.source import InputOptions
 from .reading_support import read, save, write
 from .test_manifests import check, export, write_manifest
 
-OPEN = pytest.mark.xfail(strict=True, reason="a list does not know the loosest forms")
-
 
 def where(name, label, keeps=True):
     return [{"name": name, "keeps": keeps, "labels": [label], "is_list": False}]
@@ -77,8 +75,8 @@ def test_exact_labels_must_still_be_text(tmp_path):
 @pytest.mark.parametrize(
     ("cells", "condition", "kept"),
     [
-        pytest.param(["2.50", "2,50"], ["2.5"], 2, marks=OPEN),
-        pytest.param(["true", "t"], ["true"], 2, marks=OPEN),
+        (["2.50", "2,50"], ["2.5"], 2),
+        (["true", "t"], ["true"], 2),
         (["0", "-0.0"], ["0", False], 2),
     ],
 )
