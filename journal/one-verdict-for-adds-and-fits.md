@@ -19,3 +19,14 @@ Only the chosen one was built.
 **The check.** `tests/cli/test_dataset_histories.py` plays seeded histories on five nodes. After each step the add and a fit of the files must both refuse, or both have DuckDB's total and nonzeros, and `verify` must agree with the files. Before this round's fixes all 8 seeds failed.
 
 **Where the two still differ.** A fit refuses a file of padded ids beside one of shorter ids on that sign alone, and an add only on a real pair. An add refuses rows that equal stored ones in every stored column, though a fit could tell them apart by another.
+
+**Runs.** The suite's 8 histories pass, and so did 20 more. The manual's weekly script ran for two weeks of raw taps with late ones, on five nodes, and both totals were DuckDB's.
+
+**Cost.** A fifth night of 2.8 million raw taps was added on four nodes and four cores of a busy machine, alternately with the previous release. The times include this round's other changes, such as those to the readers.
+
+| Seconds | e85b66e | Now |
+|---|---|---|
+| No key | 3.9, 3.7, 1.3 | 2.0, 1.9, 1.7 |
+| `--key card,transaction` | 1.3, 1.5, 1.2 | 1.8, 1.7, 1.9 |
+
+The two slow runs of the release were not traced. Without them, an add takes about 0.4 s more.
