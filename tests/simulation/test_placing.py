@@ -6,6 +6,7 @@ import math
 import pytest
 
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.epochs import allocation
 from elastic_cp.tensor.layout import needs
 from tests.simulation import users
 from tests.simulation import world as worlds
@@ -157,4 +158,19 @@ def test_small_jobs_cost_a_large_one_at_most_one_load(monkeypatch):
 
     world = World(0)
     world.rows_a_node = 10**6
+    play(story, world)
+
+
+def test_a_job_that_needs_every_machine_gets_them_although_it_began_in_company(monkeypatch):
+    let_the_tensor_need(monkeypatch, lambda settings: 7.5 if settings.seed == 2 else 0.01, 0.01)
+
+    async def story(world):
+        small = await training(world, exchanges=10**6)
+        record = await finished(world, await users.submit(world))
+        assert (record.state, record.layout.grid.blocks) == ("converged", 8) and record.layout.epoch > 2
+        await world.control.cancel(small)
+
+    world = World(0, 8)
+    world.rows_a_node = 10**6
+    world.limits += [(allocation, "ROWS_PER_SMALLEST_BLOCK", 1), (allocation, "_kept_busy", lambda *_: 6)]
     play(story, world)

@@ -12,6 +12,7 @@ import xxhash
 
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.epochs import allocation
+from elastic_cp.protocol.train.lost_versions import HOLDERS_AWAITED_S
 from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.protocol.train.predicting import GRACE_S
 from elastic_cp.tensor.labelling.dictionary import Dictionary
@@ -246,7 +247,8 @@ class RecordChecker:
         best = min(seen.values(), default=math.inf)
         if manifest.repeats is not None and not seen.get(manifest.repeats) == found == best:
             self._complain(f"P1: version {manifest.version} goes back, but not to the best version")
-        if (record.state in FINISHED or manifest.outcome) and found > best:
+        is_excused = any(seen[version] == best for version in seen if _was_given_up(record, version))
+        if (record.state in FINISHED or manifest.outcome) and found > best and not is_excused:
             self._complain(f"P3: the job ends on version {manifest.version}, and readers have seen a better")
         seen[manifest.version] = found
 
@@ -311,3 +313,12 @@ class RecordChecker:
 
 def _close(found, wanted):
     return np.allclose(found, wanted, rtol=3e-7, atol=0)
+
+
+def _was_given_up(record, version):
+    """The job has stalled for that version's holders, given them their time, and said that it is lost."""
+    stalls = [
+        own.time for own in record.events if f"no live node has a copy of version {version} " in own.text
+    ]
+    notes = [own.time for own in record.events if f"version {version}, which no live node has" in own.text]
+    return bool(stalls and notes) and abs(notes[-1] - stalls[0]) >= HOLDERS_AWAITED_S

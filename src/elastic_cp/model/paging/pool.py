@@ -101,6 +101,10 @@ class Pool:
         self._resident: weakref.WeakKeyDictionary[Page, None] = weakref.WeakKeyDictionary()
 
     @property
+    def has_disk(self) -> bool:
+        return self._disk is not None
+
+    @property
     def page_bytes(self) -> int:
         return int(min(self.budget / PAGES_A_BUDGET, MOST_PAGE_BYTES))
 

@@ -5,14 +5,20 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from elastic_cp.protocol.changes import extent
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.tensor.stored.rewriting import week_of
 
 MERGED_RATIO = 8
 """A file is merged with the smaller ones of its week and range once they have an eighth of its rows."""
+MOST_MERGED_GROUPS = 4 * extent.MOST_RANGES
+"""Of slivers, in one add. They take room twice until it ends."""
 
 
 def due(files: Sequence[TileFile]) -> Iterator[TileFile]:
+    """A file may come twice."""
+    for group in extent.slivers(files)[:MOST_MERGED_GROUPS]:
+        yield from group
     by_week = defaultdict(list)
     for file in sorted(files, key=lambda file: file.rows):
         by_week[week_of(file.first_day)].append(file)

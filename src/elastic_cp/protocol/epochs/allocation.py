@@ -128,8 +128,8 @@ class Claim:
     has_asked: bool = False
     """For a share, which a job does once it has looked for its input."""
     why_queued: str | None = None
-    denied: Mapping[str, int] = field(default_factory=dict)
-    """The memory for want of which it last lost its share."""
+    denied_bytes: int = 0
+    """The most that it wanted on a host when it last lost its share. The next may have other hosts."""
     lessons: Lessons = field(default_factory=Lessons)
     ticket: Ticket = field(init=False)
 
@@ -373,12 +373,13 @@ class Allocation:
         A load begins with an estimate. That gives back nothing of what the job has waited for.
         """
         claim = self._line[job]
-        if claim.record.layout is None:
-            memory = {host: max(wanted, claim.denied.get(host, 0)) for host, wanted in memory.items()}
+        if claim.record.layout is None and claim.share:
+            hosts = {node.host for node in claim.share.workers}
+            memory = {host: max(own, claim.denied_bytes * (host in hosts)) for host, own in memory.items()}
         is_new, claim.memory = not claim.memory, memory
         self._parked.pop(job, None)
         if not self._has_room(claim, yields=is_new):
-            claim.share, claim.denied = None, memory
+            claim.share, claim.denied_bytes = None, max(memory.values())
         self._freed.notify()
         return claim.share is not None
 

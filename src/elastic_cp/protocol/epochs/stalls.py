@@ -15,6 +15,7 @@ from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.view import Hindrance, JobWriter, Stall, View
+from elastic_cp.protocol.storage.inventory import Inventory
 
 LOOK_EVERY_S = 4.5
 """With the next epoch's start, a stall then clears within the promised 5 s."""
@@ -121,7 +122,12 @@ async def _until_room_appears(view: View, *, on_any: bool) -> None:
 
 async def _until_a_copy_appears(view: View) -> None:
     """A disk can come back under a node that never stopped, and a repair can move a file within reach."""
+    members = view.cluster.members
+    absent = [name for name, holders in view.inventory.holders.items() if not holders]  # Of a dataset.
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
         if (await view.take_inventory()).adds_to(view.inventory):
+            return
+        found = await Inventory.for_files(view.down, members.alive(), absent, 2 * members.patience_s)
+        if any(map(found.of, absent)):
             return

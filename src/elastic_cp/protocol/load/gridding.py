@@ -7,6 +7,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from elastic_cp.protocol.changes import extent
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Member
@@ -207,9 +208,15 @@ def place_ranges(view: View, schema: Schema, long_mode: int, files: Sequence[Til
     """For a dataset with these files."""
     workers = placing.workers_to_cut_for(view) or view.workers
     spec, count = view.spec, block_count(view.writer.record, len(workers), rows)
+    if spec.change:
+        if spec.inputs:
+            extent.require_room(spec.change, files)
+        most = min(len(workers), extent.MOST_RANGES)
+        count = block_count(view.writer.record, most, extent.rows_a_week(files, rows))
     grid = range_grid(len(schema.modes), long_mode, math.prod(spec.grid) if spec.grid else count)
     placing.note_cut(view, workers, grid.blocks)
-    view.blocks = placement.place_blocks(grid.blocks, workers, {}, ranges.holders(view, files, grid.blocks))
+    held = {block: list(nodes) for block, nodes in shuffling.drafted(view)[grid].items()}
+    view.blocks = placement.place_blocks(grid.blocks, workers, held, ranges.holders(view, files, grid.blocks))
     return grid
 
 

@@ -9,7 +9,7 @@ from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.handouts import Handout, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
-from elastic_cp.protocol.windows import progress
+from elastic_cp.protocol.windows import progress, ranges
 from elastic_cp.protocol.windows.parts import PORTION_ROWS, LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.draft import Draft
@@ -35,10 +35,15 @@ class OpenWindow(Request[None], frozen=True):
     files: tuple[LocatedTiles, ...]
     rows: int = 0
     """That all the job's blocks are expected to keep."""
+    shared_files: Handout | None = None
+    """In the place of `files`: those of the block and its neighbours."""
 
 
 async def open_window(session: Session, parts: Parts, drafts: Drafts, request: OpenWindow) -> None:
     question = await received(session, request.question, Question)
+    if request.shared_files:
+        files = await received(session, request.shared_files, list[LocatedTiles])
+        request = replace(request, files=ranges.meeting(files, request.block, request.form.grid.blocks))
     key = request.block, request.form.grid, question, [own.tiles for own in request.files]
     pool = session.pool_for_loading(request.form.grid, request.rows)
     opened, unsent = await parts.shared.get(key, pool, partial(open_block, session, parts, request, question))

@@ -3,19 +3,21 @@
 A fit that cuts the tensor in another way has the rows shuffled from the tiles, as from any files.
 """
 
+import itertools
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Spec
-from elastic_cp.protocol.core.tasks import every
-from elastic_cp.protocol.epochs.handouts import hand_out
+from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.epochs.handouts import Handout, hand_out
 from elastic_cp.protocol.epochs.view import View, by_node
 from elastic_cp.protocol.load import shuffling
 from elastic_cp.protocol.load.messages import Prepare
 from elastic_cp.protocol.load.opener import OpenWindow
 from elastic_cp.protocol.windows import progress, ranges
+from elastic_cp.protocol.windows.parts import LocatedTiles
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.layout.grid import MOST_WANTED_BLOCKS, Grid
 from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
@@ -55,12 +57,11 @@ async def open_blocks(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[i
         for block, node in placed.items()
         if not (node in drafted[block] and drafted[block][node].are_complete())
     ]
-    files = await ranges.located_by_range(view, tile_files(inputs.sources), grid.blocks, lacking)
     due = by_node(view.blocks, lacking)
-    asked = await hand_out(view, due, question)
+    asked, files = await both(hand_out(view, due, question), _files_by_block(view, inputs, lacking))
     requests = {
-        block: OpenWindow(view.epoch, block, form, asked, own, rows)
-        for block, own in zip(lacking, files, strict=True)
+        block: OpenWindow(view.epoch, block, form, asked, own, rows, more)
+        for block, (own, more) in files.items()
     }
 
     async def open_on(node: Member, own: list[int]) -> None:
@@ -74,3 +75,20 @@ async def open_blocks(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[i
     )
     await view.each(view.members, lambda _: prepare)
     await progress.showing(view, due, every(open_on(node, own) for node, own in due.items()))
+
+
+async def _files_by_block(
+    view: View, inputs: Inputs, blocks: Sequence[int]
+) -> dict[int, tuple[tuple[LocatedTiles, ...], Handout | None]]:
+    """Neighbours that meet the same files share one list, so the leader names each file about twice."""
+    files, count = tile_files(inputs.sources), len(view.blocks)
+    size = ranges.group_size(files, count)
+    groups = {at: list(own) for at, own in itertools.groupby(sorted(blocks), lambda block: block // size)}
+    located = await ranges.located_by_range(view, files, count, groups, size)
+    if size == 1:
+        return {block: (own, None) for block, own in zip(groups, located, strict=True)}
+    handouts = await every(
+        hand_out(view, by_node(view.blocks, group), own)
+        for group, own in zip(groups.values(), located, strict=True)
+    )
+    return {block: ((), own) for group, own in zip(groups.values(), handouts, strict=True) for block in group}

@@ -4,7 +4,7 @@ import itertools
 
 from elastic_cp.model.losses import loss_of
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import Layout
+from elastic_cp.protocol.core.records import Layout, Manifest
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.dealing.deal import Deal, private_shard, saver
@@ -40,6 +40,13 @@ def lost_labels(view: View, layout: Layout) -> str | None:
 def lost_version(view: View) -> str | None:
     latest = view.writer.record.latest
     return _loss(view, latest.shards, f"version {latest.version} of shard") if latest else None
+
+
+def is_given_up(view: View, manifest: Manifest) -> bool:
+    """Whether an earlier version is lost. The job stalls first, unless it has waited for that one before."""
+    if loss := _loss(view, manifest.shards, f"version {manifest.version} of shard"):
+        await_holders(view, loss)
+    return loss is not None
 
 
 def _saved_rows(view: View, shard: int) -> Located | None:

@@ -2,8 +2,10 @@
 
 import dataclasses
 import functools
+import heapq
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from operator import attrgetter
 
 from elastic_cp.protocol.core import homes
 from elastic_cp.protocol.core.datasets import TileFile
@@ -15,6 +17,9 @@ from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.windows.parts import LocatedTiles, rows_between
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.stored.rows import HASHES, bounds
+
+MOST_WEIGHED_RANGES, MOST_WEIGHED_FILES = 256, 16
+"""To find where ranges lie, more are weighed in groups, and each only by its largest files."""
 
 
 async def find(view: View, files: Iterable[Named]) -> None:
@@ -50,22 +55,37 @@ def locate_tiles(view: View, tiles: TileFile) -> LocatedTiles:
     return LocatedTiles(tiles, locate(view, tiles.file, tiles), cancelled)
 
 
-def by_range(files: Iterable[TileFile], count: int) -> list[list[TileFile]]:
-    found: list[list[TileFile]] = [[] for _ in range(count)]
+def by_range(files: Iterable[TileFile], count: int, size: int = 1) -> list[list[TileFile]]:
+    """For each group of `size` neighbours among the ranges."""
+    found: list[list[TileFile]] = [[] for _ in range(0, count, size)]
     for file in files:
-        for own in found[file.low * count // HASHES : (file.high - 1) * count // HASHES + 1]:
+        met = _ranges_of(file, count)
+        for own in found[met[0] // size : met[-1] // size + 1]:
             own.append(file)
     return found
 
 
+def group_size(files: Sequence[TileFile], count: int) -> int:
+    """How many of `count` ranges a file meets on average. So many neighbours have nearly the same files."""
+    return max(1, count * sum(own.high - own.low for own in files) // (HASHES * max(1, len(files))))
+
+
+def meeting(files: Iterable[LocatedTiles], index: int, count: int) -> tuple[LocatedTiles, ...]:
+    return tuple(own for own in files if index in _ranges_of(own.tiles, count))
+
+
+def _ranges_of(file: TileFile, count: int) -> range:
+    return range(file.low * count // HASHES, (file.high - 1) * count // HASHES + 1)
+
+
 async def located_by_range(
-    view: View, files: Iterable[TileFile], count: int, wanted: Iterable[int] | None = None
+    view: View, files: Iterable[TileFile], count: int, wanted: Iterable[int] | None = None, size: int = 1
 ) -> list[tuple[LocatedTiles, ...]]:
-    """For all ranges, or the `wanted` ones. A year's files would hold up the leader for seconds."""
+    """For all groups, or the `wanted` ones. A year's files would hold up the leader for seconds."""
 
     def find_all() -> list[tuple[LocatedTiles, ...]]:
-        found, located = by_range(files, count), functools.cache(functools.partial(locate_tiles, view))
-        return [tuple(map(located, found[at])) for at in (range(count) if wanted is None else wanted)]
+        found, located = by_range(files, count, size), functools.cache(functools.partial(locate_tiles, view))
+        return [tuple(map(located, found[at])) for at in (range(len(found)) if wanted is None else wanted)]
 
     return await view.cluster.host.threads.quick(find_all)
 
@@ -73,12 +93,17 @@ async def located_by_range(
 def holders(view: View, files: Sequence[TileFile], count: int) -> dict[int, list[Member]]:
     """For each range, the nodes that have nearly as much of it as any. Its home, if that is one."""
     found, order = {}, homes.in_order(view.workers, view.cluster.members.known())
-    for index, own in enumerate(by_range(files, count)):
-        held = Counter[Member]()
-        for file in own:
-            rows = round(rows_between([file], *bounds(index, count)))
-            held.update(dict.fromkeys(view.inventory.of(file.file.name), rows))
-        best = [node for node, rows in held.items() if rows >= homes.MOSTLY * max(held.values())]
-        home = order[index * len(order) // count]
-        found[index] = [home] if home in best or not best or view.spec.change else best
+    size = group_size(files, count) if count > MOST_WEIGHED_RANGES else 1
+    for first, own in zip(range(0, count, size), by_range(files, count, size), strict=True):
+        indices, held = range(first, min(first + size, count)), Counter[Member]()
+        low, high = bounds(first, count)[0], bounds(indices[-1], count)[1]
+        for file in heapq.nlargest(MOST_WEIGHED_FILES, own, key=attrgetter("rows")):
+            held.update(
+                dict.fromkeys(view.inventory.of(file.file.name), round(rows_between([file], low, high)))
+            )
+        least = homes.MOSTLY * max(held.values(), default=0)
+        best = [node for node, rows in held.items() if rows >= least]
+        for index in indices:
+            home = order[index * len(order) // count]
+            found[index] = [home] if home in best or not best or view.spec.change else best
     return found
