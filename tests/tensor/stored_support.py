@@ -60,7 +60,7 @@ class HeldDataset:
         self.threads, self.epoch, self.scope, self.silence_s = threads, EPOCH, None, 3.0
         self.store = self.peers = self.cluster = self
         self.opened = SimpleNamespace(keepers=(), copies=2)
-        self.writer = SimpleNamespace(done=0.0)
+        self.writer, self.pool = SimpleNamespace(done=0.0), Pool()
         self._parts, self._handlers = Parts(self.host, self, self), {}
 
     def add(self, paths, count):

@@ -78,17 +78,15 @@ class Rewriting:
         held_bytes = min(MOST_HELD_BYTES, int(HELD_SHARE * self._session.host.me.memory_bytes))
         ends = bounds(request.block, plan.form.grid.blocks)
         rewriter = await compute(
-            lambda: Rewriter(plan, new, files, len(request.replaced), ends[0], held_bytes)
+            lambda: Rewriter(plan, new, files, len(request.replaced), ends[0], held_bytes, self._session.pool)
         )
 
-        async def advance(low: int, high: int) -> list[Ended]:
+        async def advance(low: int, high: int) -> None:
             needed = await compute(lambda: rewriter.files_needed(high))
             portions = await every(
                 self._parts.portion(located[at], files[at], columns[at], low, high) for at in needed
             )
-            return await compute(
-                lambda: rewriter.advance(dict(zip(needed, portions, strict=True)), low, high)
-            )
+            await compute(lambda: rewriter.advance(dict(zip(needed, portions, strict=True)), low, high))
 
         async def save(own: Ended) -> TileFile:
             name, written = (
@@ -114,12 +112,11 @@ class Rewriting:
                 *ends, rows + NEW_ROW_WEIGHT * plan.form.rows / plan.form.grid.blocks, PORTION_ROWS
             ):
                 progress.note_step(self._session, ends, step)
-                if ended := await advance(*step):
+                await advance(*step)
+                while ended := await compute(partial(rewriter.ended, step[1], is_last=step[1] == ends[1])):
                     saved += await saving
                     saving = asyncio.create_task(every(map(save, ended)))
-            saved += itertools.chain(
-                *await both(saving, every(map(save, await compute(partial(rewriter.finish, ends[1])))))
-            )
+            saved += await saving
         finally:
             abandon(saving)
         cancelled = {located[at].file.name: rows for at, rows in rewriter.cancelled().items()}

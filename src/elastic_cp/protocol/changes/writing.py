@@ -37,7 +37,7 @@ async def write(
 ) -> tuple[list[TileFile], list[m.Rewritten]]:
     """All files of the next version, and what each of the placed ranges said."""
     epoch, folder, count = view.epoch, dataset.claim_folder, len(view.blocks)
-    plan = replace(plan, refiles=dropping.refiles(dataset, plan.form.schema))
+    plan = replace(plan, stored_rows=dataset.rows, refiles=dropping.refiles(dataset, plan.form.schema))
     replaced, kept, others = await view.cluster.host.threads.compute(
         lambda: _sorted_out(view, dataset, plan, with_erased)
     )

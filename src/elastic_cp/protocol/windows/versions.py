@@ -120,7 +120,7 @@ async def with_outages(view: View, dataset: DatasetRecord) -> DatasetRecord:
 
 async def _located(view: View, inputs: Inputs) -> Inputs:
     await ranges.find(view, (file for own in tile_files(inputs.sources) for file in own.named()))
-    return readable(inputs, view.inventory)
+    return await view.cluster.host.threads.quick(lambda: readable(inputs, view.inventory))
 
 
 async def current(registry: Registry, name: str) -> DatasetRecord | None:

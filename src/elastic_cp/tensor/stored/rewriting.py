@@ -3,6 +3,7 @@
 Each file has rows of one week, from Monday on, so that a window reads and a drop deletes whole files.
 """
 
+import contextlib
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
@@ -12,6 +13,7 @@ import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.model.paging.pool import Pool, SpillError, Writer
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.input.columns import dating
@@ -40,12 +42,18 @@ from elastic_cp.tensor.tiles.tile import Tile
 QUARTERS_A_DAY = 96
 FILE_BYTES = 24 << 20
 """A file that has grown to this is ended, and saved while the next is made."""
+ROWS_A_FILE_BYTE = 512
+"""The files of a dataset of over 13 billion rows are larger if memory allows, so that they stay few."""
 STEP_ROWS = 1 << 17
 """Stored rows that are unpacked at a time."""
 
 
 def week_of(day: Numbers) -> Numbers:
     return (day + 3) // 7  # 1970 began on a Thursday.
+
+
+def file_bytes(rows: int, held_bytes: int) -> int:
+    return max(FILE_BYTES, min(rows // ROWS_A_FILE_BYTE, held_bytes // 2))
 
 
 class Plan(msgspec.Struct, frozen=True, eq=False):
@@ -65,6 +73,7 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     """The files that were added before, each with the weeks of which its rows are to be stored."""
     refiles: bool = False
     """The stored rows were filed by another column's dates, so all are counted afresh."""
+    stored_rows: int = 0
 
     @property
     def long_column(self) -> Column:
@@ -145,12 +154,14 @@ class Rewriter:
         replaced: int,
         low: int,
         held_bytes: int,
+        pool: Pool,
     ) -> None:
         """The first so many `files` are replaced. The unfinished files take about `held_bytes` at most."""
         self._plan, self._files, self._replaced, self._most_bytes = plan, files, replaced, held_bytes
         self._columns, self._fields, self._dated = columns_of(plan.form), fields_of(plan.form), plan.dated
         self._matcher = Matcher(self._columns, plan.file_of_piece, plan.ranks, plan.form.schema)
-        self._matched = plan.matched_columns
+        self._matched, self._pool, self._pages = plan.matched_columns, pool, Writer(pool)
+        self._file_bytes = file_bytes(plan.stored_rows + plan.form.rows, held_bytes)
         self._lists: dict[int, Labels] = {}
         self._codes: list[dict[int, Array]] = [{} for _ in files]
         for index, column in enumerate(self._columns):
@@ -194,8 +205,7 @@ class Rewriter:
         )
         return [*range(self._replaced), *met]
 
-    def advance(self, portions: Mapping[int, Portion], low: int, high: int) -> list[Ended]:
-        """Returns the files that have ended."""
+    def advance(self, portions: Mapping[int, Portion], low: int, high: int) -> None:
         for start, stop in steps(low, high, sum(own.rows for own in portions.values()), STEP_ROWS):
             while start < stop:
                 new = self._waiting[0] if self._waiting else None
@@ -204,12 +214,26 @@ class Rewriter:
                 if new and end == new.end:
                     self._waiting.popleft()
                 start = end
-        is_full = sum(writer.held_bytes for writer in self._writers.values()) >= self._most_bytes
-        ended = [week for week, writer in self._writers.items() if is_full or writer.held_bytes >= FILE_BYTES]
-        return [self._end(week, high) for week in ended]
 
-    def finish(self, high: int) -> list[Ended]:
-        return [self._end(week, high) for week in sorted(self._writers)]
+    def ended(self, high: int, *, is_last: bool) -> list[Ended]:
+        """Some of the files that end here. Ask until there are none.
+
+        Those of many weeks are spilled while they grow. Only without a disk for that do they end early.
+        """
+        if self._is_full() and self._pool.has_disk and not is_last:
+            with contextlib.suppress(SpillError):
+                for writer in self._writers.values():
+                    if writer.size_bytes < self._file_bytes:
+                        writer.spill(self._pool, self._pages)
+        least_bytes, ended, size_bytes = 0 if is_last or self._is_full() else self._file_bytes, [], 0
+        for week, writer in sorted(self._writers.items()):
+            if writer.size_bytes >= least_bytes and size_bytes < self._most_bytes / 2:
+                size_bytes += writer.size_bytes
+                ended.append(self._end(week, high))
+        return ended
+
+    def _is_full(self) -> bool:
+        return sum(writer.held_bytes for writer in self._writers.values()) >= self._most_bytes
 
     def cancelled(self) -> dict[int, Array]:
         """The rows that were superseded, by file, for those that are not replaced."""
