@@ -54,7 +54,14 @@ def _bounded(value: object) -> bytes:
         return data
     size = f"takes {len(data):,} bytes, and the ledger holds {bounds.VALUE_BYTES:,} in one value"
     if isinstance(value, Inputs):
-        raise InputError(f"the list of {len(value.sources):,} files {size}; give fewer, larger files")
+        is_window = value.sources and value.sources[0].tiles
+        advice = "choose fewer weeks with --since and --until" if is_window else "give fewer, larger files"
+        raise InputError(f"the list of {len(value.sources):,} files {size}; {advice}")
+    if isinstance(value, DatasetRecord):
+        raise InputError(
+            f"dataset {value.name} is unchanged, since its record with {len(value.files()):,} files {size}. "
+            "Every week has its own files, so drop old weeks, or leave stray dates out with --drop-before"
+        )
     raise ElasticError(f"{'the list of nodes' if isinstance(value, Roster) else 'the record'} {size}")
 
 

@@ -33,7 +33,7 @@ from elastic_cp.protocol.epochs.view import REPEATED_ANSWER_S, View, some
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train import predicting, rank_scores, ranks, whole_scores
+from elastic_cp.protocol.train import predicting, rank_scores, ranks, restoring, whole_scores
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 
 FIRST_SAVE_AFTER_S = 0.5
@@ -276,6 +276,9 @@ class Versions:
         state, best = self._earned or FINAL_STATES[verdict], record.best
         if best is None or _objective(manifest) <= _objective(best):
             return await self._commit(manifest, state)
+        if restoring.is_given_up(self._view, best):
+            await self._note(f"the fit came to rest below version {best.version}, which no live node has")
+            return await self._commit(manifest, "stopped" if self._clearly_worse(manifest, best) else state)
         again = replace(
             best,
             version=manifest.version,
