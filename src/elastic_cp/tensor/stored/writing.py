@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.paging.pool import Page, Pool, Writer
 from elastic_cp.tensor.bindings import call, fresh_bytes
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.stored.columns import FILE, Column, Numbers, each, pack, range_of
@@ -27,6 +28,13 @@ class _Part(NamedTuple):
         return _Part(data, (len(data), checksum(data), least, greatest))
 
 
+class _Section(NamedTuple):
+    entries: list[tuple[int, int, int, int]]
+    spilled: list[Page]
+    held: list[Array]
+    """These two have its parts' bytes, in that order."""
+
+
 class Written(NamedTuple):
     data: Array
     index_bytes: int
@@ -44,19 +52,31 @@ class Written(NamedTuple):
 class FileWriter:
     def __init__(self, long_column: Column, columns: Sequence[Column], lists: Mapping[int, Labels]) -> None:
         """`lists` has the labels by code of each coded column. The file keeps only those that it uses."""
-        self.held_bytes = 0
+        self.size_bytes = self.held_bytes = 0
+        """So far, and in memory."""
         self._long_column, self._columns, self._lists = long_column, tuple(columns), lists
         self._numbers = {at: np.full(len(own), -1, np.int32) for at, own in lists.items()}
         self._used = np.zeros((len(columns), 1), np.int64)
         self._files: set[int] = set()
         self._waiting: list[Rows] = []
         self._tiles: list[tuple[int, int, int, int]] = []
-        self._sections: list[list[_Part]] = [[] for _ in range(1 + len(columns))]
+        self._sections = [_Section([], [], []) for _ in range(1 + len(columns))]
+        self._pool = Pool()
 
     def add(self, rows: Rows) -> None:
         self._waiting.append(rows)
         if sum(own.size for own in self._waiting) >= TILE_ROWS:
             self._make_tile()
+
+    def spill(self, pool: Pool, pages: Writer) -> None:
+        """Nothing is lost if the disk refuses."""
+        self._pool = pool
+        for section in self._sections:
+            if section.held:
+                pages.spill([page := Page(np.concatenate(section.held))])
+                section.spilled.append(page)
+                section.held.clear()
+                self.held_bytes -= page.size
 
     def finish(self) -> Written:
         if self._waiting:
@@ -64,11 +84,14 @@ class FileWriter:
         lists = {at: self._used_labels(at) for at in self._lists}
         none = np.empty(0, np.uint8)
         packed = (Heads(lists[at], none).pack() if at in lists else none for at in range(len(self._columns)))
-        parts = [*itertools.chain(*self._sections), *map(_Part.of, packed)]
-        tiles, entries = np.array(self._tiles, TILE), np.array([part.entry for part in parts], PART)
+        parts = list(map(_Part.of, packed))
+        sections = [*self._sections, _Section([own.entry for own in parts], [], [own.data for own in parts])]
+        entries = np.array([entry for own in sections for entry in own.entries], PART)
+        tiles = np.array(self._tiles, TILE)
         index = Index(FORMAT, self._long_column, self._columns, tiles.tobytes(), entries.tobytes())
         header, end = (np.frombuffer(own, np.uint8) for own in (HEADER, msgspec.msgpack.encode(index)))
-        pieces = [header, *(part.data for part in parts), end]
+        bodies = (self._pool.fetch(own.spilled)() + own.held for own in sections)
+        pieces = [header, *itertools.chain(*bodies), end]
         data = np.concatenate(pieces, out=fresh_bytes(sum(map(len, pieces))))
         return Written(data, len(end), checksum(end), int(tiles["rows"].sum()), lists, sorted(self._files))
 
@@ -83,7 +106,9 @@ class FileWriter:
         parts = [_Part.of(Heads(rows.labels, rows.lengths).pack())]
         parts += (_Part.of(*pack(self._renumbered(at, own))) for at, own in enumerate(rows.columns))
         for section, part in zip(self._sections, parts, strict=True):
-            section.append(part)
+            section.entries.append(part.entry)
+            section.held.append(part.data)
+            self.size_bytes += len(part.data)
             self.held_bytes += len(part.data)
 
     def _renumbered(self, column: int, numbers: Numbers) -> Numbers:
