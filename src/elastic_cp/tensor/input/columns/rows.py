@@ -3,7 +3,7 @@
 import copy
 import dataclasses
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
-from elastic_cp.tensor.input.columns import cells, samples, selection
+from elastic_cp.tensor.input.columns import cells, dating, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
     are_moved_midnights,
@@ -56,7 +56,8 @@ def batches(
     names += [schema.value] if schema.value else []
     own = {name: table.find(name) for name in names}
     # A row of another day may correct one of these.
-    dated = schema.dated_mode if (options.since or options.until) and not schema.key else None
+    may_skip = (options.since or options.until) and not (schema.key or schema.rival_dates)
+    dated = schema.dated_mode if may_skip else None
     if dated and (rows := table.rows_if_outside(piece, own[dated.source], options.since, options.until)):
         yield Batch(_no_labels(schema.modes), np.empty(0), rows, np.empty(0, np.intp))
         return
@@ -131,11 +132,14 @@ class _Rows:
         seen = Seen()
         for column in schema.key if self._count else ():
             seen |= self._signs(column, of_key(column))
+        has_void = options.keeps_times and options.may_drop_rows and schema.key and self._count
+        timed = [mode for mode in schema.modes if has_void and mode.time_part and not mode.undated]
+        keyed_seconds = {mode.name: self._times_or_zeros(mode) for mode in timed}
         if (options.since or options.until) and (dated := schema.dated_mode):
             # First, so that flaws in the rows of other days stop nobody.
             self._drop_incomplete(dated.sources, None)
             if self._count:
-                self._keep(selection.within_period(self._times(replace(dated, time_part="date")), options))
+                self._keep(self._within_period(dated, schema))
         seen |= self._filter(schema) if schema.filters and self._count else Seen()
         self._drop_incomplete(self._columns, schema.value)
         lists = (
@@ -149,7 +153,16 @@ class _Rows:
         dropped = rows_read - self._count, self._kept
         if not self._count:
             seen |= self._signs_of_dates(schema)
-            return Batch(_no_labels(schema.modes), np.empty(0), *dropped, seen, {}, keys, keyed_at)
+            return Batch(
+                _no_labels(schema.modes),
+                np.empty(0),
+                *dropped,
+                seen,
+                {},
+                keys,
+                keyed_at,
+                keyed_seconds=keyed_seconds,
+            )
         labels = _Labels(
             [
                 (self._clocked(mode), mode.time_part) if mode.time_part else self._labels(mode)
@@ -164,7 +177,17 @@ class _Rows:
         for mode in schema.modes:
             seen |= self._signs(mode, mode.name)
         dated_by = schema.dated_mode.name if schema.dated_mode else None
-        return Batch(labels, values, *dropped, seen, self._seconds, keys, keyed_at, dated_by)
+        return Batch(
+            labels,
+            values,
+            *dropped,
+            seen,
+            self._seconds,
+            keys,
+            keyed_at,
+            dated_by,
+            keyed_seconds=keyed_seconds,
+        )
 
     def _signs(self, mode: Mode, name: str) -> Seen:
         if mode.time_part == INSTANT:
@@ -238,6 +261,24 @@ class _Rows:
         except InputError:
             return Seen()
         return selection.days_seen(times, dated, schema, self._options)
+
+    def _within_period(self, dated: Mode, schema: Schema) -> np.ndarray:
+        is_kept = selection.within_period(self._times(replace(dated, time_part="date")), self._options)
+        for rival in (mode for mode in schema.modes if mode.name in schema.rival_dates):
+            seconds = self._times_or_zeros(replace(rival, time_part="date"))
+            if (selection.within_period(seconds, self._options) != is_kept)[seconds != 0].any():
+                raise dating.doubt(schema, self._options)
+        return is_kept
+
+    def _times_or_zeros(self, mode: Mode) -> np.ndarray:
+        """A flawed time is refused later, and only if its row is kept."""
+        seconds, is_filled = np.zeros(self._count, np.int64), np.ones(self._count, np.bool_)
+        for name in mode.sources:
+            empty = cells.missing_cells(self._columns[name], self._options, nan_is_empty=True)
+            is_filled &= True if empty is None else ~empty
+        with suppress(InputError):
+            seconds[is_filled] = self._apart(mode, is_filled)._times(mode) if is_filled.any() else 0
+        return seconds
 
     def _apart(self, mode: Mode, is_kept: np.ndarray | None = None) -> "_Rows":
         apart = copy.copy(self)
