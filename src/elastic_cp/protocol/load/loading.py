@@ -93,13 +93,14 @@ async def load(view: View, inputs: Inputs) -> None:
     measured = await view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem, masked.unobserved))
     dictionaries = await durability.secured(view, dictionaries)
     terms = list(itertools.chain(*measured.values()))
+    baseline = Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms))
     layout = Layout(
         epoch=view.epoch.number,
         schema=_resolve_label_types(inputs.schema, saved),
         grid=grid,
         sharding=sharding,
-        problem=problem,
-        baseline=Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms)),
+        problem=replace(problem, deviance=baseline.null - baseline.saturated),
+        baseline=baseline,
         repeats=sum(tally.repeats for tally in tallies),
         dropped=unsent.dropped + sum(tally.void for tally in tallies),
         superseded=unsent.superseded + sum(tally.superseded for tally in tallies),
