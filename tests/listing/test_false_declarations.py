@@ -23,3 +23,11 @@ def test_a_disk_that_was_neither_declared_nor_seen_is_waited_for(estate):
     write(estate["m1"] / "second" / "more.csv")
     estate.unmount(estate["m1"] / "second")
     assert estate.waits() == ["m1"]
+
+
+def test_old_files_under_the_bare_mount_points_of_a_read_only_share_are_not_the_input(estate, read_only):
+    estate.declare(shared())
+    estate.share("a.csv")
+    estate.unmount(estate.server)
+    write(estate.server / "old.csv")
+    assert estate.waits()
