@@ -70,8 +70,10 @@ def merge_by_curvature(center: Array, proposals: Sequence[Proposal], rate: float
     outer = np.sqrt(np.outer(sizes, sizes))
     inverse = np.linalg.inv((curvatures.sum(axis=0) + np.diag(EVEN_WEIGHT * sizes)) / outer) / outer
     step, total = np.zeros_like(center), np.zeros((len(center), 1), np.float32)
-    for proposal, curvature in zip(proposals, curvatures, strict=True):
-        part, weights = curvature @ inverse, proposal.rows[:, rank:].prod(axis=1, keepdims=True)
+    parts = curvatures @ inverse
+    says = np.maximum(np.trace(parts, axis1=1, axis2=2), 1e-30)
+    for proposal, part, say in zip(proposals, parts, says / says.sum(), strict=True):
+        weights = proposal.rows[:, rank:].prod(axis=1, keepdims=True)
         step += weights * ((proposal.rows[:, :rank] - center) @ (fraction * part).astype(center.dtype))
-        total += (weights - 1) * np.float32(np.trace(part) / rank)
-    return np.asarray(center + step / (1 + total))
+        total += weights * np.float32(say)
+    return np.asarray(center + step / np.maximum(total, np.float32(1e-30)))
