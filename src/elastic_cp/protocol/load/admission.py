@@ -31,7 +31,7 @@ async def admitted(
             f"{totals.absolute - totals.largest:.3g}; beside it the {loss.name} loss cannot fit them. "
             "Correct that cell or leave it out"
         )
-    return replace(problem, epsilon=loss.epsilon_for(problem.shape, totals), sampling="model")
+    return replace(problem, epsilon=loss.epsilon_for(problem.shape, totals), sampling="strata")
 
 
 async def refuse_two_spellings(view: View, schema: Schema, seen: Seen, dictionaries: Folder) -> None:
