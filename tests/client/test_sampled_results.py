@@ -27,7 +27,7 @@ def test_parts_find_the_same_sample(tmp_path, loss):
         pq.write_table(table.filter(np.arange(len(table)) % 2 == number), path)
     options = {"modes": list("abcd"), "grid": (2, 1, 1, 1), "nodes": 2, "time_limit": 2}
     result = elastic_cp.fit(files, 6, tmp_path / "out", loss=loss, **options)
-    assert result.summary.standard_error and result.summary.sampling == "model"
+    assert result.summary.standard_error and result.summary.sampling == "strata"
     for path in files:
         save_part(result, path, path.with_suffix(".part"))
     whole, in_parts = (
