@@ -19,7 +19,7 @@ from elastic_cp.client.results.summary import Event, Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.search.continuing import Earlier
+from elastic_cp.model.search.continuing import CUT_SHORT, Earlier
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.tensor.days.calendar import MOST_DATES
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -130,7 +130,9 @@ def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:
         (summary.unknown_in and summary.total) or sum(summary.weights)
     )
     is_known = not summary.may_be_cut and (mode := mode_of_days(earlier)) and has_the_dates(earlier, mode)
-    return Earlier(tuple(summary.weights), gain, tuple(summary.weekdays) if is_known else ())
+    is_cut = any(event.text.endswith(CUT_SHORT) for event in summary.events)
+    is_settled = summary.converged and not is_cut and not summary.options.get("fix")
+    return Earlier(tuple(summary.weights), gain, tuple(summary.weekdays) if is_known else (), is_settled)
 
 
 def notes_on(earlier: ResultFolder) -> dict[str, str]:
