@@ -62,7 +62,7 @@ def test_an_add_whose_ids_have_lost_their_zeros_here_and_there_leaves_the_datase
     for name, own in {"a": ids[:2000], "b": [*ids[2000:], "1500"]}.items():
         save(tmp_path / f"{name}.parquet", {"card": own, "station": ["S"] * len(own)})
     dataset.add(tmp_path / "a.parquet", modes=["card", "station"])
-    with pytest.raises(InputError, match="'1500' and '001500'"):
+    with pytest.raises(InputError, match=r"'1500' and '001500'|'001500' and '1500'"):
         dataset.add(tmp_path)
     assert (dataset.show().rows, dataset.show().version) == (2000, 1)
 
