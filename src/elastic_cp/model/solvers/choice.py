@@ -6,12 +6,14 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import FreeLoss, Huber, NegativeBinomial, NonnegativeLoss, PoissonLog, loss_named
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers import faint
+from elastic_cp.model.solvers.drowning import rest_beside_hubs
 from elastic_cp.model.solvers.faint_steps import FaintSteps
+from elastic_cp.model.solvers.giant_rows import giant_slices
 from elastic_cp.model.solvers.given import GivenCellSteps
 from elastic_cp.model.solvers.large_odds import LARGE_ODDS, LargeOddsSteps
 from elastic_cp.model.solvers.log_link import LogLinkSteps
 from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
-from elastic_cp.model.solvers.robust import ListedHuberSteps, SparseHuberSteps
+from elastic_cp.model.solvers.robust import ListedHuberSteps, MaskedHuberSteps, SparseHuberSteps
 from elastic_cp.model.solvers.squares import GaussianSteps, MaskedGaussianSteps
 from elastic_cp.model.solvers.steps import Steps, lists_its_cells, takes_whole_passes
 from elastic_cp.model.solvers.units import ridge_in_units, thinning, values_unit
@@ -40,7 +42,15 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
         kind = LargeOddsSteps if odds > LARGE_ODDS else MultiplicativeSteps
         if not loss.binary and _is_faint(problem, block, margins):
             kind = FaintSteps
-        return kind(loss, *common, replicated=not private, thinning=thinning(problem))
+        giants = giant_slices(block, margins[block.slice_mode])
+        return kind(
+            loss,
+            *common,
+            replicated=not private,
+            thinning=thinning(problem),
+            giants=giants,
+            rest=rest_beside_hubs(margins[block.slice_mode]),
+        )
     assert isinstance(loss, FreeLoss)
     if block.only_given:
         return GivenCellSteps(loss, problem, block, random)
@@ -52,11 +62,11 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
         if isinstance(squares, MaskedGaussianSteps):
             squares.private = private
         return squares
-    listed = lists_its_cells(block, problem.blocks)
     if loss.robust:
         assert isinstance(loss, Huber)
-        if listed:
-            return ListedHuberSteps(loss, *common, unit)
+        huber = MaskedHuberSteps if block.mask else ListedHuberSteps
+        if lists_its_cells(block, problem.blocks, huber.listing):
+            return huber(loss, *common, unit)
         robust = SparseHuberSteps(loss, *common, unit)
         robust.may_list = robust.knows_losses = private and takes_whole_passes(problem) and not block.mask
         return robust

@@ -20,7 +20,6 @@ class FaintSteps(MultiplicativeSteps):
         return super().refit(chunk, rows if self._replicated else self._solved(chunk, rows), step)
 
     def start_replicated(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        """The mean of the blocks' own optima is near the tensor's, which the steps then reach."""
         return super().refit(chunk, self._solved(chunk, rows), step)
 
     def _solved(self, chunk: Chunk, rows: Array) -> Array:
@@ -40,11 +39,6 @@ class FaintSteps(MultiplicativeSteps):
         descent = -lengths * (gradient + 2 * self._penalty * rows)
         penalties = 2 * lengths * self._penalty if self._ridge else None
         return faint.stepped(gram, rows, descent, penalties).astype(np.float32)
-
-    @property
-    def _penalty(self) -> Array:
-        """For each square of a row's entries."""
-        return np.asarray(self._ridge * np.prod(self._squares, axis=0))
 
     def _losses(self, chunk: Chunk, rows: Array) -> Array:
         losses = (self._penalty * np.square(rows, dtype=np.float64)).sum(axis=1)

@@ -12,6 +12,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import NonnegativeLoss
+from elastic_cp.model.solvers import giant_rows
 from elastic_cp.model.solvers.absent import drop_nonzeros
 from elastic_cp.model.solvers.arithmetic import all_but_each, blend, column_sums, row_dots
 from elastic_cp.model.solvers.cells import Cells
@@ -64,14 +65,17 @@ class MultiplicativeSteps(Steps):
         random: np.random.Generator,
         replicated: bool,
         thinning: float = 1.0,
+        giants: Sequence[int] = (),
+        rest: float = 1.0,
     ) -> None:
         """The blocks' steps of shared rows are averaged, so each is linear. Slices may be `replicated`.
 
         `thinning` multiplies all slopes alike. See `units.py`.
+        Giant slices leave the others the `rest` of the block.
         """
         super().__init__(ridge * thinning, block, blocks, random)
         self._loss, self._thinning = loss, thinning
-        self._replicated = replicated
+        self._replicated, self._giants, self._rest = replicated, giants, rest
         # A ridge makes the rise grow with the row, so the plain ratio would overshoot.
         self._damping = 1 / (1 / loss.damping + bool(ridge))
         self._power = loss.degree or 1.0
@@ -103,6 +107,30 @@ class MultiplicativeSteps(Steps):
         self._absent_only = self._many_draws and self._loss.binary
 
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        if self._replicated:
+            return self._multiplied(chunk, rows, step)
+        return self._with_giants_solved(chunk, rows, step)
+
+    def start_replicated(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        """The mean of the blocks' own optima is near the tensor's, which the steps then reach."""
+        return self._with_giants_solved(chunk, rows, step)
+
+    @property
+    def _penalty(self) -> Array:
+        """For each square of a row's entries."""
+        return np.asarray(self._ridge * np.prod(self._squares or self._sums, axis=0))
+
+    def _with_giants_solved(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        giants = [each - chunk.first for each in self._giants if 0 <= each - chunk.first < len(rows)]
+        rows = rows.copy() if giants else rows
+        for at in giants:
+            own = chunk.part(slice(at, at + 1))
+            rows[at] = giant_rows.stepped(self._loss, self._block, own, rows[at], self.others, self._penalty)
+        moved = self._multiplied(chunk, rows, step)
+        moved[giants] = rows[giants]
+        return moved
+
+    def _multiplied(self, chunk: Chunk, rows: Array, step: float) -> Array:
         self._weigh(
             chunk, rows, 1 / max(self._absent_share**2, 1 / MOST_REDRAWS) if step <= self.fine_step else 1
         )
@@ -167,7 +195,7 @@ class MultiplicativeSteps(Steps):
             mean_rise = self._mean_rises[mode] = blend(self._mean_rises[mode], rise / fraction + TINY, rate)
             ratio = np.maximum(1 + (self._damping * rate / fraction) * (fall - rise) / mean_rise, 0)
             ratio, self.other_weights[mode] = self._limited(ratio, mean_rise)
-            moved = self._revived(other * ratio, mean_rise, self._products[mode])
+            moved = self._revived(other * ratio, mean_rise, self._products[mode], self._rest)
             moves.append((moved - other) / rate)
         return moves
 
@@ -193,13 +221,13 @@ class MultiplicativeSteps(Steps):
             return ratio, rise
         return np.minimum(ratio, MOST_GROWTH), rise * np.maximum((ratio - 1) / (MOST_GROWTH - 1), 1)
 
-    def _revived(self, rows: Array, rise: Array, product: Array) -> Array:
+    def _revived(self, rows: Array, rise: Array, product: Array, part: float = 1.0) -> Array:
         if self._power > 1:
             # The rise vanishes with the entry, so it is no measure of what a revived entry would cost.
             rise = np.broadcast_to(_narrow(product ** (1 / self._power)) + TINY, rows.shape)
         totals = row_dots(rows, rise)[:, None]
         # A component that is all but absent from this block must not be inflated to fill its share.
-        return np.asarray(np.maximum(rows, LEAST_SHARE * totals / (rise + 1e-6 * rise.max())))
+        return np.asarray(np.maximum(rows, LEAST_SHARE * part * totals / (rise + 1e-6 * rise.max())))
 
     def _thinned(self, numbers: Array) -> Array:
         return numbers if self._thinning == 1 else numbers * self._thinning

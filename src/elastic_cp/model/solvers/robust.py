@@ -73,6 +73,12 @@ class ListedHuberSteps(_Smoothed):
         return terms
 
 
+class MaskedHuberSteps(ListedHuberSteps):
+    """The same, on sparser blocks too. With unknown cells, sampled steps drift far from the optimum."""
+
+    listing = 8
+
+
 class SparseHuberSteps(_Smoothed, GaussianSteps):
     """An absent cell costs its square, unless the model is beyond the threshold there.
 

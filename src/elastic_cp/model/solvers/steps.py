@@ -30,6 +30,8 @@ class Steps:
     """Moves a replica's rows. A mini-batch is `begin`, then `refit` and `add` on each chunk, and `finish`."""
 
     full_refits = 8
+    listing = 1
+    """It visits all cells where they are up to so many times as many as usual."""
     pace: float
     """The part of the way to a mini-batch's own optimum that all modes can safely go at once."""
     replicated_pace = 1.0
@@ -65,7 +67,7 @@ class Steps:
         sizes = other_sizes(block)
         entries = len(block.values)
         self._block, self.dense = block, block.has_no_zeros_to_add
-        self.listed = lists_its_cells(block, blocks)
+        self.listed = lists_its_cells(block, blocks, self.listing)
         self._ridge = ridge
         self._every_cell = EveryCell(sizes) if self.listed and not self.dense and entries else None
         self._mean_entries = entries / max(block.sizes[block.slice_mode], 1)
@@ -215,8 +217,8 @@ class Steps:
         return self._sampler
 
 
-def lists_its_cells(block: Block, blocks: int) -> bool:
-    return block.has_no_zeros_to_add or are_listed(block.sizes, len(block.values), blocks)
+def lists_its_cells(block: Block, blocks: int, listing: int = 1) -> bool:
+    return block.has_no_zeros_to_add or are_listed(block.sizes, listing * len(block.values), blocks)
 
 
 def takes_whole_passes(problem: Problem) -> bool:
