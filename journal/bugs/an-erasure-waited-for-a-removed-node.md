@@ -13,4 +13,6 @@ Cases: upkeep-9a, upkeep-9b
 
 **Test.** `test_an_erasure_does_not_wait_for_a_node_that_its_machine_no_longer_has` in `tests/cluster/test_operators_steps.py`.
 
+In upkeep-9a the node held no file, so it is now forgotten before the script can drain it. That case was run with a fit on every node added first.
+
 **Cost.** Such a machine reads the roster at each start.

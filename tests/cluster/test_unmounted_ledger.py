@@ -36,6 +36,14 @@ def data_of(machines):
     return [machine.data_dir for machine in machines]
 
 
+def vouch_for_the_copies(cluster):
+    """Nothing shows that a copy was made after a crash, and not before it."""
+    start(*cluster, until="hides the data")
+    kill(*cluster)
+    for host in cluster:
+        type_the_command(host.log())
+
+
 def notes(cluster):
     async def main():
         async with connect(cluster.config) as (network, _):
@@ -90,6 +98,7 @@ def test_a_log_that_a_disk_has_hidden_is_not_served_again(tmp_path, mounts, monk
         for folder in data_of(cluster):
             shutil.copytree(folder, hidden(folder, "disk"))
         mounts.mount(*data_of(cluster))
+        vouch_for_the_copies(cluster)
         start(*cluster, until="this member serves")
         assert count_up(cluster, 3) == 4
         kill(*cluster)
@@ -108,6 +117,7 @@ def test_a_hidden_log_serves_once_its_disk_is_given_up_which_then_does_not(tmp_p
         host.kill()
         shutil.copytree(host.data_dir, hidden(host.data_dir, "disk"))
         mounts.mount(host.data_dir)
+        vouch_for_the_copies(cluster)
         start(host, until="this member serves")
         host.kill()
         mounts.unmount(host.data_dir)
