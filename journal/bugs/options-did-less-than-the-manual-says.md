@@ -12,4 +12,6 @@ Found by independent testing of the loader (model-run). Each needed a less usual
 | `--exact-labels` trimmed CSV cells | The parser trimmed every column | Columns that are only labels keep their padding, from the seventh edition |
 | `--exact-labels` fitted bytes that are not UTF-8, and `inspect` crashed | Only tidying checked them | They are checked by themselves |
 
+**What failed.** The first fix also admitted `a.csv.gz` beside `a.csv`, which an older test forbids. That stays refused.
+
 **Tests.** `tests/tensor/test_options_as_stated.py`. The last costs one pass over the distinct words, under that option only.

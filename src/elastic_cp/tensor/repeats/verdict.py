@@ -19,6 +19,7 @@ from typing import NoReturn
 import numpy as np
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input.columns.agreement import without_format
 from elastic_cp.tensor.input.columns.time_spellings import ORDERS, DateOrder
 from elastic_cp.tensor.labelling.labels import offsets_of
 from elastic_cp.tensor.repeats import ids, sharing
@@ -49,6 +50,8 @@ def is_needed(schema: Schema, options: InputOptions) -> bool:
 
 def orders(files: Sequence[InputFile], equals: Equals, schema: Schema, options: InputOptions) -> list[Order]:
     """`files` are in the order of their pieces' numbers. Any of them may have lost all the dropped rows."""
+    if options.allow_overlap and not schema.key:
+        _refuse_compressed_copies(files)
     if not is_needed(schema, options):
         return []
     firsts = offsets_of(np.array([file.pieces for file in files]))
@@ -67,6 +70,17 @@ def orders(files: Sequence[InputFile], equals: Equals, schema: Schema, options: 
         for at in involved
         for piece in range(files[at].pieces)
     ]
+
+
+def _refuse_compressed_copies(files: Sequence[InputFile]) -> None:
+    """`a.csv.gz` beside `a.csv` is one file, and no overlap of two."""
+    seen: dict[tuple[str, str], InputFile] = {}
+    for file in (file for file in files if file.rows and file.likeness):
+        if (other := seen.setdefault((without_format(file.path), file.likeness), file)).path != file.path:
+            raise InputError(
+                f"{other.path} and {file.path} look like the same file under two names, so its entries would "
+                "count twice; leave one out, or rename it if both are to count"
+            )
 
 
 def _fewest_kept(file: InputFile, dropped: float) -> float:
