@@ -8,4 +8,6 @@ Status: fixed. Cases: none.
 
 **Fix.** It says "not found slow", and when speeds are compared. It shows those notes, a job's time limit, and why it cannot tell the time left. The queue has column heads and keeps a submitter's slash. The disk's bar says that it includes reserved space, and 999.7 MB reads 1 GB.
 
+Our first form showed every queued job's reason whole. `test_no_path_is_shown` caught that it may name a file.
+
 **Tests.** tests/cli/test_dashboard_claims.py. **Cost.** Each snapshot also asks what `status` does.

@@ -41,5 +41,5 @@ def test_an_array_that_is_no_whole_tensor_is_refused(array, cause):
 def test_a_lazy_frame_and_records_are_tables():
     frame = pl.DataFrame({"card": ["a", "a", "b", "c"], "stop": ["x", "y", "y", "z"]})
     for data in (frame.lazy().filter(pl.col("stop") != "z"), frame[:3].to_numpy(structured=True)):
-        found = inspect(data)
+        found = inspect(data, public="stop")
         assert (found.rows, found.modes[1].busiest) == (3, ("y", "x"))

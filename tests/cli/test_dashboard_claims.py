@@ -16,6 +16,7 @@ def test_notes_are_shown_and_no_speed_is_claimed(cluster, monkeypatch):
 def test_a_wait_and_a_time_limit_are_called_so(cluster, monkeypatch):
     cluster.submit(taps(riders=50), 1, modes=TAP_MODES, time_limit=100).wait()
     job = replace(cluster.jobs()[0], ended=False, state="running", phase="train", fit_seconds=60)
+    job = replace(job, submitter="planning/north")
     queued = replace(job, job="next", state="queued", reason="waiting for job a of planning/north")
     monkeypatch.setattr(cluster, "jobs", lambda: [job, queued])
     page, _ = shown(cluster)

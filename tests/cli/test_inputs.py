@@ -147,8 +147,8 @@ def test_a_job_too_large_for_the_cluster_is_refused_with_the_estimate(cluster, t
 def test_labels_that_the_terminal_cannot_show_are_escaped(tmp_path, monkeypatch):
     (tmp_path / "in.csv").write_text("card,station\n1,Café\n2,Café\n", encoding="utf-8")
     monkeypatch.setenv("PYTHONIOENCODING", "ascii")
-    assert r"Caf\xe9" in run("inspect", tmp_path / "in.csv").stdout
-    assert run_json("inspect", tmp_path / "in.csv")["modes"][1]["busiest"] == ["Café"]
+    assert r"Caf\xe9" in run("inspect", tmp_path / "in.csv", "--public", "station").stdout
+    assert run_json("inspect", tmp_path / "in.csv", "--public", "station")["modes"][1]["busiest"] == ["Café"]
 
 
 def test_the_null_loss_is_by_the_same_formula_as_the_loss(cluster):

@@ -67,11 +67,12 @@ def test_results_and_parts_keep_every_figure(stored, tmp_path):
         assert "Overview" in elastic_cp.Result(stored / name).report().read_text()
     assert "Similarity" in (stored / "warm/report.html").read_text()
 
-    run("strip", stored / "poisson", "--out", tmp_path / "stripped")
+    run("strip", stored / "poisson", "--public", "station,fare", "--out", tmp_path / "stripped")
     before, after = (
         json.loads((each / "result.json").read_text()) for each in (stored / "shared", tmp_path / "stripped")
     )
-    lost = {key for key in before if not _holds(after[key], before[key])}
+    assert after["public"] == ["station", "fare"]
+    lost = {key for key in before.keys() - {"public"} if not _holds(after[key], before[key])}
     assert lost <= {"seconds", "inputs"} and after["inputs"] == []  # Another export's time; files' names.
 
     run("assign", stored / "poisson", stored / "week-1", "--out", tmp_path / "cards")
@@ -93,7 +94,14 @@ def test_results_and_parts_keep_every_figure(stored, tmp_path):
 
 def test_a_stored_result_is_shared_as_before_once_its_modes_are_named(stored, tmp_path):
     run(
-        "strip", stored / "poisson", "--omit-mode", "fare", "--public", "card", "--out", tmp_path / "stripped"
+        "strip",
+        stored / "poisson",
+        "--omit-mode",
+        "fare",
+        "--public",
+        "card,station",
+        "--out",
+        tmp_path / "stripped",
     )
     assert elastic_cp.Result(tmp_path / "stripped").summary.omitted_modes == ["fare"]
     run("report", stored / "poisson", "--public", "card", "--out", tmp_path / "page.html")
@@ -101,7 +109,7 @@ def test_a_stored_result_is_shared_as_before_once_its_modes_are_named(stored, tm
 
 
 def test_a_stored_result_under_a_log_link_is_shared_once_all_components_are_asked_for(stored, tmp_path):
-    words = ("strip", stored / "poisson-log", "--out", tmp_path / "stripped")
+    words = ("strip", stored / "poisson-log", "--public", "station,fare", "--out", tmp_path / "stripped")
     run(*words, status=2)
     run(*words, "--all-components")
     stripped = elastic_cp.Result(tmp_path / "stripped")

@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import functools
 import hashlib
 import hmac
 import ipaddress
@@ -10,7 +11,7 @@ import math
 import socket
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
 from pathlib import Path
@@ -124,7 +125,9 @@ def take_snapshot(cluster: Cluster, paces: dict[str, TimeLeft] | None = None) ->
     left: dict[str, float | None] = {}
     notes: list[str] = []
     try:
-        jobs = list(map(_without_input, cluster.jobs()))
+        listed = cluster.jobs()
+        submitters = {job.submitter for job in listed if job.submitter and "/" in job.submitter}
+        jobs = [_without_input(job, submitters) for job in listed]
         left = _seconds_left(jobs, {} if paces is None else paces)
         ended = sorted((job for job in jobs if job.ended), key=lambda job: job.ended_at or 0)
         active = [status for status in jobs if not status.ended and status.state != "queued"]
@@ -161,9 +164,11 @@ def _detail(cluster: Cluster, status: Status) -> Detail:
     return Detail(status, curve, failures)
 
 
-def _without_input(job: Status) -> Status:
-    """Why a job is queued names only other jobs and their submitters."""
-    reason = job.reason if job.state == "queued" else job.reason and without_paths(job.reason)
+def _without_input(job: Status, submitters: Collection[str]) -> Status:
+    """A slash in a submitter's name is no path."""
+    rest = functools.reduce(lambda text, name: text.replace(f" of {name}", ""), submitters, job.reason or "")
+    is_only_names = job.state == "queued" and "/" not in rest
+    reason = job.reason if is_only_names else job.reason and without_paths(job.reason)
     return replace(job, inputs=(), reason=_BAD_INPUT if job.bad_input else reason)
 
 

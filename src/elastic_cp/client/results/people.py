@@ -50,6 +50,8 @@ def _is_time(result: ResultFolder, mode: str) -> bool:
 def makers_of(result: ResultFolder) -> list[str]:
     """The modes by which components are judged. Without likelier people, that is the longest private one."""
     known = {*result.summary.public, *result.summary.common_labels}
+    long_mode = result.modes[result.summary.slice_mode]
+    known |= {mode for mode in result.modes if mode != long_mode and is_public_by_name(mode, ())}
     hidden = [mode for mode in result.modes if mode not in known and why_hidden(result, mode)]
     hidden.sort(key=lambda mode: -result.shape[result.mode_index(mode)])
     return maybe_people(result) or [mode for mode in hidden if not _is_time(result, mode)][:1]
