@@ -55,7 +55,7 @@ def test_a_dataset_is_verified_by_ranges_as_its_files_are_as_a_whole(
     cluster, week, in_processes, monkeypatch
 ):
     (dataset := cluster.dataset("by-ranges")).add(week, modes=["card", "station", "time", "fare"])
-    station = inspect(dataset, cluster=cluster, modes=MODES).modes[1].busiest[0]
+    station = inspect(dataset, cluster=cluster, modes=MODES, public="station").modes[1].busiest[0]
     dark = {"station": [station], "start": ["2025-03-04 06:00"], "end": ["2025-03-04 12:00"]}
     result = fitted(dataset, 2, cluster=cluster, modes=MODES, grid=(2, 1, 1, 1), unknown=dark)
     monkeypatch.setattr(baseline, "ALWAYS_VISITED_ENTRIES", 0)
