@@ -6,9 +6,8 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import FreeLoss, Huber, NegativeBinomial, NonnegativeLoss, PoissonLog, loss_named
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers import faint
-from elastic_cp.model.solvers.drowning import rest_beside_hubs
 from elastic_cp.model.solvers.faint_steps import FaintSteps
-from elastic_cp.model.solvers.giant_rows import giant_slices
+from elastic_cp.model.solvers.giant_rows import giants_of
 from elastic_cp.model.solvers.given import GivenCellSteps
 from elastic_cp.model.solvers.large_odds import LARGE_ODDS, LargeOddsSteps
 from elastic_cp.model.solvers.log_link import LogLinkSteps
@@ -16,6 +15,7 @@ from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
 from elastic_cp.model.solvers.robust import ListedHuberSteps, MaskedHuberSteps, SparseHuberSteps
 from elastic_cp.model.solvers.squares import GaussianSteps, MaskedGaussianSteps
 from elastic_cp.model.solvers.steps import Steps, lists_its_cells, takes_whole_passes
+from elastic_cp.model.solvers.thresholds import NEAR
 from elastic_cp.model.solvers.units import ridge_in_units, thinning, values_unit
 
 
@@ -42,15 +42,8 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
         kind = LargeOddsSteps if odds > LARGE_ODDS else MultiplicativeSteps
         if not loss.binary and _is_faint(problem, block, margins):
             kind = FaintSteps
-        giants = giant_slices(block, margins[block.slice_mode])
-        return kind(
-            loss,
-            *common,
-            replicated=not private,
-            thinning=thinning(problem),
-            giants=giants,
-            rest=rest_beside_hubs(margins[block.slice_mode]),
-        )
+        giants = giants_of(block, margins[block.slice_mode])
+        return kind(loss, *common, replicated=not private, thinning=thinning(problem), giants=giants)
     assert isinstance(loss, FreeLoss)
     if block.only_given:
         return GivenCellSteps(loss, problem, block, random)
@@ -64,7 +57,8 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
         return squares
     if loss.robust:
         assert isinstance(loss, Huber)
-        huber = MaskedHuberSteps if block.mask else ListedHuberSteps
+        is_far = problem.totals.largest / unit > NEAR**2 * loss.parameter or NEAR * loss.parameter <= 1
+        huber = MaskedHuberSteps if block.mask and is_far else ListedHuberSteps
         if lists_its_cells(block, problem.blocks, huber.listing):
             return huber(loss, *common, unit)
         robust = SparseHuberSteps(loss, *common, unit)

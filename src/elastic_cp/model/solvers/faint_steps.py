@@ -19,6 +19,9 @@ class FaintSteps(MultiplicativeSteps):
     def refit(self, chunk: Chunk, rows: Array, step: float) -> Array:
         return super().refit(chunk, rows if self._replicated else self._solved(chunk, rows), step)
 
+    def refit_hurriedly(self, chunk: Chunk, rows: Array, step: float, effort: int) -> Array:
+        return super().refit(chunk, rows, step)
+
     def start_replicated(self, chunk: Chunk, rows: Array, step: float) -> Array:
         return super().refit(chunk, self._solved(chunk, rows), step)
 

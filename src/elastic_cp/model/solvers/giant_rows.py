@@ -6,6 +6,7 @@ in a giant's row outweighs all of its own slices, and bends its pattern to the g
 
 import math
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,21 +15,30 @@ from elastic_cp.model.losses import NonnegativeLoss
 from elastic_cp.model.solvers import faint
 from elastic_cp.model.solvers.cells import products_at
 from elastic_cp.model.solvers.chunks import Chunk, other_sizes
-from elastic_cp.model.solvers.drowning import hubs_among
+from elastic_cp.model.solvers.drowning import hubs_among, rest_beside_hubs
 from elastic_cp.model.solvers.steps import are_listed
 
+LEAST_RATIO = 1000
+"""Of a giant to the mean of the other slices."""
 LENGTHS = (1, 1 / 2, 1 / 4, 1 / 8)
 AT_ONCE = 1 << 14
 
 
-def giant_slices(block: Block, margin: Array) -> list[int]:
-    """The few that hold nearly all of the block, if they are full enough to visit each of their cells."""
-    sizes = other_sizes(block)
-    return [
-        each
-        for each in hubs_among(margin).tolist()
-        if block.only_given or are_listed(sizes, int(block.starts[each + 1] - block.starts[each]))
-    ]
+class Giants(NamedTuple):
+    slices: Sequence[int] = ()
+    """Those that are full enough to visit each of their cells."""
+    rest: float = 1.0
+    """The part of the block that all of them leave."""
+
+
+def giants_of(block: Block, margin: Array) -> Giants:
+    """The few of many slices that hold nearly all of the block. `margin` is that of the slice mode."""
+    hubs, sizes = hubs_among(margin).tolist(), other_sizes(block)
+    if not hubs or margin[hubs].min() < LEAST_RATIO * np.delete(margin, hubs).mean():
+        return Giants()
+    entries = {each: int(block.starts[each + 1] - block.starts[each]) for each in hubs}
+    full = [each for each in hubs if block.only_given or are_listed(sizes, entries[each])]
+    return Giants(full, rest_beside_hubs(margin))
 
 
 def stepped(

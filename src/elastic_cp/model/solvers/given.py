@@ -37,7 +37,7 @@ class GivenCellSteps(NewtonSteps):
         if loss.log_link:
             pairs = zip(block.sizes, problem.shape, strict=True)
             even = [np.full(rows, problem.totals.absolute / size) for rows, size in pairs]
-            self._prior = Prior(problem, even[: block.slice_mode] + even[block.slice_mode + 1 :], 1.0)
+            self._prior = Prior(problem, even[: block.slice_mode] + even[block.slice_mode + 1 :])
             self.momentum, self.fine_step = NewtonSteps.momentum, 0.0
 
     def prior_costs(self, rows: Array) -> Array:

@@ -96,9 +96,8 @@ class LogLinkSteps(NewtonSteps):
         modes = sorted(range(len(margins)), key=lambda mode: mode != block.slice_mode)
         self._tensor_slices = max(1, block.sizes[block.slice_mode] * problem.blocks)
         self._chances = [row_chances(margins[mode]).astype(np.float32) for mode in modes[1:]]
-        least_value = float(block.values.min()) if len(block.values) else 1.0
         null, observed = full_margins(block, margins, problem), block.mask.observed if block.mask else 1
-        self._prior = Prior(problem, [null[mode] * observed for mode in modes[1:]], least_value)
+        self._prior = Prior(problem, [null[mode] * observed for mode in modes[1:]], block.values)
         self.pooled = pools_whole_slices(problem)
         self.knows_losses = self.pooled
         is_whole = self.listed or self.pooled

@@ -65,17 +65,15 @@ class MultiplicativeSteps(Steps):
         random: np.random.Generator,
         replicated: bool,
         thinning: float = 1.0,
-        giants: Sequence[int] = (),
-        rest: float = 1.0,
+        giants: giant_rows.Giants | None = None,
     ) -> None:
         """The blocks' steps of shared rows are averaged, so each is linear. Slices may be `replicated`.
 
         `thinning` multiplies all slopes alike. See `units.py`.
-        Giant slices leave the others the `rest` of the block.
         """
         super().__init__(ridge * thinning, block, blocks, random)
         self._loss, self._thinning = loss, thinning
-        self._replicated, self._giants, self._rest = replicated, giants, rest
+        self._replicated, self._giants = replicated, giants or giant_rows.Giants()
         # A ridge makes the rise grow with the row, so the plain ratio would overshoot.
         self._damping = 1 / (1 / loss.damping + bool(ridge))
         self._power = loss.degree or 1.0
@@ -121,7 +119,7 @@ class MultiplicativeSteps(Steps):
         return np.asarray(self._ridge * np.prod(self._squares or self._sums, axis=0))
 
     def _with_giants_solved(self, chunk: Chunk, rows: Array, step: float) -> Array:
-        giants = [each - chunk.first for each in self._giants if 0 <= each - chunk.first < len(rows)]
+        giants = [each - chunk.first for each in self._giants.slices if 0 <= each - chunk.first < len(rows)]
         rows = rows.copy() if giants else rows
         for at in giants:
             own = chunk.part(slice(at, at + 1))
@@ -195,7 +193,7 @@ class MultiplicativeSteps(Steps):
             mean_rise = self._mean_rises[mode] = blend(self._mean_rises[mode], rise / fraction + TINY, rate)
             ratio = np.maximum(1 + (self._damping * rate / fraction) * (fall - rise) / mean_rise, 0)
             ratio, self.other_weights[mode] = self._limited(ratio, mean_rise)
-            moved = self._revived(other * ratio, mean_rise, self._products[mode], self._rest)
+            moved = self._revived(other * ratio, mean_rise, self._products[mode], self._giants.rest)
             moves.append((moved - other) / rate)
         return moves
 

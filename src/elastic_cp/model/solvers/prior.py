@@ -24,6 +24,8 @@ SHARP = 3.5
 """The variance at which it holds a slice half as firmly. So sharp patterns cost little."""
 MOST_EVENTS = 2.0
 """A count is the mean nonzero, up to so many of the least. Or a hub would flatten the other labels."""
+JUDGED_VALUES = 1 << 16
+"""The leading ones. If a quarter of them are below 1, an event counts for as much less."""
 LEAST_MARGIN = 0.01
 """Of the mean one, so that each has a logarithm."""
 
@@ -31,12 +33,15 @@ LEAST_MARGIN = 0.01
 class Prior:
     """One block's term, in the steps' unit. Of a shared slice, it takes its own cells' variance."""
 
-    def __init__(self, problem: Problem, margins: Sequence[Array], least_value: float = 1.0) -> None:
-        """`margins` are those of the block's rows, in the modes other than the slice mode."""
+    def __init__(self, problem: Problem, margins: Sequence[Array], values: Array | None = None) -> None:
+        """`margins` and `values` are the block's. The first are for the modes other than the slice mode."""
         shape, totals, settings = problem.shape, problem.totals, problem.settings
-        count = min(totals.absolute / totals.nnz, MOST_EVENTS * max(least_value, 1.0))
+        least = small = 1.0
+        if values is not None and len(values):
+            least, small = float(values.min()), min(float(np.quantile(values[:JUDGED_VALUES], 1 / 4)), 1.0)
+        count = min(totals.absolute / totals.nnz, MOST_EVENTS * max(least, small))
         if math.prod(shape) <= LISTED_CELLS_PER_ENTRY * totals.nnz:
-            count = min(count, 1.0)  # A sparse tensor's nonzero is about one event, whatever its unit.
+            count = min(count, small)  # A sparse tensor's nonzero is about one event, whatever its unit.
         if loss_of(problem).binary:
             count = 1.0  # Given zeros are entries too, and would lower the mean.
         parameters = min(settings.rank * sum(shape), math.prod(shape)) / shape[problem.slice_mode]

@@ -74,7 +74,7 @@ class ListedHuberSteps(_Smoothed):
 
 
 class MaskedHuberSteps(ListedHuberSteps):
-    """The same, on sparser blocks too. With unknown cells, sampled steps drift far from the optimum."""
+    """The same, on sparser blocks too. With unknown cells and values far above the threshold, draws drift."""
 
     listing = 8
 
