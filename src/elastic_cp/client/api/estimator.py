@@ -1,5 +1,6 @@
-"""A scikit-learn transformer. Each call is a job, on the given cluster or on one that it starts."""
+"""A scikit-learn transformer. Its jobs run on the given cluster or on one that it starts."""
 
+import math
 from typing import Any, Self
 
 import numpy as np
@@ -15,6 +16,8 @@ from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.tables import Coordinates
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.training.lone_slices import MOST_NUMBERS, LoneSlices
 from elastic_cp.resources import work_folder
 
 try:
@@ -55,9 +58,15 @@ class ElasticCP(ClassNamePrefixFeaturesOutMixin, TransformerMixin, BaseEstimator
 
     def fit(self, X: Any, y: object = None) -> Self:
         seed = check_random_state(self.random_state).randint(2**31)
-        result = self._job(self._entries(X, reset=True), rank=self.n_components, loss=self.loss, seed=seed)
+        entries = self._entries(X, reset=True)
+        result = self._job(entries, rank=self.n_components, loss=self.loss, seed=seed)
         self.result_, self._n_features_out = result, result.rank
         self.factors_ = [result.matrix(mode).astype(np.float64) for mode in result.modes[1:]]
+        self._alone, numbers = None, math.prod(result.shape[1:]) * result.rank
+        if loss_named(self.loss).log_link and not self.ridge and numbers <= MOST_NUMBERS:
+            self._alone = LoneSlices(
+                Settings(rank=result.rank, loss=self.loss), *_parts(entries), self.factors_
+            )
         return self
 
     def transform(self, X: Any) -> Array:
@@ -72,6 +81,8 @@ class ElasticCP(ClassNamePrefixFeaturesOutMixin, TransformerMixin, BaseEstimator
                 assign(self.result_, entries, out=out, mode=_SAMPLES, cluster=self.cluster, nodes=self.nodes)
                 table = pq.read_table(out).sort_by("label")
             return np.column_stack([table[name] for name in self.result_.components]).astype(np.float64)
+        if alone := getattr(self, "_alone", None):  # An earlier release's pickle has none.
+            return np.asarray(alone.rows(*_parts(entries)))
         fitted = self._job(entries, warm_start=self.result_, fix=self.result_.modes[1:])
         return np.asarray(fitted.matrix(_SAMPLES) * fitted.weights)
 
@@ -118,3 +129,9 @@ class ElasticCP(ClassNamePrefixFeaturesOutMixin, TransformerMixin, BaseEstimator
         tags.input_tags.sparse = tags.input_tags.three_d_array = True
         tags.input_tags.positive_only = not loss_named(self.loss).signed
         return tags
+
+
+def _parts(entries: Coordinates) -> tuple[int, Array, Array]:
+    """The number of samples, the cells and their values."""
+    assert entries.shape
+    return entries.shape[0], np.asarray(entries.indices), np.asarray(entries.values)
