@@ -14,6 +14,6 @@ Status: fixed for `poisson` with private slices. Such a table is still slow at a
 | C | 0.3 | 16 | 286 |
 
 On 600,000 x 6 x 5 and three busy cores, the clock alone ended the training at 50 s, since the search's score and the gauge take the same steps. With both changes the command took 24 s, and stopped at a fit of 0.09. The load differed between those runs.
-The other losses' faint steps gain the speed, but still finish their pass.
+The other losses' faint steps gain the speed, but [still finish their pass](faint-steps-finish-their-pass.md).
 
 **Tests.** `test_newtons_steps_on_a_long_table_end_when_the_time_is_up` and `test_pivoting_agrees_with_scipys_nonnegative_least_squares`.

@@ -21,6 +21,8 @@ Cases: losses-3
 | Also starting the giant without its small components, a wrong guess | 0.665 | 111 |
 | Newton steps and the floor | 0.680 | 34 |
 
+The first rule took any few slices with 90% of a block for giants, which in a block of five slices is common, and a test of late blocks failed. A giant must now also have 1,000 times the mean of the others.
+
 **Cost.** Each pass visits every cell of at most 16 giants a few more times, in float64. A giant with under an eighth of its cells nonzero gets only the floor, unless its slice is small.
 
 **Test.** `tests/model/test_giants_beyond_poisson.py`.

@@ -88,7 +88,7 @@ The gauge took a ratio to the squares' closed form, whose rounding at 1e9 passed
 On half of the real trips (bike, station, hour of the week) at rank 8 and 1e9 `δ`, the fit converges at 0.0316 after 193 exchanges, where 6a687fa has 0.0055 after 202. At 10 `δ`, before the last two changes, it had 0.0372 after 202 against 0.0382.
 Slices are now raised from 8 `δ`. The controller's special plateau and its `stopped` verdict are gone, and so are the tests of those two. The test is `test_huber_converges_on_scattered_counts_and_explains_as_much_as_their_heaviest_fibres`, and the one that was expected to fail passes.
 
-A lone slice of outliers still takes one to three of four components, as at b34adea. That is no fault of the steps: the loss is lower there (a fit of 0.49, against 0.29 for the planted model), so keeping the patterns would mean ending 40% short on purpose. It needs another loss, such as one that bounds a slice's term. It is a stated limit, and `test_a_lone_slice_of_outliers_takes_components_only_because_the_loss_is_lower_there` checks its cause.
+A lone slice of outliers still takes one to three of four components, as at b34adea. That is no fault of the steps: the loss is lower there (a fit of 0.49, against 0.29 for the planted model), so keeping the patterns would mean ending 40% short on purpose. It needs another loss, such as one that bounds a slice's term. It is [open](a-lone-slice-of-outliers-takes-components.md), and `test_a_lone_slice_of_outliers_takes_components_only_because_the_loss_is_lower_there` checks its cause.
 
 **Test.** `test_huber_fits_values_far_above_its_threshold` in tests/model/test_magnitudes.py: sampled and listed, up to 1e30, and rows in mixed units. The others are in tests/model/test_huber_sizes.py.
 

@@ -1,6 +1,6 @@
 # A `predictive_fit` that is given can still be 0.02 to 0.04 off
 
-Status: a limit, stated in docs/results.md. A test of its rate has replaced the expected failure below.
+Status: open. Its expected failure is in tests/model/test_open_fits.py, and a test of its rate stays beside it.
 Cases: pages-9 (single weeks)
 
 From [the project's own measurements](../predictive-fit.md#a-figure-only-where-it-is-known): 6 of 118 figures on new seeds, and 2 of 12 sparse weeks at rank 16, the worst by 0.034.

@@ -1,6 +1,6 @@
 # A converged fit of a small tensor fails the audit on a 512th of its slices
 
-Status: a limit, stated in docs/convergence.md. Tests of that limit have replaced the expected failures below.
+Status: open.
 Cases: fits-14, fits-15, fits-16, fits-17a, fits-17b
 
 **Found by** the suite, and again by independent testing of the fits (model-run). After "converged", 200 passes may gain 25% on any 512th. With 600 to 2,000 slices, that is one to four of them, and they gained from 26% to 1,800%. The whole gained at most 0.2%.
@@ -37,6 +37,7 @@ The closer rows showed that `assign` stopped too soon: it gave a card 0.28 and 0
 
 Three smaller parts are real. One fit of 2,000 riders in twelve left 27% on a group with a clear gain. The two quietest bikes, with six trips, can go from a gain of 2 to 2.7 where the mean is 364, after a stretch in which no pace shows it. And where zeros are sampled the rule watches groups of 256 slices: under `huber`, two of seven small fits left 26 and 47% against a tenth of the mean gain. Cases fits-17a and fits-17b are of the ratio alone, with 9% and 1% by that measure.
 
-**Test.** `test_rows_that_lag_do_not_make_a_few_riders_seem_at_rest` in tests/model/test_open_optima.py, and `test_a_falling_pace_is_not_counted_on_where_small_groups_gains_lie_around_zero` in tests/model/test_controller.py. `test_no_512th_of_a_few_riders_gains_a_quarter_more` and `test_no_512th_gains_a_quarter_more_under_huber` are expected to fail. The first had seeds that now mostly pass, so it has weaker patterns and more seeds.
+**Test.** `test_rows_that_lag_do_not_make_a_few_riders_seem_at_rest` in tests/model/test_open_optima.py, and `test_a_falling_pace_is_not_counted_on_where_small_groups_gains_lie_around_zero` in tests/model/test_controller.py. `test_no_512th_of_a_few_riders_gains_a_quarter_more` in tests/model/test_open_fits.py is expected to fail, and so is `test_few_slices_with_many_patterns_are_each_at_rest` in tests/benchmarks/test_suite.py, under `beta` and `bernoulli-odds`. The first had seeds that now mostly pass, so it has weaker patterns and more seeds.
+`test_no_512th_gains_a_quarter_more_under_huber` was restored as it had been, and passes. On its tensor, seeds 1 to 36 leave at most 15%. Which change mended that was not traced.
 
 **Cost.** Those fits take 4 to 60% more exchanges, and 1.3 to 2.1 times the processor time after the search. On `neighbourhoods` and `lines` with 8,000 riders, and on the bike trips, six real jobs with the closer rows ended 0.004 to 0.15% above b34adea.

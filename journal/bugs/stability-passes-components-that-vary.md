@@ -1,6 +1,6 @@
 # `stability` gives 0.8 or more to some components that vary between seeds
 
-Status: a limit, stated in docs/results.md. A test of its rate has replaced the expected failure below.
+Status: open. Its expected failure is in tests/model/test_open_fits.py, and a test of its rate stays beside it.
 Cases: none
 
 From [the project's own measurements](../stability.md): 13 of 168. On 24 planted groups of one size at rank 16, over 24 seeds, it passed 5 of the 207 that vary.

@@ -1,0 +1,122 @@
+"""Fits and figures that are known to be wrong, or were. Each open one names its entry in journal/bugs/."""
+
+import numpy as np
+import pytest
+
+from benchmarks import suite
+from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.prediction.estimate import Estimate
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.scoring import anchors, zeros
+from elastic_cp.model.search.stability import matched, stability
+from elastic_cp.model.search.tournament import KEPT
+from tests.model import test_figure, test_hubs_in_two_modes, test_ranking
+from tests.model.inprocess import Job, Partitioned
+from tests.model.planted import fitted, full
+from tests.model.test_huber_sizes import readings
+from tests.model.test_open_optima import audited
+from tests.model.test_scores import by_workers
+
+
+def is_open(entry):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{entry}.md")
+
+
+def worst_group(drawn, settings, blocks):
+    """What the audit's passes gain on a 512th of a converged fit, as a part of that group's own gain."""
+    verdict, losses = audited(drawn, settings, blocks)
+    return max(suite.audit.gains_by_group(*losses).values()) if verdict is Verdict.CONVERGED else 0.0
+
+
+@is_open("small-groups-fail-the-audit")
+def test_no_512th_of_a_few_riders_gains_a_quarter_more():
+    """The patterns are so weak that many riders' gains are near zero. About every other seed fails."""
+    for seed in range(1, 30):
+        drawn = suite.riders(np.random.default_rng(seed), 500, (30, 24), 3, 60, spread=20, mixing=1)
+        assert worst_group(drawn, Settings(rank=3, seed=seed), 2) <= suite.MOST_GROUP_GAIN
+
+
+def test_no_512th_gains_a_quarter_more_under_huber():
+    for seed in (35, 47, 36, 9, 38):
+        drawn = suite.riders(np.random.default_rng(seed), 1000, (40, 24), 12, 10)
+        settings = Settings(rank=4, seed=seed, loss="huber", method="sync")
+        assert worst_group(drawn, settings, 3) <= suite.MOST_GROUP_GAIN
+
+
+@is_open("a-lone-slice-of-outliers-takes-components")
+def test_huber_keeps_its_patterns_beside_a_lone_slice_of_outliers():
+    random = np.random.default_rng(1)
+    means, data = readings(random)
+    wild = random.random(data.shape) < 0
+    wild[700] = True
+    data[wild] = 1e4 * random.choice([-1, 1], wild.sum()) * random.uniform(0.5, 1.5, wild.sum())
+    found = full(fitted(data, (2, 1, 1), most_exchanges=100, loss="huber", rank=4).factors())
+    assert np.median(np.abs(found - means)) < 1
+
+
+@is_open("stability-passes-components-that-vary")
+def test_no_component_that_varies_between_seeds_is_called_stable():
+    """Each model has 16 of 32 patterns, so another has any one of them half of the time."""
+    random = np.random.default_rng(0)
+    for _ in range(20):
+        model, *others = ([np.eye(32)[:, random.permutation(32)[:16]]] for _ in range(KEPT))
+        assert max(stability([matched(model, other)[1] for other in others])) < 0.8
+
+
+@is_open("predictive-fit-can-still-miss-its-error")
+def test_a_figure_is_given_only_if_it_cannot_be_off_by_chance():
+    estimates = 0.3 + 0.008 * np.random.default_rng(0).standard_normal(1000)
+    given = [test_figure.of(Estimate(each, 0.008**2)).value for each in estimates]
+    assert all(value is None or abs(value - 0.3) <= 0.02 for value in given)
+
+
+@is_open("uneven-hubs-converge-far-from-the-planted-deviance")
+def test_uneven_hubs_in_a_small_table_are_fitted_or_end_as_stopped():
+    for seed in (0, 3, 6, 7, 9):
+        random, shape = np.random.default_rng(seed), (60, 12, 8)
+        means = 7000 * full([random.dirichlet([0.2] * size, 3).T for size in shape])
+        for mode in (1, 2):
+            columns = [random.dirichlet([0.1] * size)[:, None] for size in shape]
+            columns[mode] = np.eye(shape[mode])[:, [3]]
+            means += 1e9 * full(columns)
+        job, planted = test_hubs_in_two_modes.fitted(random, means, 5, (2, 1, 1))
+        assert job.verdict is Verdict.STOPPED or 1 - job.fit() < 2 * (1 - planted)
+
+
+@is_open("a-log-links-sample-misses-clusters")
+def test_a_log_link_with_more_clusters_than_anchors_gets_its_true_fit(monkeypatch):
+    """Each of 200 groups fills 16 cells of its own, and the model is all but zero elsewhere."""
+    monkeypatch.setattr(anchors, "ANCHORS", (32, 32))
+    monkeypatch.setattr(zeros, "TENSOR_SAMPLE", 0)
+    cells = (2 * np.arange(200)[:, None, None] + np.indices((2,) * 4).reshape(4, -1).T).reshape(-1, 4)
+    rows = np.column_stack([np.eye(200).repeat(2, axis=0), np.ones(400)]).astype(np.float32)
+    factors = [rows * np.float32([*[40] * 200, -40]), rows, rows, rows]
+    tensor = Partitioned(cells, np.ones(len(cells)), (400,) * 4, (1,) * 4)
+    loss, _, null, saturated = by_workers(tensor, Settings(rank=201, loss="poisson-log"), factors)
+    assert abs(loss - len(cells)) < 0.01 * (null - saturated)
+
+
+@is_open("the-wrong-rank-can-be-kept")
+def test_the_rank_that_is_kept_predicts_a_second_draw_as_well():
+    def predicted(rank, data, again):
+        model = full(fitted(data, (1, 1, 1), most_exchanges=60, rank=rank, loss="gaussian").factors())
+        return 1 - np.square(again - model).sum() / np.square(again).sum()
+
+    for seed in range(8):
+        random, shape = np.random.default_rng(seed), (20, 8, 6)
+        means = 3 * full([random.gamma(0.5, 1, (size, 5)) + 0.05 for size in shape])
+        data, again = (random.poisson(means * random.gamma(2, 1 / 2, shape)).astype(float) for _ in range(2))
+        _, kept = max((test_ranking.score(data, rank=rank, loss="gaussian"), rank) for rank in (1, 5))
+        fits = {rank: predicted(rank, data, again) for rank in (1, 5)}
+        assert fits[kept] >= max(fits.values()) - 0.02
+
+
+@is_open("beta-drifts-down-on-sparse-noise")
+def test_beta_does_not_drift_down_on_sparse_noise():
+    cells = np.unique(np.random.default_rng(0).integers(2000, size=(20_000, 8)), axis=0)
+    tensor = Partitioned(cells, np.ones(len(cells)), (2000,) * 8, (2, *(1,) * 7))
+    job = Job(tensor, Settings(rank=4, loss="beta"), entry_s=1e-5, searchers=1)
+    for _ in range(11):
+        job.step()
+    early = job.fit()
+    assert job.run(80).fit() > 0.99 * early
