@@ -7,7 +7,6 @@ import pytest
 
 from elastic_cp import ElasticCP
 
-
 IS_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job takes the batch's own prior")
 
 
