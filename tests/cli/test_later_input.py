@@ -119,3 +119,5 @@ def test_what_a_warm_start_is_told_comes_first(cluster, tmp_path):
     path = write(tmp_path / "b.tns", "0 1 5\n1 1 1\n2 2 3\n")
     result = fit(path, warm_start=earlier, cluster=cluster, first_index=0)
     assert result.weights.sum() == pytest.approx(9, rel=1e-3)
+    with pytest.raises(InputError, match="counts its indices from 0"):
+        fit(path, warm_start=earlier, cluster=cluster, first_index=0, fix=["mode2"])

@@ -22,10 +22,14 @@ _TENSORS = (("scipy.sparse", "sparray"), ("scipy.sparse", "spmatrix"), ("pyttb",
 
 def counted_as(result: ResultFolder | None, data: Any, options: InputOptions | None = None) -> Any:
     """A tensor in memory gets the result's labels. A file of coordinates that counts otherwise is refused."""
-    if result is None or dataset_in(data):
-        return data
-    if (paths := paths_in(data)) is not None:
+    if result is not None and not dataset_in(data) and (paths := paths_in(data)) is not None:
         _refuse_another_start(result, paths, options or result.summary.reading())
+    return renumbered(result, data)
+
+
+def renumbered(result: ResultFolder | None, data: Any) -> Any:
+    """As `counted_as`, but any file is taken as it is written."""
+    if result is None or dataset_in(data) or paths_in(data) is not None:
         return data
     is_tensor = isinstance(data, np.ndarray | tuple | Coordinates) or any(
         is_a(data, *own) for own in _TENSORS

@@ -21,7 +21,7 @@ from elastic_cp.client.api.job import Job, look_at_unended, status_of
 from elastic_cp.client.api.machines import Machine, machines
 from elastic_cp.client.api.own_files import Comparison
 from elastic_cp.client.api.result import Result
-from elastic_cp.client.indices import counted_as
+from elastic_cp.client.indices import counted_as, renumbered
 from elastic_cp.client.input_names import dataset_in, paths_in
 from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, with_list_read
 from elastic_cp.client.status import Node, Status
@@ -164,9 +164,10 @@ class Cluster:
             }
             reading = msgspec.structs.replace(earlier.summary.reading(), **own)
         notes = public.notes_on(named, reading.modes, earlier)
-        with as_paths(
-            counted_as(earlier, given_cells(data) if settings.only_given else data, reading)
-        ) as paths:
+        data = given_cells(data) if settings.only_given else data
+        # A file may gain the index 0 on the user's word, where the earlier rows are only a start.
+        is_told = values.get("first_index") == 0 and not (settings.fix or assigned)
+        with as_paths(renumbered(earlier, data) if is_told else counted_as(earlier, data, reading)) as paths:
             spec = Spec(
                 inputs=tuple(paths),
                 options=reading,
