@@ -16,6 +16,7 @@ from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.load.messages import ReadOrder
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor.blocks.builder import BlockBuilder
+from elastic_cp.tensor.blocks.settled import Settled
 from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.chunks import Chunk, split
 from elastic_cp.tensor.scatter.row_format import RowFormat
@@ -97,7 +98,7 @@ class KeysOfSums:
         )
         return Superseded.union(await every(call_once(self._peers, holder, request) for holder in holders))
 
-    async def _settle(self, asked: ScatterKeys) -> Superseded:
+    async def _settle(self, asked: ScatterKeys) -> Settled:
         block = asked.holders.index(self._host.me.address)
         builder = BlockBuilder(asked.form, block)
         for holder in (*asked.holders[block:], *asked.holders[:block]):

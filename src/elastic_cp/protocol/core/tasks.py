@@ -25,6 +25,18 @@ async def every(work: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
+async def few_at_a_time(work: Iterable[Awaitable[T]], most: int) -> list[T]:
+    """As `every`, for a generator. Thousands of tasks at once would keep a node from its heartbeats."""
+    waiting, results = enumerate(work), dict[int, T]()
+
+    async def take_turns() -> None:
+        for index, item in waiting:
+            results[index] = await item
+
+    await every(take_turns() for _ in range(most))
+    return [results[index] for index in range(len(results))]
+
+
 async def both(one: Awaitable[T], other: Awaitable[U]) -> tuple[T, U]:
     """As `every`, for two results of different types."""
     results: list[Any] = await every([one, other])

@@ -5,12 +5,12 @@ from functools import partial
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.ports import Epoch, Request
-from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.core.tasks import both, few_at_a_time
 from elastic_cp.protocol.epochs.handouts import Handout, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.windows import progress, ranges
-from elastic_cp.protocol.windows.parts import PORTION_ROWS, LocatedTiles, Parts, rows_between
+from elastic_cp.protocol.windows.parts import FILES_AT_ONCE, PORTION_ROWS, LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.blocks.opening import Opened
@@ -46,7 +46,12 @@ async def open_window(session: Session, parts: Parts, drafts: Drafts, request: O
         request = replace(request, files=ranges.meeting(files, request.block, request.form.grid.blocks))
     key = request.block, request.form.grid, question, [own.tiles for own in request.files]
     pool = session.pool_for_loading(request.form.grid, request.rows)
-    opened, unsent = await parts.shared.get(key, pool, partial(open_block, session, parts, request, question))
+
+    async def open_anew() -> tuple[Opened, Unsent]:
+        async with parts.holding_small(request.files):
+            return await open_block(session, parts, request, question)
+
+    opened, unsent = await parts.shared.get(key, pool, open_anew)
     builder = BlockBuilder(request.form, request.block)
     builder.adopt(opened)
     drafts.by_block[request.block] = draft = Draft(builder, request.form.pieces)
@@ -58,16 +63,15 @@ async def open_block(
 ) -> tuple[Opened, Unsent]:
     form, compute = request.form, session.threads.compute
     ends, columns = bounds(request.block, form.grid.blocks), question.read_columns
-    files = await every(parts.open(own, columns) for own in request.files)
+    files = await few_at_a_time((parts.open(own, columns) for own in request.files), FILES_AT_ONCE)
     window = await compute(lambda: Window(question, files))
     most_rows = sum(file.index.rows_between(*ends) for file in files)
     pool = session.pool_for_loading(form.grid, most_rows * form.grid.blocks)
     opener = await compute(lambda: WindowOpener(form, window, most_rows, pool))
 
     async def read(step: tuple[int, int]) -> list[Portion]:
-        return await every(
-            parts.portion(*own, columns, *step) for own in zip(request.files, files, strict=True)
-        )
+        portions = (parts.portion(*own, columns, *step) for own in zip(request.files, files, strict=True))
+        return await few_at_a_time(portions, FILES_AT_ONCE)
 
     def open_buckets(step: tuple[int, int], portions: list[Portion]) -> None:
         for bucket in steps(*step, rows_between((own.tiles for own in request.files), *step), BUCKET_ROWS):

@@ -183,10 +183,12 @@ class Shuffler:
         return tuple(map(max, zip(*(extent.layers for extent in extents), strict=True)))
 
     async def get_superseded(self, request: m.GetSuperseded) -> Superseded:
-        settled = [await self._settle(draft) for draft in list(self._drafts.by_block.values())]
+        settled = [
+            await self._settle(draft, request.pieces) for draft in list(self._drafts.by_block.values())
+        ]
         if not settled:
             raise Refused("stale", "loading has ended")
-        return Superseded.union(each.of_pieces(request.pieces) for each in settled)
+        return Superseded.union(settled)
 
     async def _superseded(self, plan: m.Prepare, orders: Sequence[m.ReadOrder]) -> Superseded:
         request = m.GetSuperseded(plan.epoch, tuple(order.number for order in orders))
@@ -208,7 +210,7 @@ class Shuffler:
             draft.accept(parcel.stretches, chunk_of(parcel))
             # It need not wait for the other blocks. A failure is raised again when the block is used.
             if draft.receipts.are_complete() and not was_complete and not self.plan.form.is_stored:
-                self._session.scope.spawn(self._settle(draft) if self.plan.of_keys else self._sort(draft))
+                self._session.scope.spawn(self._settle(draft, ()) if self.plan.of_keys else self._sort(draft))
             elif draft.waiting_bytes >= MOST_WAITING_ABSORBS * ABSORB_BYTES:
                 await self._absorb(draft)
             elif draft.waiting_bytes >= ABSORB_BYTES and not self._building.locked():
@@ -224,9 +226,9 @@ class Shuffler:
             with span("sort"):
                 return await self._session.threads.compute(draft.sort)
 
-    async def _settle(self, draft: Draft) -> Superseded:
+    async def _settle(self, draft: Draft, pieces: Sequence[int]) -> Superseded:
         async with self._building:
-            return await self._session.threads.compute(draft.superseded)
+            return await self._session.threads.compute(lambda: draft.superseded(pieces))
 
     async def _check_upload(self, source: Source) -> None:
         if source.upload:

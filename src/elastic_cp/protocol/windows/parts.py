@@ -1,7 +1,8 @@
 """A node's reading of parts of a dataset's files, from its own disk or from their holders."""
 
 import contextlib
-from collections.abc import Iterable, Sequence
+import weakref
+from collections.abc import AsyncIterator, Iterable, Sequence
 
 import msgspec
 import numpy as np
@@ -11,7 +12,7 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Refused, Request
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.tasks import every, few_at_a_time
 from elastic_cp.protocol.storage.fetching import Fetch
 from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.protocol.storage.store import Store
@@ -23,6 +24,9 @@ from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile, Portion, unpacke
 PORTION_ROWS = 8_000_000
 """Of all files together, that are read at a time."""
 INLINE_BYTES = 1 << 20
+FILES_AT_ONCE = 16
+SMALL_FILE_BYTES = 16 << 10
+"""Such a file is fetched once and whole, where its parts would take a call each."""
 
 
 class GetParts(Request[np.ndarray], frozen=True):
@@ -54,6 +58,7 @@ class Cancelled(msgspec.Struct, frozen=True):
 class Parts:
     def __init__(self, host: Host, peers: Peers, store: Store) -> None:
         self._host, self._peers, self._store = host, peers, store
+        self._small = weakref.WeakValueDictionary[tuple[str, int], Array]()
         self.shared = SharedWindows(host)
         store.on_dataset_sweep = self.shared.forget
 
@@ -65,6 +70,22 @@ class Parts:
                 return data
         # The store notes a damaged or unreadable copy, so that it is replaced.
         return (await self._store.get(Get(request.name, request.checksum)))[span.offset :][:size]
+
+    @contextlib.asynccontextmanager
+    async def holding_small(self, files: Iterable[LocatedTiles]) -> AsyncIterator[None]:
+        """Of a damaged file, the sound parts are still read one by one."""
+
+        async def fetch(located: LocatedTiles) -> Array | None:
+            file, size = located.file, located.tiles.file.stored.size
+            with contextlib.suppress(Refused):
+                (data,) = await self._read(located, Span(0, (size,), (file.checksum,)))
+                return self._small.setdefault((file.name, file.checksum), data.copy())
+            return None
+
+        small = (own for own in files if own.tiles.file.stored.size <= SMALL_FILE_BYTES)
+        held = await few_at_a_time(map(fetch, small), FILES_AT_ONCE)
+        yield
+        held.clear()
 
     async def open(self, located: LocatedTiles, columns: Iterable[int]) -> OpenFile:
         index = Index.decode(*await self._read(located, span_of_index(located.tiles)))
@@ -89,6 +110,8 @@ class Parts:
         if not any(span.sizes):
             return [np.empty(0, np.uint8)] * len(span.sizes)
         file, request = located.file, GetParts(located.file.name, located.file.checksum, span)
+        if (whole := self._small.get((file.name, file.checksum))) is not None:
+            return span.split(whole[span.offset :][: sum(span.sizes)])
         fetch = Fetch(
             self._peers, self._host.me.address, file, request, lambda data: self._matches(span, data)
         )

@@ -49,9 +49,9 @@ class Draft:
         with self.whole() as builder:
             return builder.sort()
 
-    def superseded(self) -> Superseded:
+    def superseded(self, pieces: Sequence[int]) -> Superseded:
         with self.whole() as builder:
-            return builder.superseded()
+            return builder.superseded().of_pieces(pieces)
 
     @contextlib.contextmanager
     def whole(self) -> Iterator[BlockBuilder]:

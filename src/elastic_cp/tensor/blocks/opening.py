@@ -17,6 +17,7 @@ from elastic_cp.model.problem import Totals
 from elastic_cp.tensor.bindings import MOST_FIELDS, call
 from elastic_cp.tensor.blocks.entries import Entries
 from elastic_cp.tensor.blocks.renumbering import index_type, renumbered
+from elastic_cp.tensor.blocks.settled import Settled
 from elastic_cp.tensor.days.calendar import DayHours
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.input.columns.timestamps import time_labels
@@ -122,21 +123,22 @@ class _Opener:
 
 
 class KeyOpener(_Opener):
-    def __init__(self, form: RowFormat) -> None:
+    def __init__(self, form: RowFormat, pool: Pool) -> None:
         super().__init__(form)
         self._native.settling, self._native.modes = Settling.LIST_SUPERSEDED, 1
         self._native.slice_mode = self._slice_mode = 0
-        self._found: list[Superseded] = []
+        self._found = Settled(pool)
 
     def open(self, tiles: Sequence[Tile]) -> None:
         labels, slices = Labels.concatenate([tile.labels for tile in tiles]).encode()
         listed, before = np.empty((sum(tile.rows for tile in tiles), 2), np.int64), self._native.superseded
         self._native.superseded_rows = address(listed)
         self._open(tiles, slices, len(labels))
-        self._found.append(Superseded.of(*listed[: self._native.superseded - before].T))
+        self._found.add(Superseded.of(*listed[: self._native.superseded - before].T))
 
-    def finish(self) -> Superseded:
-        return Superseded.union(self._found)
+    def finish(self) -> Settled:
+        self._found.end_run()
+        return self._found
 
 
 class BlockOpener(_Opener):
@@ -246,10 +248,10 @@ class BlockOpener(_Opener):
 
             return parts
 
-        opener = KeyOpener(self._form)
+        opener = KeyOpener(self._form, self._pool)
         for part in dealing.dealt(tiles, part_of, count, at_once, self._pool):
             opener.open(part)
-        return opener.finish().positions
+        return opener.finish().of_pieces(range(self._form.pieces)).positions
 
     def _bucket(self, labels: Labels, rows: int) -> contextlib.AbstractContextManager[object]:
         """Gives the native opening, with room for these slices and rows."""
