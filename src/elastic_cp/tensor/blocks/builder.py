@@ -15,12 +15,12 @@ from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Totals
 from elastic_cp.tensor.blocks.opening import BlockOpener, KeyOpener, Opened, Tally
 from elastic_cp.tensor.blocks.renumbering import renumbered
+from elastic_cp.tensor.blocks.settled import Settled
 from elastic_cp.tensor.labelling import users
 from elastic_cp.tensor.labelling.dictionary import Dictionary, Offer
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.layout.needs import LANE_BYTES, SHARE_FOR_LANES, Extent
-from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.tiles.lanes import Lanes
@@ -48,7 +48,7 @@ class BlockBuilder:
         self._pool = pool or Pool()
         self._tiles = WaitingTiles(self._lanes.buckets, self._pool)
         self._opened: Opened | None = None
-        self._superseded: Superseded | None = None
+        self._superseded: Settled | None = None
         self._users: dict[int, Array] | None = None
         self._is_sealed = self._is_finished = False
 
@@ -70,12 +70,12 @@ class BlockBuilder:
         with self._lock:
             return _extent(self._open())
 
-    def superseded(self) -> Superseded:
+    def superseded(self) -> Settled:
         """In place of `sort` and all that follows it, for a block of keys."""
         with self._lock:
             if self._superseded is None:
                 self._seal()
-                opener = KeyOpener(self._form)
+                opener = KeyOpener(self._form, self._pool)
                 for _, tiles in self._buckets():
                     opener.open(list(tiles))
                 self._superseded = opener.finish()
