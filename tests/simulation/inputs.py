@@ -129,6 +129,11 @@ def seen_through(mtime_shift, hangs, look, fails):
             raise InputError(f"{file.path}: the file has vanished or changed")
         return real
 
+    def unchanged(file, check=files.unchanged):
+        """The file on the real disk has the time of only one machine's copy."""
+        real = all_files()[indices[file.path]] if file.path in indices else file
+        return check(real if file == real or file == as_seen(real) else file)
+
     def list_share(patterns, allowed, on_step, share, **_):
         hung_at.clear()
         seen = list(filter(None, map(as_seen, _listed(tuple(patterns)))))
@@ -147,6 +152,7 @@ def seen_through(mtime_shift, hangs, look, fails):
 
     with (
         mock.patch.object(files, "list_share", list_share),
+        mock.patch.object(files, "unchanged", unchanged),
         mock.patch.object(folder_stamps, "look", stamp_of),
         mock.patch.object(reading, "read_schema", lambda file, options: _schema(original(file), options)),
         mock.patch.object(reading, "read_piece", lambda file, *rest: _cut(_batches(original(file), *rest))),

@@ -31,6 +31,17 @@ def test_it_only_sends_their_bytes_which_are_gone_when_the_shuffle_ends():
     play(story, World(0, 5))
 
 
+def test_the_lenders_copy_may_have_another_time_than_the_first_holders():
+    async def story(world):
+        slow, seen = followers(world)[:2], requests(world, "LendFile")
+        world.input_holders = [[place.machine for place in slow]] * inputs.FILE_COUNT
+        world.leader.node._election.leader._members.set_slow({place.machine: 0.2 for place in slow})
+        await finished(world, await users.submit(world, exchanges=2))
+        assert {each.callee for each in seen} == set(slow)
+
+    play(story, World(0, 6))
+
+
 def test_it_reads_them_itself_if_no_disk_takes_them():
     async def story(world):
         slow = slow_holder(world)

@@ -95,7 +95,8 @@ class LocalInput:
         list(self._pool.map(scatter, self.pieces))
         if self._options.reader_edition >= 7:
             self._refuse_respelled_keys(Seen(numerals=frozenset(signs)))
-        return Superseded.union(self._pool.map(BlockBuilder.superseded, builders))
+        pieces = range(self._piece_count)
+        return Superseded.union(self._pool.map(lambda own: own.superseded().of_pieces(pieces), builders))
 
     def _refuse_respelled_keys(self, seen: Seen) -> None:
         def seen_in(piece: Piece) -> Seen:

@@ -34,6 +34,8 @@ _SMALL_BATCH_ROWS, _SMALL_FILE_ROWS = 20_000, 1 << 16
 """A first look takes a usual page of each column, or the whole of a small file."""
 _CACHED_BATCH_ROWS = 1 << 18
 """Numbers are used while they are in the cache. Text needs larger batches, over which its labels repeat."""
+_BATCH_COLUMNS = 8
+"""A batch of more has fewer rows. The check for repeats reads all that a file has."""
 _READ_BUFFER_BYTES = 1 << 16
 """The system reads ahead in proportion, so with 1 MiB a look at the first rows read the whole file."""
 _CODED_BYTES_A_ROW = 4
@@ -115,6 +117,7 @@ class ParquetTable(Table):
         start = sum(map(self._rows_in, range(groups.start)))
         has_text = any(is_text(self.types[name]) for name in names)
         size = BATCH_ROWS if has_text else _CACHED_BATCH_ROWS
+        size = min(size, BATCH_ROWS >> ((len(names) - 1) // _BATCH_COLUMNS).bit_length())
         if small:
             size = _SMALL_FILE_ROWS if self.rows <= _SMALL_FILE_ROWS else _SMALL_BATCH_ROWS
         are_short = len(groups) > 1 and self._rows_in(groups.start) < FEWEST_ROWS_BY_PAGES

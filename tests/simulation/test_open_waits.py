@@ -1,0 +1,48 @@
+"""Jobs that wait longer than they need. See journal/bugs/jobs-that-still-wait-too-long.md."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation import users
+from tests.simulation.scenarios import finished, followers, play
+from tests.simulation.world import World
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job's first epoch is on all nodes")
+def test_a_silent_node_holds_up_no_small_job_that_does_not_need_it():
+    waits_s = []
+
+    async def story(world):
+        resume, began = followers(world)[-1].pause(), world.now
+        job = await users.submit(world)
+        await users.until(world, lambda: world.records[job].layout)
+        waits_s.append(world.now - began)
+        resume()
+
+    play(story, World(0, 8))
+    assert waits_s[0] < 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its nodes may get the lease in turn"
+)
+def test_a_job_ends_within_a_minute_although_nobody_can_call_the_leaders_machine():
+    waits_s = []
+
+    async def story(world):
+        deaf = world.on(world.leader.machine)
+        returning = world.on(next(place for place in world.places if place not in deaf).machine)
+        for place in returning:
+            place.lose_power()
+        await asyncio.sleep(6)
+        mend, began = world.wires.cut(world.places, deaf, replies_pass=True), world.now
+        for place in returning:
+            place.start()
+        await finished(world, await users.submit(world), within_s=240)
+        waits_s.append(world.now - began)
+        mend()
+
+    for seed in range(3):
+        play(story, World(seed, 3, 2, width=2))
+    assert max(waits_s) < 60
