@@ -91,7 +91,8 @@ def _cut(batches):
     for batch in batches:
         for start in range(0, len(batch.values), size):
             rows = slice(start, start + size)
-            yield Batch([labels[rows] for labels in batch.labels], batch.values[rows])
+            others = {name: cells[rows] for name, cells in batch.others.items()}
+            yield Batch([labels[rows] for labels in batch.labels], batch.values[rows], others=others)
 
 
 def all_files():

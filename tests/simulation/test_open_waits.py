@@ -24,9 +24,7 @@ def test_a_silent_node_holds_up_no_small_job_that_does_not_need_it():
     assert waits_s[0] < 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its nodes may get the lease in turn"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its nodes may get the lease in turn")
 def test_a_job_ends_within_a_minute_although_nobody_can_call_the_leaders_machine():
     waits_s = []
 

@@ -56,6 +56,8 @@ def settle(view: View, by_block: Sequence[needs.Memory], *, are_built: bool) -> 
 
 def best(view: View, by_block: Sequence[needs.Memory]) -> list[Member]:
     """Each block's node. They stay as they are placed if no placing fits."""
+    if not by_block:  # The oldest stored layouts do not say what their blocks need.
+        return view.blocks
     for spares_disks in (True, False):
         hosts = _Hosts(view, by_block, spares_disks=spares_disks)
         if placed := hosts.moved(view.blocks) or hosts.afresh():
