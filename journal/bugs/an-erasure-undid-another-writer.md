@@ -12,3 +12,5 @@ Each erasure writes a random mark. Counts would not do: one that removes only a 
 **Options not taken.** A lock on the result's own folder leaves with its rename, so a third writer finds no lock. One on the parent folder would hang a script that runs under `flock` of that folder.
 
 **Tests.** tests/cli/test_erase_beside_others.py. **Cost.** A writer that is paused between its two renames holds up others of that result.
+
+**What the fix broke.** An export that was killed while it held the lock left the empty lock file beside the result. The full CI showed it, by `test_a_killed_export_leaves_a_whole_result_in_place_and_nothing_else`. Whoever removes a scratch folder now also removes its result's lock file, unless somebody holds it.

@@ -71,8 +71,9 @@ def test_inspect_shows_labels_by_the_same_rule_whatever_the_sizes():
     rows = {"uid_day": ["P1", "P2"] * 3, "station": list("abcdea"), "hour": [8, 8, 8, 9, 9, 8]}
     found = inspect(rows, 1, modes=list(rows))
     assert [mode.busiest[:1] for mode in found.modes] == [(), (), ("8",)]
-    crowd = {"uid_day": list(range(12)), "station": list("a" * 10 + "bc")}
-    assert [mode.busiest for mode in inspect(crowd, 1, modes=list(crowd)).modes] == [(), ("a",)]
+    for longest, shown in (("uid", ("a",)), ("service_day", ())):  # Ten days may be one rider's.
+        crowd = {longest: list(range(12)), "station": list("a" * 10 + "bc")}
+        assert [mode.busiest for mode in inspect(crowd, 1, modes=list(crowd)).modes] == [(), shown]
     assert inspect(rows, 1, modes=list(rows), public="uid_day").modes[0].busiest == ("P1", "P2")
 
 

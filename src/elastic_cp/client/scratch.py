@@ -125,7 +125,7 @@ def tidy_beside(path: Path) -> None:
 @contextlib.contextmanager
 def turn_at(path: Path) -> Iterator[None]:
     """Waits until nobody else is renaming anything to or from `path`, if the drive has locks."""
-    name = path.with_name(f".elastic-cp-{zlib.crc32(os.fsencode(path.name)):08x}.lock")
+    name = _turn_lock(path)
     with contextlib.ExitStack() as cleanup:
         with contextlib.suppress(OSError):
             while True:
@@ -139,6 +139,16 @@ def turn_at(path: Path) -> Iterator[None]:
                 cleanup.close()
             cleanup.callback(name.unlink, missing_ok=True)
         yield
+
+
+def _turn_lock(path: Path) -> Path:
+    return path.with_name(f".elastic-cp-{zlib.crc32(os.fsencode(path.name)):08x}.lock")
+
+
+def _end_abandoned_turn(path: Path) -> None:
+    with contextlib.suppress(OSError), (name := _turn_lock(path)).open("r+b") as lock:
+        if _take(lock.fileno()) is not False and os.path.samestat(os.fstat(lock.fileno()), name.lstat()):
+            name.unlink()
 
 
 class Janitor:
@@ -218,6 +228,8 @@ def _remove(folder: Path) -> None:
             with turn_at(place := folder.with_name(aside.name)):
                 if (folder / DRAFT).exists() and not os.path.lexists(place):
                     aside.rename(place)
+        for noted in list(folder.glob(f"{_MEANT_FOR}/*")):
+            _end_abandoned_turn(folder.with_name(noted.name))
         with contextlib.suppress(FileNotFoundError):
             (folder / _ASIDE).rename(folder / _REPLACED)  # Half of it must never return.
         # Under another name first, so that nobody can still write to it, or publish what is left of it.
