@@ -17,4 +17,5 @@ The reason that it suffices is at the top of `model/scoring/heavy.py`. Rows are 
 
 All 44 are then within 0.005.
 
-**Cost.** A score visits up to twice as many cells as there are nonzeros, beside the nonzeros themselves. `poisson` and `gaussian` have closed forms, and pay nothing. Jobs that an earlier release loaded keep their own way of sampling, since their null loss came from it.
+**Cost.** A score visits up to twice as many cells as there are nonzeros, beside the nonzeros themselves. On 8,000 x 150 x 48 with 200,000 events, in three alternating runs, a score took 0.53 to 0.69 s of processor time under `beta`, `negative-binomial` and `huber`, for 0.48 to 0.61 before. `poisson-log` took 1.2 to 1.3 s both ways. None needed more samples, which can cost up to 17 times as much.
+`poisson` and `gaussian` have closed forms, and pay nothing. Jobs that an earlier release loaded keep their own way of sampling, since their null loss came from it.

@@ -12,4 +12,6 @@ Cases: losses-2a, losses-2b, losses-2c
 **Fix.** [The heaviest cells are summed](../summing-the-heavy-cells.md), and a score that is still imprecise is taken again from more cells. The three cases now match the sum over all cells to four places.
 `verify` sums the null loss a second time too, and fails a fit that it cannot confirm to within 0.01, also in a result of an earlier release. It checks `total` and `saturated_loss`, which it had passed over. Its parts carry the total, as format 4.
 
+The first form of this fix failed sound sampled results of e85b66e, as independent testing (model-run) found. `verify` asked for no heavy cells but still drew the new sample of light ones.
+
 **Tests.** `tests/model/test_skewed_scores.py` and `tests/client/test_unconfirmed_figures.py`.

@@ -43,6 +43,7 @@ def by_recomputation(tensor, settings, factors, data, deviance=None):
         tensor.slice_mode,
         [[len(layer) for layer in layers] for layers in tensor.rows],
         np.count_nonzero(data),
+        sampling=tensor.problem(settings).sampling,
         deviance=deviance,
     )
     data = data[np.ix_(*orders)]

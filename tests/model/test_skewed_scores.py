@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
@@ -58,6 +59,20 @@ def test_the_sampled_fit_is_that_over_all_cells(monkeypatch, name, kind):
     again, _, null_again, _ = by_recomputation(tensor, settings, factors, data, deviance)
     assert again == pytest.approx(loss, rel=1e-12, abs=0.1 * math.sqrt(variance) + 1e-3 * deviance)
     assert null_again == pytest.approx(null, rel=1e-9)
+
+
+@pytest.mark.parametrize("sampling", ["margins", "model"])
+@pytest.mark.parametrize("name", ["beta", "poisson-log"])
+def test_an_earlier_releases_sample_is_found_again(monkeypatch, name, sampling):
+    monkeypatch.setattr(zeros, "EXACT_TENSOR_CELLS", 0)
+    monkeypatch.setattr(zeros, "TENSOR_SAMPLE", 0)
+    factors, data = skewed(name, "plain", 0)
+    tensor, settings = partitioned(data, (2, 1, 1)), Settings(rank=RANK, loss=name)
+    earlier = replace(tensor.problem(settings), sampling=sampling)
+    tensor.problem = lambda _: earlier
+    np.testing.assert_allclose(
+        by_recomputation(tensor, settings, factors, data), by_workers(tensor, settings, factors), rtol=1e-3
+    )
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -245,7 +245,7 @@ class Recomputation(EntrySums):
                 if sampling != "margins"
                 else None
             )
-            heavy = heavy_count(margins, total, self.nnz, self._blocks) * (sampling == "strata")
+            heavy = heavy_count(margins, total, self.nnz, self._blocks) if sampling == "strata" else None
             return AllCells(
                 seed, block, self._blocks, margins, least_draws, guidance=guidance, mask=mask, heavy=heavy
             )
