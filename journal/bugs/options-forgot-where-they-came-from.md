@@ -18,3 +18,12 @@ Cases: datasets-1a, datasets-1b, review-1, answers-1a, answers-1b, datasets-16, 
 **Tests.** `tests/cli/test_dataset_options.py`, which were written after the fixes, and all fail on e85b66e. `test_a_later_list_adds_ranges_ends_them_and_takes_them_back` calls the function under its new name.
 
 **Cost.** A feed whose rows rightly repeat needs `--allow-overlap` in every add and warm start. A stripped result of a dataset with a private filter no longer reads plain files without that filter.
+
+**What the fix broke.** Independent testing of the fix (model-run) found these, which e85b66e had right.
+
+| Case | What showed | Fix |
+|---|---|---|
+| c2-2, c2-8 | A deleted dataset's filters held for its successor, with status 0. Another dataset without their column was refused. | They hold for no dataset |
+| c2-6 | The first warm start after an upgrade forgot a fit's closure whose start was dropped | Only a row without an end is let go, and a note says so |
+
+Their tests are `test_another_dataset_goes_by_its_own_filters` and `tests/tensor/test_outages_of_a_release.py`, which fail without these fixes. [Some cases remain](a-result-hands-on-what-no-longer-holds.md).

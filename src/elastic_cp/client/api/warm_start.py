@@ -13,13 +13,14 @@ from elastic_cp.client.options import Options, with_list_read
 from elastic_cp.client.results.first_selves import to_hand_on
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days
-from elastic_cp.client.results.origin import origin_of
+from elastic_cp.client.results.origin import for_fewer_rows, origin_of
 from elastic_cp.client.results.privacy import is_public_by_name
 from elastic_cp.client.results.summary import Event, Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search.continuing import CUT_SHORT, Earlier
+from elastic_cp.protocol.access.sifting import LET_GO_NOTE
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.tensor.days.calendar import MOST_DATES
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -147,8 +148,16 @@ def notes_on(earlier: ResultFolder) -> dict[str, str]:
 
 def events_in(record: JobRecord) -> list[Event]:
     assert record.spec
-    text = record.spec.notes.get(_RELISTED)
-    return [Event(record.submitted_at, "note", text)] if text else []
+    texts = map(record.spec.notes.get, (_RELISTED, LET_GO_NOTE))
+    return [Event(record.submitted_at, "note", text) for text in texts if text]
+
+
+def with_fewer_rows(spec: Spec, whole: Mapping[str, EarlierRows], sent: Mapping[str, EarlierRows]) -> Spec:
+    """Its note goes by the order of the rows that are sent."""
+    if (origin := origin_in(spec)) is None:
+        return spec
+    note = msgspec.json.encode(for_fewer_rows(origin, whole, sent)).decode()
+    return replace(spec, notes=spec.notes | {_NOTE: note})
 
 
 def origin_in(spec: Spec) -> Origin | None:

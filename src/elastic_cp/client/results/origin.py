@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes
@@ -9,6 +11,7 @@ from elastic_cp.client.results.observed import WHOLE, doubts_of
 from elastic_cp.client.results.people import handfuls, spreads_to_keep
 from elastic_cp.client.results.readings import reading_of
 from elastic_cp.client.results.summary import ByRow, Origin
+from elastic_cp.tensor.factor_files import EarlierRows, matched
 from elastic_cp.tensor.labelling import users
 
 
@@ -37,6 +40,22 @@ def origin_of(earlier: ResultFolder) -> Origin:
             _by_row(earlier, label_tables.unpacked(summary.common_labels)), _by_row(earlier, doubts)
         ),
     )
+
+
+def for_fewer_rows(
+    origin: Origin, whole: Mapping[str, EarlierRows], kept: Mapping[str, EarlierRows]
+) -> Origin:
+    if (by_row := origin.by_row) is None:
+        return origin
+
+    def of_kept(tables: dict[str, bytes]) -> dict[str, bytes]:
+        return tables | {
+            mode: users.packed(users.unpacked(tables[mode])[matched(own.labels, whole[mode].labels)])
+            for mode, own in kept.items()
+            if mode in tables and len(own.labels) < len(whole[mode].labels)
+        }
+
+    return replace(origin, by_row=ByRow(of_kept(by_row.common_labels), of_kept(by_row.doubts)))
 
 
 def _by_row(result: ResultFolder, tables: Mapping[str, Mapping[str, int]]) -> dict[str, bytes]:

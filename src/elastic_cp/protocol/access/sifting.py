@@ -15,8 +15,14 @@ from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.traces import SIFTED_NOTE
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.factor_files import EarlierRows
-from elastic_cp.tensor.input.unknown.gathering import beside_dataset
+from elastic_cp.tensor.input.unknown.gathering import beside_dataset, may_have_ended
 from elastic_cp.tensor.stored.pruning import Pruner
+
+LET_GO_NOTE = "let_go"
+_LET_GO = (
+    "the warm start has outages without an end that began on dropped days. They now hold only if the dataset "
+    "lists them; if a fit's own --unknown declared one that still goes on, give that again"
+)
 
 
 async def without_erased(
@@ -27,7 +33,10 @@ async def without_erased(
     if not (rows or spec.options.unknown or any(own.labels for own in spec.options.where)):
         return spec, rows
     if spec.options.unknown and dataset.options.unknown:  # The ledger need not hold its outages twice.
-        own = beside_dataset(dataset.name, spec.options.unknown, day_of(dataset.before or date.min))
+        given, first_day = spec.options.unknown, day_of(dataset.before or date.min)
+        if may_have_ended(given.rows(), first_day).any():
+            spec = replace(spec, notes=spec.notes | {LET_GO_NOTE: _LET_GO})
+        own = beside_dataset(dataset.name, given, first_day)
         spec = replace(spec, options=replace(spec.options, unknown=own))
     version = dataset.version
     if dataset.erased_in and dataset.notes:

@@ -5,7 +5,8 @@ Rules:
 - Otherwise a command's word comes first, then the dataset's, and last a result's. `unknown/gathering.py`
   applies that to each outage.
 - Consent holds for the command that gives it. Neither a later add nor a warm start has it.
-- A job has only the filters that it must apply itself. Its result records the dataset's too.
+- A job has only the filters that it must apply itself. Its result records the dataset's too. Those hold for
+  later files, but for no dataset, since each has its own word on which rows count.
 """
 
 from collections.abc import Collection, Sequence
@@ -96,7 +97,7 @@ def options_of_job(
     where = [
         each
         for each in given.where
-        if (each.time_part and not each.is_of_dataset) or not _is_among(each, applied)
+        if not each.is_of_dataset and (each.time_part or not _is_among(each, applied))
     ]
     if unknown and options.day_starts_s == stored.day_starts_s:  # Times that were left out weigh nothing.
         times = {"+".join(column.sources).lower() for column in columns.modes if column.time_part}
@@ -138,9 +139,7 @@ def _filters_of(stored: InputOptions, columns: Schema) -> list[Filter]:
 
 
 def _is_among(own: Filter, others: Sequence[Filter]) -> bool:
-    """A dataset's filter that was stripped of its labels is known by its column."""
-    is_stripped = own.is_of_dataset and own.listed is None
-    return _meaning(own) in (_meaning(replace(each, listed=None) if is_stripped else each) for each in others)
+    return _meaning(own) in map(_meaning, others)
 
 
 def _meaning(own: Filter) -> object:

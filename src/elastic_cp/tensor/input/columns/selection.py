@@ -105,7 +105,7 @@ def passing(number: int, mode: Mode, labels: pa.Array, options: InputOptions) ->
     if own.listed is None and own.is_of_dataset:
         raise InputError(
             f"the result's dataset chose its rows by {own.name}, and those labels were stripped from the "
-            "result; use the whole result, or give --where for that column"
+            "result; use the whole result, or give a warm start --where for that column"
         )
     coded = _coded(labels)
     codes = as_numpy(coded.indices)

@@ -15,7 +15,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.days.calendar import TIME_PARTS
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
-from elastic_cp.tensor.input.unknown.declared import NO_COLUMN, SAID, UNSURE, WHOLE, Rows, Unknown
+from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, SAID, UNSURE, WHOLE, Rows, Unknown
 from elastic_cp.tensor.input.unknown.matching import local_times, spelled
 from elastic_cp.tensor.labelling.labels import row_hashes
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
@@ -64,8 +64,14 @@ def beside_dataset(name: str, given: Unknown, first_day: int) -> Unknown:
     if not given.is_handed_on:
         return given
     rows = given.rows()
-    may_be_pruned = (rows.origins == UNSURE) & (rows.times[0] < first_day * DAY_S)
-    return given.only((rows.origins != _origin_of(name)) & ~may_be_pruned)
+    is_over = (rows.origins == UNSURE) & (rows.times[1] <= (first_day - 1) * DAY_S)
+    return given.only((rows.origins != _origin_of(name)) & ~is_over & ~may_have_ended(rows, first_day))
+
+
+def may_have_ended(rows: Rows, first_day: int) -> Array:
+    """The open outages that may be the dataset's, and whose end a drop may have pruned."""
+    starts, ends = rows.times
+    return np.asarray((rows.origins == UNSURE) & (starts < first_day * DAY_S) & (ends >= FOREVER))
 
 
 def _origin_of(dataset: str) -> int:
