@@ -17,3 +17,5 @@ Cases: datasets-12, loader-5, loader-17
 **What went wrong.** The first version refused every period beside two dated modes. That failed 18 seeds of `test_any_form.py`, whose `day` is the date of `time`.
 
 **Cost.** Until the column is named, a drop reads the weeks that it drops, and a fit of files skips no piece by its dates. Rows that e85b66e dropped wrongly need a new dataset.
+
+**What testing the fix found** (independent, model-run). A dataset with a timestamp beside its own date refused every period (c2-7), and a dataset's outages went by a fit's only dated mode (c2-9). The [decision](../which-column-tells-the-date.md) has both remedies, and `tests/cli/test_dates_of_datasets.py` their tests. Until the column is named, such a period reads all of the dataset's files; that was not timed. [One guess remains](a-fits-only-dated-mode-tells-the-date.md).

@@ -15,6 +15,7 @@ from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges, sizing
 from elastic_cp.tensor.days.calendar import date_of, day_of
+from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 from elastic_cp.tensor.stored import precedence, schemas
@@ -34,9 +35,11 @@ def window_of(name: str, found: DatasetRecord | None, given: InputOptions) -> tu
     dataset, read = existing(name, found)
     options = precedence.options_of_job(name, given, dataset.options, read.schema, dataset.before)
     schema = schemas.for_job(name, read.schema, options)
+    dating.require_outages_dated(schema, read.schema, dataset.options, given.dated_by)
     margin = options.day_starts_s != read.options.day_starts_s
     first, last = day_of(options.since or date.min) - margin, day_of(options.until or date.max) + margin
     by_week = _dated_column(schema) in (None, _dated_column(read.schema))
+    reads_all = not by_week or schema.rival_dates  # Another column may put any week's rows in the period.
     _refuse_unloaded(dataset, options, range(first, last + 1) if by_week else None)
     sources = tuple(
         Source(
@@ -51,7 +54,7 @@ def window_of(name: str, found: DatasetRecord | None, given: InputOptions) -> tu
             tiles=own,
         )
         for own in dataset.tile_files
-        if not by_week or (own.first_day <= last and first <= own.last_day)
+        if reads_all or (own.first_day <= last and first <= own.last_day)
     )
     if not sources:
         days = sorted(dataset.rows_by_day)

@@ -15,7 +15,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.bindings import PADDING_BYTES, RANGES_WORDS, call
 from elastic_cp.tensor.days.hours import QUARTER_S
-from elastic_cp.tensor.input.columns import selection
+from elastic_cp.tensor.input.columns import dating, selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
@@ -67,11 +67,28 @@ class Question(msgspec.Struct, frozen=True, dict=True):
         return {self.column_of(mode) for mode in (*self.schema.filters, *listed, dated) if mode}
 
     @functools.cached_property
+    def rivals(self) -> list[int]:
+        """The columns of dates that must agree on which rows are of the period."""
+        modes = dating.dated_columns(self._doubted).values() if self.schema.rival_dates else ()
+        columns = [column for mode in modes if (column := self.column_of(mode)) is not None]
+        if len(columns) < len(modes):
+            raise self.doubt()
+        return columns
+
+    def doubt(self) -> InputError:
+        return dating.doubt(self._doubted, self.options)
+
+    @property
+    def _doubted(self) -> Schema:
+        return self.schema if dating.dated_columns(self.schema) else self.stored
+
+    @functools.cached_property
     def read_columns(self) -> list[int]:
         wanted = {
             VOID,
             VALUE if self.schema.value else VOID,
             *self.sifted,
+            *self.rivals,
             *map(self.column_of, self.schema.modes),
             *self.dark_clock,
         }
@@ -101,12 +118,18 @@ class Window:
         self.question = question
         self.codes: list[dict[int, Array]] = [{} for _ in files]
         """By file and column: for each of the file's own codes the common one, or LEFT_OUT."""
+        self._in_period: list[dict[int, Array]] = [{} for _ in files]
+        """Likewise, for the rivals."""
         for index in question.read_columns:
             if (column := question.columns[index]).role in ("label", "quarter"):
                 labels, (_, *codes) = common_codes(
                     [column.no_labels(), *(file.lists[index] for file in files)]
                 )
                 self.lists[index] = labels = self._on_its_calendar(column, labels)
+                if index in question.rivals:
+                    is_within = selection.within_period(labels.values * QUARTER_S, question.options)
+                    for tables, own in zip(self._in_period, codes, strict=True):
+                        tables[index] = is_within[own]
                 is_kept = self._wanted(column.name, labels) if index in question.sifted else None
                 for tables, own in zip(self.codes, codes, strict=True):
                     tables[index] = (
@@ -145,7 +168,9 @@ class Window:
     def marks(self, file: int, cut: Cut) -> tuple[Array | None, int]:
         """The rows that are kept unless a code leaves them out, or None for all; and how many are live."""
         question, has_void = self.question, cut.packed[VOID][2:] != (0, 0)
-        if cut.is_live is None and not (has_void or None in question.sifted or self._darkness):
+        if cut.is_live is None and not (
+            has_void or None in question.sifted or self._darkness or question.rivals
+        ):
             return None, cut.size
         is_kept = np.ones(cut.size, np.bool_) if cut.is_live is None else cut.is_live
         if has_void:
@@ -155,6 +180,9 @@ class Window:
             is_kept &= np.repeat(
                 self._wanted(question.stored.modes[question.dataset.long_mode].name, cut.labels), cut.lengths
             )
+        chosen = [own.take(each(cut.numbers(at), cut.size)) for at, own in self._in_period[file].items()]
+        if any(((own != chosen[0]) & is_kept).any() for own in chosen[1:]):
+            raise question.doubt()
         if self._darkness:
             dark = self._dark(file, cut)
             self.seen |= Seen(dark_rows=int(np.count_nonzero(is_kept[dark])))

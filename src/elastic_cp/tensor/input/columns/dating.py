@@ -52,8 +52,10 @@ def settled(schema: Schema, options: InputOptions) -> Schema:
 def of_job(schema: Schema, columns: Schema, options: InputOptions) -> Schema:
     """A job on a dataset with these `columns` may be dated by one that is none of its modes."""
     if not options.dated_by:
-        require_one(schema if schema.dated_mode else columns, options)
-        return schema
+        among = schema if schema.dated_mode else columns
+        require_one(among, replace(options, since=None, until=None))
+        rivals = dated_columns(among).values() if is_in_doubt(among) and _asker(options) else ()
+        return replace(schema, rival_dates=tuple(mode.name for mode in rivals)[1:])
     stored = dated_by(columns, options.dated_by).dated_mode
     own = stored and column_called(schema, stored.source)
     if not own and stored != columns.dated_mode:
@@ -62,6 +64,23 @@ def of_job(schema: Schema, columns: Schema, options: InputOptions) -> Schema:
             "one, or give that option to `dataset add`"
         )
     return replace(schema, dated_by=own.name if own else NO_MODE)
+
+
+def require_outages_dated(schema: Schema, columns: Schema, stored: InputOptions, said: str | None) -> None:
+    """A dataset's outages go by its own days, unless it has not named their column and the job has `said`."""
+    own, theirs = schema.dated_mode, columns.dated_mode
+    if not (own and theirs and own.source.lower() != theirs.source.lower() and _asker(stored)):
+        return
+    if stored.dated_by:
+        raise InputError(
+            f"--dated-by {said}: the dataset's outages go by {theirs.source!r}; omit that option"
+        )
+    may_be_its_date = theirs.whole_days and not own.whole_days  # Such input is ordinary.
+    if not (said or may_be_its_date):
+        raise InputError(
+            f"the dataset's outages could go by the dates in {theirs.source!r} or in {own.source!r}; "
+            f"say once which tells a row's date, by giving `dataset add` {choices(columns)}"
+        )
 
 
 def require_one(schema: Schema, options: InputOptions) -> None:
