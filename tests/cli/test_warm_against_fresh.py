@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from elastic_cp import fit
-from tests.model.planted import full
+from tests.model.planted import cosines, full
 
 RANK, STATIONS = 4, 300
 
@@ -68,6 +68,22 @@ def test_where_another_mode_has_become_the_longest(cluster, tmp_path, loss):
     options = {"loss": loss, "modes": ["site", "day"], "value": "value"}
     earlier = fit(before, RANK, tmp_path / "earlier", cluster=cluster, **options)
     hold_against_fresh(cluster, tmp_path, after, earlier, RANK, **options)
+
+
+@pytest.mark.parametrize("loss", ["poisson", "gamma"])
+def test_patterns_keep_their_numbers_on_new_weeks(cluster, tmp_path, loss, name="station"):
+    before, after = (table(loss, 0, first, 26) for first in (0, 26))
+    before[name], after[name] = before.pop("station"), after.pop("station")
+    options = {"cluster": cluster, "loss": loss, "modes": [name, "day"], "value": "value"}
+    earlier = fit(before, RANK, tmp_path / "earlier", **options)
+    for seed in range(1, 4):
+        warm = fit(after, RANK, warm_start=earlier, seed=seed, **options)
+        assert cosines(earlier.matrix(name), warm.matrix(name)).argmax(axis=1).tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a private long mode's rows are not sent")
+def test_also_where_the_long_mode_is_private(cluster, tmp_path):
+    test_patterns_keep_their_numbers_on_new_weeks(cluster, tmp_path, "gamma", "card")
 
 
 def taps(rank):

@@ -15,8 +15,11 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.records import JobRecord, Manifest
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.train.owner import Shard
-from elastic_cp.tensor.factor_files import earlier_rows
+from elastic_cp.tensor.factor_files import earlier_rows, matched
 from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
+
+MOST_SLICES = 1 << 16
+"""Up to so many are fetched and compared too, where the other modes' labels are mostly new."""
 
 
 async def kept_order(
@@ -30,11 +33,7 @@ async def kept_order(
     if layout.problem.assigning or layout.problem.fixed:
         return tuple(range(manifest.rank))
     sharding, earlier = layout.sharding, await warm_rows(control, record, patience)
-    names = {
-        mode: each.name
-        for mode, each in enumerate(layout.schema.modes)
-        if mode != layout.problem.slice_mode and each.name in earlier
-    }
+    names = {mode: each.name for mode, each in enumerate(layout.schema.modes) if each.name in earlier}
 
     async def load(shard: int) -> tuple[Shard, Dictionary]:
         what = f"shard {shard} of version {manifest.version}"
@@ -45,12 +44,22 @@ async def kept_order(
         patience.moved()
         return packing.unpack(rows, Shard), packing.unpack(labels, Dictionary)
 
-    shards = await every(
-        load(each) for each in range(sharding.count) if names.keys() & sharding.modes_of(each)
-    )
-    whole, modes = joined([dictionary for _, dictionary in shards], list(names)), []
-    for mode, name in names.items():
-        now: Array = np.concatenate([shard.rows[mode] for shard, _ in shards if mode in shard.rows])
-        by_label = earlier_rows(earlier, name, whole.labels[mode], manifest.rank)
-        modes.append(numbering.Mode(earlier[name].rows, by_label, now, whole.margins[mode]))
+    async def compared(wanted: list[int]) -> tuple[list[numbering.Mode], bool]:
+        """With whether any of them has mostly the earlier labels."""
+        shards = await every(
+            load(each) for each in range(sharding.count) if set(wanted) & set(sharding.modes_of(each))
+        )
+        whole, modes, is_known = joined([dictionary for _, dictionary in shards], wanted), [], False
+        for mode in wanted:
+            now: Array = np.concatenate([shard.rows[mode] for shard, _ in shards if mode in shard.rows])
+            before, labels = earlier[names[mode]], whole.labels[mode]
+            by_label = earlier_rows(earlier, names[mode], labels, manifest.rank)
+            modes.append(numbering.Mode(before.rows, by_label, now, whole.margins[mode]))
+            is_known |= bool(np.mean(matched(labels, before.labels) >= 0) >= 1 / 2)
+        return modes, is_known
+
+    slices = layout.problem.slice_mode
+    modes, is_known = await compared([mode for mode in names if mode != slices])
+    if not is_known and slices in names and layout.problem.shape[slices] <= MOST_SLICES:
+        modes += (await compared([slices]))[0]
     return numbering.kept_order(manifest.rank, modes)
