@@ -19,7 +19,7 @@ import os
 import secrets
 import shlex
 import shutil
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -165,7 +165,7 @@ class DiskId:
             self._close()
             self._opened = os.open(self._folder, os.O_RDONLY)
             (self._folder / NOT_IN_USE).unlink(missing_ok=True)
-            self._write(self._folder, stamp, _stopped(stamp))
+            self._write(self._folder, stamp, _stopped(stamp), files.write_durably)
 
     def require_same_mount(self) -> None:
         if mounts.holding(mounts.real(self._folder), mounts.table()) != self._mount:
@@ -181,7 +181,7 @@ class DiskId:
             stopped, record = _stopped(self._stamp), read_stamp(self._record_paths[0])
             with contextlib.suppress(OSError):
                 if self._stamp == read_stamp(held / STAMP) and record in (self._stamp, stopped):
-                    self._write(held, stopped, stopped)
+                    self._write(held, stopped, stopped, _rewrite)
             is_copied = mounts.holding(self._real, table) != self._mount and _copy(held, self._folder)
             if is_copied and self._stamp == stopped and (held / "files").exists():
                 shutil.rmtree(held / "files")  # No erasure or deletion would reach them there.
@@ -190,9 +190,9 @@ class DiskId:
         finally:
             self._close()
 
-    def _write(self, folder: Path, stamp: Stamp, record: Stamp) -> None:
+    def _write(self, folder: Path, stamp: Stamp, record: Stamp, write: Callable[[Path, bytes], None]) -> None:
         """A record on the folder's own disk is copied and hidden with it, so then the others are kept too."""
-        files.write_durably(folder / STAMP, json_files.encode(stamp))
+        write(folder / STAMP, json_files.encode(stamp))
         self._stamp = stamp
         first, *others = self._record_paths
         _write_record(first, record)
@@ -226,6 +226,17 @@ def giving_up(records: Iterable[Path]) -> str:
 
 def _stopped(stamp: Stamp) -> Stamp:
     return msgspec.structs.replace(stamp, starts=stamp.starts + 1)
+
+
+def _rewrite(path: Path, data: bytes) -> None:
+    """A full disk has no room for a new file, but the old one's block can be written again."""
+    try:
+        files.write_durably(path, data)
+    except OSError:
+        with open(path, "r+b") as file:
+            file.write(data)
+            file.truncate()
+            os.fsync(file.fileno())
 
 
 def _write_record(path: Path, stamp: Stamp) -> None:
