@@ -20,11 +20,11 @@ from tests.simulation.world import World
 MACHINES = 6
 
 
-def put_back(place, files):
+def put_back(place, files, *, is_marked=True):
     """As the manual's script does."""
     marks = {f"{name.split('/')[0]}/restored/mark": b"" for name in files if name.startswith("dataset-")}
     place.platter.become({})
-    for name, data in (files | marks).items():
+    for name, data in (files | marks if is_marked else files).items():
         place.platter.sync(place.platter.put(name, data))
 
 
@@ -33,6 +33,8 @@ def contents(place):
 
 
 class Backup:
+    unrestored = ()
+
     def __init__(self, seed, *, is_new=False, ledger_last=False):
         self.disks, self.versions = {}, {}
         self._taps = Taps(world := World(seed, MACHINES))
@@ -84,7 +86,7 @@ class Backup:
             if not key.startswith("jobs/"):
                 world.ledger.swap(key, 0, value, world.client)
         for place in world.places:
-            put_back(place, self.disks[place.id])
+            put_back(place, self.disks[place.id], is_marked=place.id not in self.unrestored)
 
         async def whole(world):
             for node in late:

@@ -30,6 +30,7 @@ import msgspec
 from elastic_cp.cluster.storage import files, reserve
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.storage.messages import KEPT, RECORDS
 
 T = TypeVar("T")
 
@@ -147,7 +148,8 @@ class FolderDisk:
     def _write(self, path: Path, data: bytes | memoryview) -> None:
         if self._lacks_disk:
             raise OSError(errno.ENODEV, self._lacks_disk)
-        temporary = files.write_temporary(self._scratch, data, self._nodes_on_host, self._reserve_bytes)
+        reserve_bytes = 0 if path.parent.name in (KEPT, RECORDS) else self._reserve_bytes  # For backups.
+        temporary = files.write_temporary(self._scratch, data, self._nodes_on_host, reserve_bytes)
         try:
             with self._tree_lock:
                 files.make_folder(path.parent)

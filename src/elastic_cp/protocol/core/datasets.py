@@ -307,9 +307,10 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self if new == self else new
 
     def restored(self) -> "DatasetRecord":
-        """After the ledger has gone back to this record."""
-        is_noted = self.restored_in == self.version and not self.keeps_files
-        return self if is_noted else replace(self, restored_in=self.version, keeps_files=False)
+        """After the ledger has gone back to this record. A deleted dataset has no version to go back to."""
+        version = self.version if self.exists else self.restored_in
+        is_noted = self.restored_in == version and not self.keeps_files
+        return self if is_noted else replace(self, restored_in=version, keeps_files=False)
 
     def with_marks(self, found: Mapping[str, bool], known: Iterable[str]) -> "DatasetRecord":
         """`found` says, for each node that has listed its disk, whether a restore has left its mark there."""

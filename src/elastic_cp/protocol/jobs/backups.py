@@ -25,11 +25,9 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.jobs import saved_records
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.nodes.membership import Membership
-from elastic_cp.protocol.storage.messages import RESTORED, Put, Remove
+from elastic_cp.protocol.storage.messages import KEPT, RESTORED, Put, Remove
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
 
-KEPT = "kept"
-"""Has a file for each `keep-files` in force, while the dataset is whole. It goes before any other file."""
 TIMEOUT_S = 30.0
 
 Listings: TypeAlias = Mapping[Member, Mapping[str, list[str]]]
@@ -56,35 +54,46 @@ class Backups:
         self, record: DatasetRecord, kept: FilesKept, listings: Listings, saved_copies: int | None
     ) -> None:
         """In place of a sweep. `saved_copies` are the record's, and None if its version lacks files."""
-        flaw = ""
+        flaw, machines = "", {node.machine for node in self._members.usable()}
         if saved_copies is None:
             flaw = f"dataset {record.name} has files that are on no running node"
-        elif record.exists and saved_copies < SAVED_AT_COPIES:
-            flaw = f"the record of dataset {record.name} cannot be saved on two machines"
-        await self._remove_marks(record, listings, RESTORED)
+        elif record.exists and saved_copies < (1 if len(machines) == 1 else SAVED_AT_COPIES):
+            flaw = f"the record of dataset {record.name} cannot be saved on enough machines"
+        await self._remove_marks(record.id, listings, RESTORED)
         if flaw:
-            await self._remove_marks(record, listings, KEPT)
+            await self._remove_marks(record.id, listings, KEPT)
         elif kept.token:
-            folder, data = f"{record.id}/{KEPT}", packing.as_array(kept.token.encode())
-            await every(
-                self._ask(node, Put(node.incarnation, f"{folder}/{kept.token}", packing.checksum(data), data))
-                for node, each in listings.items()
-                if kept.token not in each.get(folder, ())
-            )
+            await self._put_marks(record.id, listings, kept.token)
         self._flaws[record.name] = kept, flaw
 
     async def release(
         self, record: DatasetRecord, kept: FilesKept, listings: Listings, *, is_whole: bool
     ) -> None:
         """Before each sweep."""
-        await self._remove_marks(record, listings, KEPT)
+        await self._remove_marks(record.id, listings, KEPT)
         if is_whole and kept.datasets is not None and not kept.token:
             self._flaws[record.name] = kept, ""
             if self.flaws(kept) == []:
                 await self._catalog.update_files_kept(lambda old: FilesKept() if old == kept else old)
 
-    async def _remove_marks(self, record: DatasetRecord, listings: Listings, kind: str) -> None:
-        folder = f"{record.id}/{kind}"
+    async def mark_stray(self, dataset_id: str, kept: FilesKept, listings: Listings) -> None:
+        """Files that no record names are never swept, but the script cannot tell them from a dataset's."""
+        if kept.token:
+            holders = {node: each for node, each in listings.items() if each}
+            await self._put_marks(dataset_id, holders, kept.token)
+        else:
+            await self._remove_marks(dataset_id, listings, KEPT)
+
+    async def _put_marks(self, dataset_id: str, listings: Listings, token: str) -> None:
+        folder, data = f"{dataset_id}/{KEPT}", packing.as_array(token.encode())
+        await every(
+            self._ask(node, Put(node.incarnation, f"{folder}/{token}", packing.checksum(data), data))
+            for node, each in listings.items()
+            if token not in each.get(folder, ())
+        )
+
+    async def _remove_marks(self, dataset_id: str, listings: Listings, kind: str) -> None:
+        folder = f"{dataset_id}/{kind}"
         marked = (node for node, each in listings.items() if folder in each)
         await every(self._ask(node, Remove(node.incarnation, (folder,))) for node in marked)
 
@@ -107,12 +116,7 @@ class Backups:
 
     def may_be_behind(self, record: DatasetRecord, listings: Listings) -> bool:
         """Whether a disk has a later version than the ledger, which no operator is known to have given up."""
-        names = (name for own in saved_records.copies_in(record, listings).values() for name in own)
-        return (
-            record.exists
-            and not is_as_restored(record)
-            and any(saved_records.version_in(name) > record.version for name in names)
-        )
+        return record.exists and not is_as_restored(record) and _has_later_copy(record, listings)
 
     async def make_whole(self, record: DatasetRecord, listings: Listings, present: Container[str]) -> None:
         """Replaces a version that lacks files, or is behind, by one that the disks have, if there is one."""
@@ -152,11 +156,19 @@ def is_as_restored(record: DatasetRecord) -> bool:
     return 0 < record.restored_in == record.version
 
 
-def _is_vouched_for(record: DatasetRecord, listings: Listings, marked: Container[Member]) -> bool:
+def _has_later_copy(record: DatasetRecord, listings: Listings) -> bool:
+    names = (name for own in saved_records.copies_in(record, listings).values() for name in own)
+    return any(saved_records.version_in(name) > record.version for name in names)
+
+
+def _is_vouched_for(record: DatasetRecord, listings: Listings, marked: set[Member]) -> bool:
     """Whether only some machines were restored. Any ledger host that was not has kept the newest log.
 
     A saved record tells such a disk from an empty one, which gets none before the marks are judged.
     """
+    hosts = {node.machine for node in listings if node.on_ledger_host}
+    if _has_later_copy(record, listings) or (hosts and hosts <= {node.machine for node in marked}):
+        return False
     holders = [node for node, names in saved_records.copies_in(record, listings).items() if names]
     others = [node for node in holders if node not in marked]
     return any(node.on_ledger_host or 2 * len(others) >= len(holders) for node in others)

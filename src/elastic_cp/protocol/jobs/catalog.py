@@ -197,7 +197,8 @@ class Catalog:
                 [registry.readable_jobs(), registry.rollback(), registry.readable_datasets()]
             )
             (found, self.unreadable), rollback, (datasets, self.unreadable_datasets) = read
-            if datasets:  # After them, so that no sweep acts on a record that is younger than `keep-files`.
+            # After the records, so that no sweep acts on one that is younger than `keep-files`.
+            if datasets or any(each.startswith(ID_PREFIX) for each in self._asked_about):
                 self.files_kept = await registry.files_kept()
             await self._compare("job", before, found, self.unreadable)
             await self._compare("dataset", datasets_before, datasets, self.unreadable_datasets)

@@ -17,18 +17,18 @@ from collections.abc import Container, Iterator, Mapping
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.dataset_states import pinning
-from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.datasets import ID_PREFIX, DatasetRecord
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tasks import Scope, every
 from elastic_cp.protocol.jobs import saved_records
-from elastic_cp.protocol.jobs.backups import Backups, is_as_restored
+from elastic_cp.protocol.jobs.backups import Backups, Listings, is_as_restored
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.duties import Duties, Rota
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, STOCK_TIMEOUT_S, TURN_S, Upkeep
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.inventory import folders_of
-from elastic_cp.protocol.storage.messages import ListAll, Remove
+from elastic_cp.protocol.storage.messages import RECORDS, ListAll, Remove
 
 AGAIN_S = 30.0
 REMOVE_TIMEOUT_S = 120.0
@@ -51,6 +51,28 @@ class Purging:
                 work = functools.partial(self._purge, name)
                 turn = self._rota.turn(name, occasion, f"the sweep of dataset {name}", work)
                 await asyncio.wait([scope.spawn(turn)], timeout=TURN_S)
+        for stray in () if catalog.rollback.lost else catalog.strays():
+            occasion = self._members.generation, catalog.files_kept
+            if stray.startswith(ID_PREFIX) and self._rota.is_due(key := f"{stray}/", occasion):
+                work = functools.partial(self._mark_stray, stray)
+                scope.spawn(self._rota.turn(key, occasion, f"the marking of {stray}", work))
+
+    async def _mark_stray(self, dataset_id: str) -> float:
+        kept, listings = self._catalog.files_kept, await self._list(dataset_id)
+        await self._backups.mark_stray(dataset_id, kept, listings)
+        return AGAIN_S if kept.token or len(listings) < len(self._members.alive()) else math.inf
+
+    async def _list(self, dataset_id: str) -> Listings:
+        members, down, alive = self._members, self._upkeep.down(), self._members.alive()
+        answers = await every(
+            members.while_alive(node, ask(down, node.address, ListAll(dataset_id), STOCK_TIMEOUT_S))
+            for node in alive
+        )
+        return {
+            node: each
+            for node, each in zip(alive, answers, strict=True)
+            if each is not None and not node.lacks_disk
+        }
 
     def _occasion(self, record: DatasetRecord) -> object:
         own = self._oldest_read(record), self._ended_claims(record), record.version, record.restored_in
@@ -105,16 +127,8 @@ class Purging:
     async def _sweep(self, name: str) -> tuple[set[str], set[str]]:
         """Returns the nodes that have listed their disks, and those of them that had something to remove."""
         members, catalog, down = self._members, self._catalog, self._upkeep.down()
-        before, kept, alive = catalog.datasets[name], catalog.files_kept, members.alive()
-        answers = await every(
-            members.while_alive(node, ask(down, node.address, ListAll(before.id), STOCK_TIMEOUT_S))
-            for node in alive
-        )
-        listings = {
-            node: each
-            for node, each in zip(alive, answers, strict=True)
-            if each is not None and not node.lacks_disk
-        }
+        before, kept = catalog.datasets[name], catalog.files_kept
+        listings = await self._list(before.id)
         await catalog.scan()
         await self._backups.note_restore(before, listings)
         record, keeps_files = catalog.datasets[name], catalog.keeps_files
@@ -167,7 +181,7 @@ def _litter(
     record: DatasetRecord, files: Container[str], folders: Container[str], listing: Mapping[str, list[str]]
 ) -> Iterator[str]:
     for path, names in listing.items():
-        if path == f"{record.id}/{saved_records.FOLDER}":
+        if path == f"{record.id}/{RECORDS}":
             yield from (
                 f"{path}/{name}"
                 for name in names

@@ -19,9 +19,8 @@ from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Entry, Member, Refused, Unreachable
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.storage.inventory import targets
-from elastic_cp.protocol.storage.messages import Get, Put
+from elastic_cp.protocol.storage.messages import RECORDS, Get, Put
 
-FOLDER = "records"
 TIMEOUT_S = 30.0
 MOST_TRIES = 8
 
@@ -46,7 +45,7 @@ async def save(caller: Caller, record: DatasetRecord, copies: Copies, usable: Se
     encoded = functools.cache(lambda: packing.as_array(registry.encode(record)))
     for node in itertools.islice(nodes, MOST_TRIES if record.exists else 0):
         checksum = packing.checksum(encoded())
-        name = f"{record.id}/{FOLDER}/{_stem(record)}-{checksum:x}"
+        name = f"{record.id}/{RECORDS}/{_stem(record)}-{checksum:x}"
         with contextlib.suppress(Refused, Unreachable, TimeoutError):
             async with asyncio.timeout(TIMEOUT_S):
                 await caller.call(node.address, Put(node.incarnation, name, checksum, encoded()))
@@ -55,7 +54,7 @@ async def save(caller: Caller, record: DatasetRecord, copies: Copies, usable: Se
 
 
 def copies_in(record: DatasetRecord, listings: Mapping[Member, Mapping[str, list[str]]]) -> Copies:
-    return {node: each.get(f"{record.id}/{FOLDER}", []) for node, each in listings.items()}
+    return {node: each.get(f"{record.id}/{RECORDS}", []) for node, each in listings.items()}
 
 
 async def later(
@@ -89,7 +88,7 @@ def _names(copies: Copies, is_wanted: Callable[[int], bool]) -> list[str]:
 
 async def _read(caller: Caller, record: DatasetRecord, name: str, copies: Copies) -> DatasetRecord | None:
     for node in (node for node, names in copies.items() if name in names and version_in(name)):
-        request = Get(f"{record.id}/{FOLDER}/{name}", int(name.rpartition("-")[2], 16))
+        request = Get(f"{record.id}/{RECORDS}/{name}", int(name.rpartition("-")[2], 16))
         if (data := await ask(caller, node.address, request, TIMEOUT_S)) is not None:
             return registry.decode(Entry(data.tobytes(), 0), DatasetRecord)
     return None
@@ -103,9 +102,8 @@ def taken_up(saved: DatasetRecord, version: int, record: DatasetRecord) -> Datas
     """In place of that version. Yet later ones may be lost, so it counts as restored."""
     if record.version != version:
         return record
-    return replace(
-        saved, claim=max(saved.claim, record.claim), claimed_by=None, marked=record.marked
-    ).restored()
+    restored = replace(saved.restored(), restored_in=saved.version)  # Even if nothing is left of it.
+    return replace(restored, claim=max(saved.claim, record.claim), claimed_by=None, marked=record.marked)
 
 
 def _stem(record: DatasetRecord) -> str:
