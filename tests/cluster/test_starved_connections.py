@@ -18,6 +18,7 @@ from elastic_cp.protocol.core.starvation import STARVED_SILENCES
 from tests.cluster.echo import Echo
 from tests.cluster.test_lost_replies import lose_large_packets
 from tests.cluster.test_transport import Act, Peer, UrgentAct
+from tests.simulation.links import STEADY_REPEATS
 
 SO_DETACH_FILTER = 27
 SILENCE_S = 1.5
@@ -178,9 +179,9 @@ def test_a_lost_heartbeat_or_answer_is_repeated_without_backing_off(peer, lost):
         )
         lose_large_packets(receiver, over=0)
         stuck = asyncio.create_task(peer.call(UrgentAct()))
-        while not (seen := repeats_and_doublings(sender))[0]:
+        while (seen := repeats_and_doublings(sender))[0] < STEADY_REPEATS:
             await asyncio.sleep(0.02)
-        assert seen[1] < seen[0]
+        assert seen[1] == seen[0] - STEADY_REPEATS
         stuck.cancel()
 
     peer.run(scenario)
