@@ -183,9 +183,7 @@ def erase(
     name: _Name,
     cluster: p.ClusterPath,
     labels: p.Labels,
-    exact_labels: Annotated[
-        bool, Option("--exact-labels", help="Labels that are spelled differently are other people's.")
-    ] = False,
+    exact_labels: p.OtherSpellings = False,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
 ) -> None:

@@ -13,6 +13,7 @@ from elastic_cp.errors import ElasticError, InputError, Stalled
 def erase(
     result_dirs: Annotated[list[str], Argument(metavar="RESULT_DIR...")],
     labels: p.Labels,
+    exact_labels: p.OtherSpellings = False,
     dry_run: Annotated[bool, Option("--dry-run", help="Only say which results hold them.")] = False,
     as_json: p.Json = False,
 ) -> None:
@@ -23,7 +24,7 @@ def erase(
     status = 0
     for folder in result_dirs:
         try:
-            done.append(found := elastic_cp.erase(folder, lists, dry_run=dry_run))
+            done.append(found := elastic_cp.erase(folder, lists, exact_labels=exact_labels, dry_run=dry_run))
         except Stalled:
             raise
         except ElasticError as error:  # The other results need not keep these people meanwhile.

@@ -37,6 +37,9 @@ Out = Annotated[str, Option(help="The result folder, or s3:// prefix, to make.")
 Overwrite = Annotated[bool, Option("--overwrite", help="Replace an earlier result in that folder.")]
 Json = Annotated[bool, Option("--json", help="Answer in JSON.")]
 Labels = Annotated[list[str], Option(metavar="MODE=FILE", help="The labels to erase, one a line.")]
+OtherSpellings = Annotated[
+    bool, Option("--exact-labels", help="Labels that are spelled differently are other people's.")
+]
 WarmStart = Annotated[str | None, Option(help="Start from this result, matching rows by label.")]
 Submitter = Annotated[
     str | None, Option(metavar="NAME", help="Whose share of the cluster it uses. Default: your login.")

@@ -41,12 +41,14 @@ def erase(
     result: ResultFolder | Location,
     labels: Mapping[str, Location | Iterable[object]],
     *,
+    exact_labels: bool = False,
     dry_run: bool = False,
 ) -> Erased:
     """Removes these labels and their rows from the result, in place. Each mode has a file, or the labels.
 
     The other rows and the weights stay as they are. The report is removed, and an open `Result` must be
-    opened again. With `dry_run` nothing changes.
+    opened again. With `dry_run` nothing changes. It is refused if the result has a label in another
+    spelling, unless `exact_labels` keeps those apart.
     """
     location = result.location if isinstance(result, ResultFolder) else objects.absolute(result)
     lists, was_cut_short = labels_to_erase(labels), bool(_left_over(location))
@@ -54,7 +56,7 @@ def erase(
         scratch.tidy_beside(Path(location).resolve())
     while True:
         with contextlib.suppress(Replaced):  # Then these people are taken out of the replacement.
-            erasure = _erasure(ResultFolder(location), lists)
+            erasure = _erasure(ResultFolder(location), lists, exact_labels)
             if not dry_run and (erasure.is_needed or (was_cut_short and objects.is_url(location))):
                 erasure.carry_out()
             break
@@ -63,11 +65,11 @@ def erase(
     return Erased(location, erasure.is_needed or was_cut_short, erasure.held, was_cut_short)
 
 
-def _erasure(folder: ResultFolder, lists: Mapping[str, list[str]]) -> Erasure:
+def _erasure(folder: ResultFolder, lists: Mapping[str, list[str]], exact_labels: bool) -> Erasure:
     known = [*folder.modes, *(own.name for own in folder.summary.reading().where)]
     for name in (name for name in lists if name.lower() not in map(str.lower, known)):
         folder.mode_index(name)  # It refuses, since a misspelled mode would seem to hold nobody.
-    return Erasure(folder, lists)
+    return Erasure(folder, lists, exact_labels=exact_labels)
 
 
 def _left_over(location: str) -> list[str]:

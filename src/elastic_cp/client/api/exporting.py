@@ -198,6 +198,11 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         weights=exported.weights.tolist(),
         stability=[manifest.stability[c] for c in exported.order] if _has_stability(manifest) else [],
         modes=modes,
+        typed_modes={
+            mode.name: "bytes" if mode.as_hex else "integers"
+            for mode in layout.schema.modes
+            if mode.as_hex or (mode.kind == "integer" and mode.label_type != "bool" and not mode.time_part)
+        },
         omitted_modes=[],
         shape=list(layout.problem.shape),
         value=layout.schema.value,

@@ -29,26 +29,37 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.factor_files import GROUP_ROWS, LABEL
 from elastic_cp.tensor.input.unknown.declared import Unknown
-from elastic_cp.tensor.labelling.forms import canonical, loosest
+from elastic_cp.tensor.labelling.forms import as_hex_digits, canonical, loosest
 from elastic_cp.tensor.source import Mode
+from elastic_cp.tensor.stored.erasures import as_stored
 
 _QUOTED = re.compile(r"""(?=(?<!\w)((['"])(?:\\.|(?!\2)[^\\])*\2))""")
 """Messages give labels by `repr`. These overlap, so that a stray apostrophe hides none."""
 _UUID = re.compile("[0-9a-f]{29,32}")
 """In its loosest form. No two ids of that length are alike by chance."""
 _TEXT = Mode(name="", kind="text", label_type="string")
+_TYPED = {
+    "integers": replace(_TEXT, kind="integer", label_type="int64"),
+    "bytes": replace(_TEXT, as_hex=True),
+}
 
 
 class Erasure:
     """Making one reads the labels of the listed modes, and changes nothing."""
 
-    def __init__(self, result: ResultFolder, lists: Mapping[str, Sequence[str]]) -> None:
+    def __init__(
+        self, result: ResultFolder, lists: Mapping[str, Sequence[str]], *, exact_labels: bool = False
+    ) -> None:
         self._result, self._options = result, result.summary.reading()
         by_mode = defaultdict[str, list[str]](list)
         for name, labels in lists.items():
             by_mode[name.lower()] += labels
+        for name, kind in (result.summary.typed_modes or {}).items():
+            if own := by_mode.get(name.lower()):
+                own += as_stored(own, _TYPED[kind], self._options)
+        self._is_exact = exact_labels or self._options.exact_labels
         self._lists = {name: text_array(labels) for name, labels in by_mode.items()}
-        self._loosest = {name: loosest(labels) for name, labels in self._lists.items()}
+        self._loosest = {name: self._loose_forms(labels) for name, labels in self._lists.items()}
         self._rows: dict[Path, np.ndarray] = {}
         self.held: dict[str, int] = {}
         """By mode, how many of the labels have rows."""
@@ -88,6 +99,13 @@ class Erasure:
                 staging / DRAFT
             )
 
+    def _loose_forms(self, labels: pa.Array) -> pa.Array:
+        """One or two rounds of them. Any column may have held bytes, unless the result says which did."""
+        if self._result.summary.typed_modes is not None:
+            return loosest(labels)
+        texts = labels.cast(pa.string())
+        return loosest(pa.concat_arrays([texts, pc.coalesce(as_hex_digits(texts), texts)]))
+
     def _files(self, mode: str) -> list[Path]:
         earlier = [previous_file(self._result.path, mode, kind) for kind in ("", FIRST)]
         return [*self._result.files(mode), *filter(Path.exists, earlier)]
@@ -104,18 +122,19 @@ class Erasure:
         doubtful = near.filter(as_arrow(~self._are_spelled_alike(mode, near)))
         for label, form in zip(doubtful.to_pylist(), loosest(doubtful).to_pylist(), strict=True):
             if not _UUID.fullmatch(form):
-                listed = self._lists[mode.lower()][self._loosest[mode.lower()].index(form).as_py()].as_py()
+                own, at = self._lists[mode.lower()], self._loosest[mode.lower()].index(form).as_py()
+                listed = own[at % len(own)].as_py()
                 raise InputError(
                     f"{self._result.location} has the {mode} {str(label)!r}, which may be the listed "
-                    f"{listed!r}; if it is, list it as {label}, and otherwise take {listed} off the list"
+                    f"{listed!r}; if it is, list it as {label}, and otherwise say --exact-labels"
                 )
         return rows
 
     def _are_listed(self, name: str, labels: pa.Array) -> np.ndarray:
-        """In any spelling, unless the fit was told that each spelling is a label of its own."""
+        """In any spelling, unless the user has said that each spelling is a label of its own."""
         if name.lower() not in self._lists or not len(labels):
             return np.zeros(len(labels), np.bool_)
-        if self._options.exact_labels:
+        if self._is_exact:
             return self._are_spelled_alike(name, labels)
         return as_numpy(pc.is_in(loosest(labels), self._loosest[name.lower()]))
 

@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Collection, Sequence
 from itertools import compress
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -189,6 +189,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     stability: list[float] = []
     modes: list[str]
     public: list[str] = []
+    typed_modes: dict[str, Literal["integers", "bytes"]] | None = None
+    """What the columns held that were not text. None before format 4."""
     common_labels: LabelTables = {}
     has_personal_times: bool = False
     omitted_modes: list[str]
