@@ -199,6 +199,7 @@ class Cluster:
         if name := named_by(spec.inputs):
             dataset = self._run(datasets.dataset_record(control, name))
             spec, sifted = self._run(without_erased(control, dataset, spec, rows[1] if rows else {}))
+            spec = warm.with_fewer_rows(spec, rows[1], sifted) if rows else spec
             rows = rows and (rows[0], sifted)
         if uploads := [] if name else self._uploads(control, list(spec.inputs), upload):
             manifests.check_here(spec.inputs, uploads, spec.options)
