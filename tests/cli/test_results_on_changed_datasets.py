@@ -29,7 +29,6 @@ def test_another_dataset_goes_by_its_own_filters(weeks, before, after, total):
     assert weeks.fit(1, warm_start=first).summary.total == total
 
 
-@pytest.mark.xfail(strict=True, reason="The note of a warm start still counts the erased rows.")
 def test_an_erased_station_shifts_no_other_stations_facts(weeks):
     """Only the erased station and the last have enough riders to be shown."""
     rows = week(0)
