@@ -12,6 +12,8 @@ Under `poisson` the search was skipped, since that decision scored the earlier w
 
 **Fix.** Where the two sets of rows differ, both are scored, and the lesser gain decides (`search/continuing.py`). Where there is no search, every new label starts at random, as in a fresh fit (`_Declining` in `search/searcher.py`). The cases now give 0.877 and 0.806.
 
+A result that had already collapsed explained as little as before, and so still spared the search, as independent testing (model-run) saw once. Components that differ only by rounding now call for one.
+
 Starting from the laid rows was the other way, and was not built. It suits these cases only because their two half-years are alike week by week.
 
 **Cost.** One more pass over the counted sample where new dates get other rows than the laid ones. Without a search, new dates no longer start from their weekday. Neither was timed.

@@ -29,3 +29,13 @@ def test_a_sampled_count_is_as_far_off_as_its_standard_error_says(monkeypatch):
     counts, errors = count()
     assert abs(counts / truth - 1).max() > 0.2
     assert 0.7 < np.sqrt(np.mean(((counts - truth) / errors) ** 2)) < 1.4
+
+
+def test_a_result_whose_components_are_one_spares_no_search():
+    groups = np.arange(200) % 2
+    tensor = Partitioned(np.column_stack([np.arange(200), groups]), np.ones(200), (200, 2), (1, 1))
+    problem, earlier = tensor.problem(Settings(rank=2), warm=True), continuing.Earlier((100, 100), -1e-3)
+    some = sample(tensor, problem, False, *samples.counting_cuts(problem, False, [0]))
+    for rows, could_pay in ((np.eye(2), False), (np.full((2, 2), 0.5), True)):
+        term = continuing.counted(problem, earlier, some, [np.full(2, 100.0)], [rows.astype(np.float32)])
+        assert continuing.judge(problem, earlier, [term])[2] == could_pay

@@ -1,5 +1,6 @@
 """What an earlier result's patterns, held fixed, make of new data, and whether that has changed."""
 
+import math
 from collections.abc import Sequence
 from itertools import zip_longest
 from typing import Any
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.kernel import Kernel
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.scoring.zeros import in_float64
 from elastic_cp.model.search.new_patterns import with_new_patterns
 from elastic_cp.model.search.samples import COUNTED, Sample
 from elastic_cp.model.search.tournament import RENAMING_GAIN
@@ -25,6 +27,8 @@ ROUNDED = 1e-5
 """A column that lacks less of its sum has lost no label. Its rounding may exceed a faint table's gain."""
 SAME_MARGINS = 0.02
 """Hellinger's distance. A quiet week of a million riders has 0.013, and a closed station 0.046 or more."""
+TWINS = 1 - 1e-8
+"""The cosine of components that differ only by rounding."""
 CUT_SHORT = "the time limit cut the search short"
 """The end of the note by which a result tells that."""
 
@@ -53,6 +57,8 @@ class Counted(msgspec.Struct, frozen=True, eq=False):
     """The largest between a mode's margins and those of the earlier result. The same for every sample."""
     unobserved: float = 0.0
     """What a mask has added to the counts, which are at full exposure."""
+    has_twins: bool = False
+    """Whether two components would start as one, which no step parts."""
 
 
 def counted(
@@ -106,7 +112,14 @@ def counted(
         # New dates start as the mean of their weekday, which may not tell the patterns apart.
         gain = min(gain, count([each / each.sum(axis=0) for each in shared])[2])
     counts, variances = (np.pad(each, (0, rank + 1 - len(each))) for each in sums)
-    return Counted(counts, variances, gain, distance, float(counts.sum()) - observed if block.mask else 0.0)
+    unobserved = float(counts.sum()) - observed if block.mask else 0.0
+    return Counted(counts, variances, gain, distance, unobserved, _has_twins(shared))
+
+
+def _has_twins(shared: list[Array]) -> bool:
+    grams = np.asarray(math.prod(sum(part.T @ part for part in in_float64(rows)) for rows in shared))
+    cosines = grams / np.sqrt(np.outer(np.diag(grams), np.diag(grams)))
+    return bool(np.triu(cosines, 1).max() > TWINS)
 
 
 def _divided(
@@ -150,6 +163,7 @@ def judge(
     observed = counts.sum() - sum(term.unobserved for term in terms)
     gain = sum(term.gain for term in terms) / observed
     could_pay = _has_changed(earlier, gain, terms[0].distance) or not earlier.is_settled
+    could_pay |= any(term.has_twins for term in terms)
     scale, errors = problem.totals.total / observed, np.sqrt(sum(term.variances for term in terms))
     return tuple((counts * scale).tolist()), tuple((errors * scale).tolist()), could_pay
 
