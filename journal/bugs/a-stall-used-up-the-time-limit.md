@@ -14,6 +14,6 @@ Recoveries still count. Otherwise a job that keeps failing would never end.
 We first let a stall count if the job held its nodes meanwhile. The manual has no such exception, and independent testing of the core (model-run) showed that 35 s of full disks, or without the ledger, ended a job of 5 s as `stopped`.
 Now the clock also stands while a version is refused, and once a write has waited 2.5 s for the ledger. The controller's deadline moves by as much.
 
-**Test.** `test_a_job_that_waits_for_a_machine_keeps_its_time`, in `tests/simulation/test_time_limits.py`. It was not run on the real programs. `test_stalls_and_limits.py` has the stalls within an epoch.
+**Test.** `test_a_job_that_waits_for_a_machine_keeps_its_time`, in `tests/simulation/test_time_limits.py`. It was not run on the real programs. `test_stalls_and_limits.py` has the stalls within an epoch, and the tester's job converged after either, in one run each.
 
 **Cost.** A job with a limit can end later by the clock, by the length of its stalls.

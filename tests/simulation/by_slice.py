@@ -29,7 +29,7 @@ _BLOCK_NUMERICS = counting.numerics
 def dealing(world):
     """Lets the world's tiny jobs deal ranges."""
     world.center = SliceChecker(world.random("serials"), world.complain)
-    world.checker = SliceRecordChecker(world.center, world.written, world.complain)
+    world.checker = SliceRecordChecker(world.center, world.written, world.complain, lambda: world.now)
     world.limits += [
         (counting, "RANK", 1 + len(SLICES)),
         (counting, "numerics", functools.partial(_numerics, world)),

@@ -2,13 +2,16 @@
 
 import asyncio
 
+import pytest
+
 from tests.simulation import users
 from tests.simulation.scenarios import finished, holders, play, stalled, training
 from tests.simulation.test_best_version import SLIGHTLY
 from tests.simulation.world import World
 
 
-def test_it_does_not_go_back_to_that():
+@pytest.mark.parametrize("do_return", [False, True])
+def test_it_goes_back_to_that_only_if_its_holders_have_returned(do_return):
     async def story(world):
         job = await training(world, exchanges=40, ridge=SLIGHTLY)
         await asyncio.sleep(0.2)
@@ -17,7 +20,11 @@ def test_it_does_not_go_back_to_that():
         for place in (absent := next(places for places in held if world.leader not in places)):
             place.kill()
         await stalled(world, job, "no live node has a copy")
-        await finished(world, job, 120)
+        await users.until(world, lambda: world.records[job].version > 1)
+        for place in absent if do_return else ():
+            place.start()
+        record = await finished(world, job, 120)
+        assert (record.history[-1].loss == record.history[0].loss) == do_return
         await users.export(world, job)
         for place in absent:
             place.start()

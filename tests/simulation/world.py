@@ -194,7 +194,7 @@ class World:
         self.stalls = StallChecker(self)
         self.wires, self.ledger = Wires(self), Store(self)
         self.center = CenterChecker(self.random("serials"), self.complain)
-        self.checker = RecordChecker(self.center, self.written, self.complain)
+        self.checker = RecordChecker(self.center, self.written, self.complain, lambda: self.now)
         self.datasets = DatasetChecker(self)
         self.places = []
         for machine in range(machines):

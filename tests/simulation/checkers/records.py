@@ -12,7 +12,6 @@ import xxhash
 
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.epochs import allocation
-from elastic_cp.protocol.train.lost_versions import HOLDERS_AWAITED_S
 from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.protocol.train.predicting import GRACE_S
 from elastic_cp.tensor.labelling.dictionary import Dictionary
@@ -51,7 +50,8 @@ def is_sound(file, stored):
 
 
 class RecordChecker:
-    def __init__(self, center, written, complain):
+    def __init__(self, center, written, complain, now):
+        self.now = now
         self._center, self._written, self._complain = center, written, complain
         self._records = {}
         self.most_at_once = 0
@@ -63,6 +63,8 @@ class RecordChecker:
         """By job and version: each mode's rows by label."""
         self._objectives = defaultdict(dict)
         """By job, run and rank, then by version."""
+        self._lost_for = {}
+        """By job and version, while a shard is on no running node: the first and last write that saw it so."""
         self._finals = defaultdict(dict)
         """By job and run, then by rank: the version on which its fit ended."""
 
@@ -71,6 +73,7 @@ class RecordChecker:
         if old is None or record.deleted:
             return
         self._check_succession(old, record)
+        self._note_lost_versions(old)
         working = [each for each in self._records.values() if each.state in ("loading", "running")]
         at_once = sum(each.term == record.term for each in working)
         self.most_at_once = max(self.most_at_once, at_once)
@@ -240,6 +243,18 @@ class RecordChecker:
         if abs(line.fit - (1 - loss / counting.NULL_LOSS)) > 1e-14:
             self._complain(f"P3: version {line.version} reports a fit that its loss does not give")
 
+    def _note_lost_versions(self, record):
+        for manifest in record.manifests:
+            shards = [self._written[name] for name in folder_files(manifest.shards)]
+            since, _ = self._lost_for.pop(key := (record.id, manifest.version), (self.now(), None))
+            if not all(any(file.place.process and _is_there(file) for file in own) for own in shards):
+                self._lost_for[key] = since, self.now()
+
+    def _has_been_lost(self, record, version):
+        """For the 15 s that its holders are promised."""
+        since, until = self._lost_for.get((record.id, version), (0, 0))
+        return until - since >= 15
+
     def _check_objective(self, record, manifest, center):
         sums = [np.sum(list(rows.values()), axis=0, dtype=np.float64) for rows in center]
         found = counting.objective(record.layout.problem, manifest.score.loss, sums, None)
@@ -247,7 +262,7 @@ class RecordChecker:
         best = min(seen.values(), default=math.inf)
         if manifest.repeats is not None and not seen.get(manifest.repeats) == found == best:
             self._complain(f"P1: version {manifest.version} goes back, but not to the best version")
-        is_excused = any(seen[version] == best for version in seen if _was_given_up(record, version))
+        is_excused = any(seen[version] == best for version in seen if self._has_been_lost(record, version))
         if (record.state in FINISHED or manifest.outcome) and found > best and not is_excused:
             self._complain(f"P3: the job ends on version {manifest.version}, and readers have seen a better")
         seen[manifest.version] = found
@@ -311,14 +326,9 @@ class RecordChecker:
         return [packing.unpack(packing.as_array(files[0].data), kind) if files else None for files in copies]
 
 
+def _is_there(file):
+    return file.place.platter.files.get(file.name) is file and not (file.damaged or file.unreadable)
+
+
 def _close(found, wanted):
     return np.allclose(found, wanted, rtol=3e-7, atol=0)
-
-
-def _was_given_up(record, version):
-    """The job has stalled for that version's holders, given them their time, and said that it is lost."""
-    stalls = [
-        own.time for own in record.events if f"no live node has a copy of version {version} " in own.text
-    ]
-    notes = [own.time for own in record.events if f"version {version}, which no live node has" in own.text]
-    return bool(stalls and notes) and abs(notes[-1] - stalls[0]) >= HOLDERS_AWAITED_S

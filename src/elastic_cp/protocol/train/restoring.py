@@ -42,8 +42,10 @@ def lost_version(view: View) -> str | None:
     return _loss(view, latest.shards, f"version {latest.version} of shard") if latest else None
 
 
-def is_given_up(view: View, manifest: Manifest) -> bool:
+async def is_given_up(view: View, manifest: Manifest) -> bool:
     """Whether an earlier version is lost. The job stalls first, unless it has waited for that one before."""
+    if view.inventory.missing(manifest.shards) and not (await view.take_inventory()).missing(manifest.shards):
+        return False  # Its holders have returned during the epoch.
     if loss := _loss(view, manifest.shards, f"version {manifest.version} of shard"):
         await_holders(view, loss)
     return loss is not None

@@ -276,7 +276,7 @@ class Versions:
         state, best = self._earned or FINAL_STATES[verdict], record.best
         if best is None or _objective(manifest) <= _objective(best):
             return await self._commit(manifest, state)
-        if restoring.is_given_up(self._view, best):
+        if await restoring.is_given_up(self._view, best):
             await self._note(f"the fit came to rest below version {best.version}, which no live node has")
             return await self._commit(manifest, "stopped" if self._clearly_worse(manifest, best) else state)
         again = replace(
