@@ -16,4 +16,7 @@ We first meant to try fewer blocks on the same hosts too. That would turn each p
 
 A node whose disk refused spills says so when the next epoch opens. It gets no block at all, because a node may spill where the leader's estimate says that it need not. If the others have no room, the disk is tried again, and the stall names it.
 
+The first version avoided such a node for good, and judged the other disks by their size. Independent testing (model-run) filled one disk for 4 s, and the other three, which were tight, then overflowed in turn, where the release had waited and ended.
+Now a disk is avoided only until it is emptied, and only if each other has three times as much free as its blocks could spill.
+
 **Limits.** The moving is greedy, so it can miss a tight placing of unequal blocks. A job with `--grid` is never cut anew, nor is a loaded one. Shared rows are placed without regard to memory. A host can exceed its memory while it builds a block whose need was underestimated.

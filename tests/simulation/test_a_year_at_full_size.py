@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.changes import compaction, extent, rewriter, writing
+from elastic_cp.protocol.changes import compaction, rewriter, writing
 from elastic_cp.protocol.core import bounds, codec, placement, registry
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
 from elastic_cp.protocol.core.ports import Epoch, Member
@@ -25,7 +25,7 @@ from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.protocol.epochs.allocation import Lessons
 from elastic_cp.protocol.load import gridding, opening
 from elastic_cp.protocol.storage.inventory import Inventory
-from elastic_cp.protocol.windows import progress, versions
+from elastic_cp.protocol.windows import extent, progress, versions
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
 from elastic_cp.tensor.stored import erasures, rewriting, rows

@@ -134,6 +134,20 @@ def test_a_job_that_needs_a_full_disk_goes_on_within_5_s_of_its_emptying(monkeyp
     play(story, spilling(World(2)))
 
 
+def test_tight_disks_do_not_take_the_block_of_one_that_is_full_for_a_while(monkeypatch):
+    monkeypatch.setattr(needs, "block_memory", lambda *_: needs.Memory(0, MEMORY, 0, 0, 0, tiles_mb=10**6))
+
+    async def story(world):
+        job, place = await users.submit(world, grid=(4, 1, 1)), followers(world)[0]
+        await world.when(request("Shuffle"), lambda _: setattr(place.platter, "full", True))
+        works = world.when(request("Work", at=place))
+        await asyncio.sleep(4)
+        place.platter.full = False
+        assert (await finished(world, job)).state == "converged" and works.done()
+
+    play(story, spilling(World(2)))
+
+
 def test_small_jobs_cost_a_large_one_at_most_one_load(monkeypatch):
     def by_job(first):
         return lambda settings: first if settings.seed == 2 else 0.8

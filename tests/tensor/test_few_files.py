@@ -8,7 +8,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from elastic_cp.protocol.changes import extent, rewriter
+from elastic_cp.protocol.changes import rewriter
+from elastic_cp.protocol.windows import extent
 from elastic_cp.tensor.stored import writing
 from tests.simulation.spills import SpillDisk, small_pool
 from tests.tensor.feeds import MONDAY

@@ -64,7 +64,7 @@ class RecordChecker:
         self._objectives = defaultdict(dict)
         """By job, run and rank, then by version."""
         self._lost_for = {}
-        """By job and version, while a shard is on no running node: the first and last write that saw it so."""
+        """By job and version, while a shard is on no running node: when that was first and last seen."""
         self._finals = defaultdict(dict)
         """By job and run, then by rank: the version on which its fit ended."""
 

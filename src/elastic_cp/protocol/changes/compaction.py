@@ -5,8 +5,8 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from elastic_cp.protocol.changes import extent
 from elastic_cp.protocol.core.datasets import TileFile
+from elastic_cp.protocol.windows import extent
 from elastic_cp.tensor.stored.rewriting import week_of
 
 MERGED_RATIO = 8

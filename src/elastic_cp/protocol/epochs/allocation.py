@@ -89,8 +89,8 @@ class Lessons:
     """Of each block, by the number of blocks."""
     cuts: dict[frozenset[str], int] = field(default_factory=dict)
     """The number of blocks, by the workers for which the tensor was cut."""
-    failed_spills: set[str] = field(default_factory=set)
-    """The nodes whose disks have refused them."""
+    failed_spills: dict[str, int] = field(default_factory=dict)
+    """The nodes whose disks have refused them, each with the least that it has had free since."""
 
 
 class Listed:

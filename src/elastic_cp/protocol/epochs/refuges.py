@@ -29,6 +29,10 @@ async def measure(caller: Caller, members: Membership) -> Room:
     return {node: its or 0 for node, its in zip(nodes, free, strict=True)}
 
 
+def has_grown(room: float, before: float) -> bool:
+    return room > 2 * before + LEAST_ROOM_BYTES
+
+
 def on_two_machines(room: Room) -> int:
     """The room that two failure domains each have on some machine."""
     topology, most = Topology(room.keys()), dict[Domain, int]()

@@ -66,7 +66,7 @@ class Stalls:
         free = _free_at_first(view)
         if self._room_bytes == math.inf:
             return None if _has_any_grown(free, self._free_bytes) else self._reason
-        return None if _has_grown(refuges.on_two_machines(free), self._room_bytes) else self._reason
+        return None if refuges.has_grown(refuges.on_two_machines(free), self._room_bytes) else self._reason
 
     async def wait_out(self, stall: Stall, view: View) -> None:
         """`view` is the one that met the stall."""
@@ -90,12 +90,8 @@ class Stalls:
         self._tried_at = self._tried_for_s()
 
 
-def _has_grown(room: float, before: float) -> bool:
-    return room > 2 * before + refuges.LEAST_ROOM_BYTES
-
-
 def _has_any_grown(room: refuges.Room, before: refuges.Room) -> bool:
-    return any(_has_grown(free, before.get(node, math.inf)) for node, free in room.items())
+    return any(refuges.has_grown(free, before.get(node, math.inf)) for node, free in room.items())
 
 
 def _free_at_first(view: View) -> refuges.Room:
@@ -113,7 +109,7 @@ async def _until_room_appears(view: View, *, on_any: bool) -> None:
     least, least_by_node = math.inf, _free_at_first(view)
     while True:
         room = refuges.on_two_machines(by_node := await refuges.measure(view.down, view.cluster.members))
-        if _has_grown(room, least) or (on_any and _has_any_grown(by_node, least_by_node)):
+        if refuges.has_grown(room, least) or (on_any and _has_any_grown(by_node, least_by_node)):
             return
         least = min(least, room)
         least_by_node = {node: min(free, least_by_node.get(node, free)) for node, free in by_node.items()}

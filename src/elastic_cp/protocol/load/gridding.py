@@ -7,7 +7,6 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import extent
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Member
@@ -21,7 +20,7 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import placing, room, shuffling
 from elastic_cp.protocol.load.fixed_modes import fixed_modes, grid_beside
 from elastic_cp.protocol.load.newcomers import KEPT_GRID_SHARE
-from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows import extent, ranges
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.input.unknown.matching import masked_modes
 from elastic_cp.tensor.labelling.labels import Labels

@@ -4,21 +4,26 @@ Rules:
 - Blocks are first placed evenly, and near their copies. Only those that lack room there are moved.
 - If no placing of a load's blocks fits, the tensor is cut anew: for all workers, or for those of the hosts
   that had room. Only when no such cut is left to try is the job too large.
-- A disk that is full, or has refused spills, is avoided while the others have room. Else it is tried again.
+- A disk that is full, or has refused spills, is avoided until it is emptied, but only if the others have
+  ample room. Else the job waits for it, and fills no further disks.
 """
 
 import heapq
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.allocation import Lessons
 from elastic_cp.protocol.epochs.view import Recover, View
 from elastic_cp.tensor.layout import needs
 
 LEAST_TILE_SHARE = 0.4
 """Of the estimate for tiles. Sorted integers take about this much, and raw taps all of it or more."""
+AMPLE = 3
+"""Times all that blocks could spill. Their copies and versions need the disk too."""
 
 
 def host_memory(view: View) -> Counter[str]:
@@ -98,7 +103,12 @@ def _ids(nodes: Iterable[Member]) -> frozenset[str]:
 
 def _lessons(view: View) -> Lessons:
     lessons = view.cluster.allocation.lessons(view.epoch.job)
-    lessons.failed_spills.update(node.id for node, opened in view.opened.items() if opened.could_not_spill)
+    failed = lessons.failed_spills
+    for node, opened in view.opened.items():
+        if opened.could_not_spill or node.id in failed:
+            failed[node.id] = min(opened.free_bytes, failed.get(node.id, opened.free_bytes))
+            if refuges.has_grown(opened.free_bytes, failed[node.id]) and not opened.could_not_spill:
+                del failed[node.id]
     return lessons
 
 
@@ -108,13 +118,12 @@ class _Hosts:
     def __init__(self, view: View, by_block: Sequence[needs.Memory], *, spares_disks: bool) -> None:
         self._view, self._by_block, self._memory = view, by_block, host_memory(view)
         self._nodes = Counter(node.host for node in view.members)
-        self._avoided = _lessons(view).failed_spills if spares_disks else set()
         has_spills = view.writer.record.layout or is_begun(view)
         self._disk_bytes = {
             node.host: max(opened.free_bytes, opened.disk_bytes if has_spills else 0)
             for node, opened in view.opened.items()
-            if spares_disks
         }
+        self._avoided = self._without_disks() if spares_disks else set()
 
     def roomy(self) -> list[Member]:
         """Those of the hosts that could give each of their workers the largest block."""
@@ -146,7 +155,9 @@ class _Hosts:
         takers = sorted((load[node], at) for at, node in enumerate(order))
         for block in sorted(homeless, key=self._size, reverse=True):
             # A node that has had no room for one is not asked again, so the work does not square.
-            while takers and not self._fit([*by_host[(node := order[takers[0][1]]).host], (node, block)]):
+            while takers and not self._can_take(
+                [*by_host[(node := order[takers[0][1]]).host], (node, block)]
+            ):
                 heapq.heappop(takers)
             if not takers:
                 return None
@@ -154,6 +165,33 @@ class _Hosts:
             by_host[node.host].append((node, block))
             heapq.heapreplace(takers, (takers[0][0] + 1, takers[0][1]))
         return placed
+
+    def _without_disks(self) -> set[str]:
+        view, failed = self._view, _lessons(self._view).failed_spills
+        largest = max(self._by_block, key=lambda own: spillable_bytes([own], is_loaded=True))
+        each, by_host = len(self._by_block) / len(view.workers), Counter(node.host for node in view.workers)
+        full = {
+            host
+            for host, own in by_host.items()
+            if not self._has_disk(host, [largest] * math.ceil(each * own))
+        }
+        others = [node for node in view.workers if node.id not in failed and node.host not in full]
+        if not others:
+            return set()
+        a_block = AMPLE * (largest.kept + 1e6 * (largest.tiles_mb + largest.rows_mb))
+        a_node, by_host = (
+            a_block * math.ceil(len(self._by_block) / len(others)),
+            Counter(own.host for own in others),
+        )
+        is_ample = all(a_node * by_host[node.host] <= view.opened[node].free_bytes for node in others)
+        return set(_ids(view.workers) - _ids(others)) if is_ample else set()
+
+    def _has_disk(self, host: str, blocks: Sequence[needs.Memory]) -> bool:
+        return spillable_bytes(blocks, is_loaded=False) - self._memory[host] <= self._disk_bytes[host]
+
+    def _can_take(self, placed: Sequence[tuple[Member, int]]) -> bool:
+        blocks = [self._by_block[block] for _, block in placed]
+        return self._has_disk(placed[0][0].host, blocks) and self._fit(placed)
 
     def _fit(self, placed: Sequence[tuple[Member, int]]) -> bool:
         """Blocks on the nodes of one host."""
@@ -163,9 +201,7 @@ class _Hosts:
         for node, block in placed:
             by_node[node.id].append(self._by_block[block].least())
         has, idle = self._memory[host], self._nodes[host] - len(by_node)
-        spilled = spillable_bytes([self._by_block[block] for _, block in placed], is_loaded=False) - has
-        has_disk = host not in self._disk_bytes or spilled <= self._disk_bytes[host]
-        return has_disk and needs.host_bytes([*by_node.values(), *[()] * idle], has) <= has
+        return needs.host_bytes([*by_node.values(), *[()] * idle], has) <= has
 
     def _holds(self, node: Member, block: int) -> bool:
         opened = self._view.opened[node]
