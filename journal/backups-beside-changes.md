@@ -33,7 +33,7 @@ A dataset that began during the backup may have no whole version. It is then tak
 
 The script knows only the data directory, and has no cluster file. So the leader puts a file in each dataset's folder on every node while `keep-files` holds and the dataset is whole, and removes it before any other. The script looks for it before and after `tar`, if the directory's lock shows that the machine runs.
 
-It cannot see machines that are stopped one at a time while the others run without `keep-files`, or an `--undo` between two machines' turns.
+It cannot see machines that are stopped one at a time while the others run without `keep-files`, or an `--undo` between two machines' turns. At first it also [refused sound backups](bugs/sound-backups-were-refused.md).
 
 ## A wrong turn
 

@@ -55,7 +55,7 @@ Later testing found [three gaps](bugs/an-earlier-copy-passed-for-the-recorded-di
 
 - A service whose user has no home needs one more command in its setup.
 - Beginning anew takes a new `cluster init`. A backup from before a disk was replaced or moved takes the operator's word.
-- A machine that loses its record together with its disk is a new machine. If all ledger hosts are, they found a ledger; if one is, within two seconds of a start, its disk can still be disputed.
+- A machine that loses its record together with its disk is a new machine. If all ledger hosts are, they [found a ledger](bugs/hosts-without-disk-and-record-found-a-ledger.md); if one is, within two seconds of a start, its disk can still be disputed.
 - A backup of a bare mount point with old data under it was refused only once `node` had started there. That is [mended](bugs/a-bare-mount-point-replaced-the-backup.md).
 
 ## Tests

@@ -17,4 +17,4 @@ Cases: upkeep-12
 
 The case takes its backup of a running machine without `keep-files`, which today's script refuses. So it was run unchanged with the scripts of e85b66e, and with today's after putting the manual's first and last step around that backup.
 
-**Cost.** None.
+**Cost.** None. But this rule [hid real rollbacks](workers-vouched-for-a-restored-ledger.md), and now has two exceptions.

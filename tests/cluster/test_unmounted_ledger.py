@@ -38,7 +38,7 @@ def data_of(machines):
 
 def vouch_for_the_copies(cluster):
     """Nothing shows that a copy was made after a crash, and not before it."""
-    start(*cluster, until="hides the data")
+    start(*cluster, until="if it was made after a crash")
     kill(*cluster)
     for host in cluster:
         type_the_command(host.log())
@@ -87,6 +87,36 @@ def test_a_ledger_is_founded_once_for_each_init(tmp_path, monkeypatch, hosts, is
         cluster.config = init(cluster.path, cluster.config.file.ledger_hosts, ())
         start(*cluster)
         assert count_up(cluster) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a host without its record looks like one at its first start")
+def test_a_host_that_lost_its_disk_and_its_record_founds_no_second_ledger(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    with Machines(tmp_path, count=1, ledgers=1, nodes=0) as cluster:
+        count_up(cluster)
+        kill(*cluster)
+        cluster[0].wipe()
+        shutil.rmtree(tmp_path / "cluster.disks")
+        start(*cluster, until="found")
+        assert "a ledger is founded only once" in cluster[0].log()
+
+
+AFTER_A_CRASH = pytest.mark.xfail(strict=True, reason="a copy from after a crash looks like one from before")
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+@pytest.mark.parametrize("end", ["stop", pytest.param("kill", marks=AFTER_A_CRASH)])
+def test_a_log_that_was_moved_after_its_last_write_serves_unaided(tmp_path, mounts, hosts, end):
+    with Machines(tmp_path, count=hosts, ledgers=hosts, nodes=0) as cluster:
+        count_up(cluster)
+        for host in cluster:
+            getattr(host, end)()
+            shutil.copytree(host.data_dir, hidden(host.data_dir, "disk"))
+        mounts.mount(*data_of(cluster))
+        start(*cluster, until="")
+        eventually(lambda: any(each in cluster[0].log() for each in ("this member serves", "hides the data")))
+        assert "hides the data" not in cluster[0].log()
+        assert count_up(cluster, 3) == 4
 
 
 @pytest.mark.parametrize("hosts", [1, 3])

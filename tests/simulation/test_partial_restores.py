@@ -2,11 +2,14 @@
 
 import asyncio
 
+import pytest
+from msgspec.structs import replace
+
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import delete_dataset
 from tests.simulation import users
 from tests.simulation.scenarios import followers, scenario
-from tests.simulation.stored_datasets import NAME, add, erase, state_of
+from tests.simulation.stored_datasets import NAME, add, erase, record_of, state_of
 from tests.simulation.test_backups_beside_changes import MACHINES, Backup, contents
 from tests.simulation.test_dataset_upkeep import notes
 from tests.simulation.world import World
@@ -45,7 +48,8 @@ def having(world, part):
     return {place.id for place in world.places if any(part in name for name in place.platter.files)}
 
 
-def test_disks_with_a_later_version_do_not_vouch_for_the_ledger():
+@pytest.mark.parametrize("host_has_nodes", [True, False])
+def test_disks_with_a_later_version_do_not_vouch_for_the_ledger(host_has_nodes):
     async def story(world):
         assert "has gone back to version 1" in await notes(world)
 
@@ -54,7 +58,27 @@ def test_disks_with_a_later_version_do_not_vouch_for_the_ledger():
     for disk in backup.disks.values():  # So the later version cannot be taken up.
         for name in [name for name in disk if f"/{last}/" in name]:
             del disk[name]
+    if not host_has_nodes:
+        backup.unrestored = backup.disks
     backup.restore(story)
+
+
+@pytest.mark.xfail(strict=True, reason="an unload begins another history, which bars the later version")
+def test_an_unload_while_machines_are_away_does_not_bar_their_later_version():
+    def unloaded(record):
+        change = replace(record.changes[-1], job="unload", version=record.version + 1)
+        return record.followed_by(replace(record, tile_files=(), changes=(*record.changes, change)))
+
+    async def story(world):
+        await world.control.registry.update_datasets(lambda found: unloaded(found.restored()))
+        for place in world.places:
+            place.start()
+        await asyncio.sleep(60)
+        assert record_of(world).erased_in and record_of(world).tile_files
+
+    backup = HostsBackup(add, erase)
+    backup.unrestored = backup.disks
+    backup.restore(story, late=backup.disks)
 
 
 def test_workers_do_not_outvote_the_only_ledger_host():

@@ -133,7 +133,15 @@ class DiskId:
 
     def why_missing(self) -> str:
         assert self._record is not None
-        then, now = Path(self._record.mount_point), self._mount.point
+        why = self._what_changed(Path(self._record.mount_point), self._mount.point)
+        if self._record == _stopped(self._stamp):
+            why += (
+                " (this is a copy from its last run: if it was made after a crash, or after the old disk"
+                " turned read-only, it lacks nothing, and the old data may count as gone)"
+            )
+        return why
+
+    def _what_changed(self, then: Path, now: Path) -> str:
         if then in now.parents:
             return (
                 f"the disk at {now} hides the data in {self._folder}; unmount it, and move the data onto it"

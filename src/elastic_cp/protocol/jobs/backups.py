@@ -129,6 +129,9 @@ class Backups:
         if other:
             taken_up = functools.partial(saved_records.taken_up, other, record.version)
             await self._catalog.update_dataset(record.name, taken_up)
+        elif self.may_be_behind(record, listings) and self._are_all(listings) and not record.restored_in:
+            # Only once, since the copies of a history that was given up stay until versions pass them.
+            await self._catalog.update_dataset(record.name, lambda old: old.restored())
 
     async def _ask(self, node: Member, request: Put | Remove) -> None:
         await self._members.while_alive(node, ask(self._down(), node.address, request, TIMEOUT_S))
@@ -143,8 +146,12 @@ class Backups:
 
     def _was_begun_meanwhile(self, record: DatasetRecord, listings: Listings) -> bool:
         """Whether it is younger than `keep-files`, and no node is left that could have more of it."""
-        are_all = self._members.nodes.keys() <= {node.id for node in listings}
-        return are_all and record.exists and self._catalog.files_kept.began_before(record.name)
+        return (
+            self._are_all(listings) and record.exists and self._catalog.files_kept.began_before(record.name)
+        )
+
+    def _are_all(self, listings: Listings) -> bool:
+        return self._members.nodes.keys() <= {node.id for node in listings}
 
     def _is_nowhere(self, record: DatasetRecord, listings: Listings) -> bool:
         """If only the log's backup came after a dataset's first add, a restore has no folder to mark."""
