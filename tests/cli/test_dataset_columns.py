@@ -135,8 +135,19 @@ def test_files_whose_times_are_all_missing_do_not_undo_the_service_day(add):
 @pytest.mark.parametrize("options", [{"allow_overlap": True}, {"modes": ["card", "station"]}])
 def test_rows_may_equal_stored_ones_while_files_are_merged(dataset, tmp_path, options):
     for night in range(4):
-        path = save(tmp_path / f"{night}.csv", TAPS | {"bus": [f"B{night}-{card}" for card in CARDS]})
+        buses = [f"B{night}" if "allow_overlap" in options else f"B{night}-{card}" for card in CARDS]
+        path = save(tmp_path / f"{night}.csv", TAPS | {"bus": buses})
         assert dataset.add(path, **{"modes": list(TAPS)} | options).rows == 12 * (night + 1)
+
+
+def test_files_that_differ_only_in_a_constant_are_refused_as_in_a_fit(dataset, cluster, tmp_path):
+    paths = [save(tmp_path / f"{night}.csv", TAPS | {"bus": [f"B{night}"] * 12}) for night in range(2)]
+    dataset.add(paths[0], modes=["card", "station"])
+    with pytest.raises(InputError, match="count twice"):
+        cluster.submit(paths, 1, modes=["card", "station"]).wait()
+    with pytest.raises(InputError, match="count twice"):
+        dataset.add(paths[1])
+    assert dataset.add(paths[1], allow_overlap=True).rows == 24
 
 
 def test_a_file_that_is_compressed_after_its_add_does_not_count_twice(add, dataset, tmp_path):

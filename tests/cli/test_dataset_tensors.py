@@ -70,7 +70,10 @@ def test_an_add_whose_ids_have_lost_their_zeros_here_and_there_leaves_the_datase
 def notes(dataset, tmp_path):
     files = dataset._record().note_files()
     paths = [next(tmp_path.parent.glob(f"cluster*/nodes/*/files/{file.name}")) for file in files]
-    return repr([packing.unpack(packing.as_array(path.read_bytes()), Notes) for path in paths])
+    found = [packing.unpack(packing.as_array(path.read_bytes()), Notes) for path in paths]
+    text = repr(found)
+    assert found[0].added[0].file.path in text  # What they do spell out is seen.
+    return text
 
 
 def test_no_stored_file_spells_out_a_rider_of_dropped_days_alone(cluster, tmp_path):

@@ -72,6 +72,9 @@ def test_a_thin_end_is_in_doubt_until_it_is_named_and_then_a_day(first, days, we
     assert read(own, until=date_of(last)).partial_days == (own[0][0],)
     named = read(own, since=first, until=date_of(last), closed=["sat", "sun"] if weekdays == 5 else None)
     assert named[:3] == (tuple(day for day, _ in own), (), ())
+    closed = read(own, since=first, until=date_of(last), closed=["sat", "sun"])
+    counted = others if (last - MONDAY) % 7 >= 5 else own  # A closed date counts only if it is busy.
+    assert closed[:3] == (tuple(day for day, _ in counted), (), ())
 
 
 def test_reset_clocks_are_in_doubt_however_many_and_whatever_since_says():

@@ -38,7 +38,8 @@ def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
         file, digest = plan.compressed.get(at) or (own.file, own.digest)
         path, mtime_ns = plan.paths.get(at) or moved(own.path, moves), plan.times.get(at, file.mtime_ns)
         file = replace(file, path=path, mtime_ns=mtime_ns)
-        return replace(own, file=file, digest=digest, place=None, moved_to=None)
+        plain = own.plain_digest or (own.digest if at in plan.compressed else None)
+        return replace(own, file=file, digest=digest, plain_digest=plain, place=None, moved_to=None)
 
     return tuple(own if own.is_table else now(at, own) for at, own in enumerate(added))
 
@@ -58,6 +59,8 @@ async def of_files(
     await compute(lambda: listing.settle_moves(found, options, dataset.lacking))
     if not (options.key or options.allow_overlap):
         await compute(lambda: listing.refuse_copies(digests))
+    if not options.key:
+        await compute(lambda: listing.refuse_other_forms(allow_overlap=options.allow_overlap))
     return listing.named, await compute(lambda: listing.recognized(digests))
 
 
@@ -120,7 +123,9 @@ class _Listing:
         packed = [own for own in others if codec_of(own.file.path) and own.file.likeness in starts]
         alike = (own for own in self._unknown.values() if own.file.fingerprint in marks)
         touched = (own for at, own in self.named.items() if _is_touched(self._added[at].file, own))
-        return [*touched, *alike, *packed], packed
+        were_plain = {own.file.likeness for own in self._added if own.plain_digest}
+        plain = (own for own in others if not codec_of(own.file.path) and own.file.likeness in were_plain)
+        return [*touched, *alike, *packed, *plain], packed
 
     def pair_by_bytes(self, digests: Mapping[str, str], unpacked: Mapping[str, str]) -> None:
         """Among files of equal bytes, those whose paths end most alike are paired first."""
@@ -132,29 +137,37 @@ class _Listing:
                     "another name that sorts after it"
                 )
         hashed = [path for path in self._unknown if path in digests]
+        plain = {own.digest: own.plain_digest for own in self._added if own.plain_digest}
         for depth in reversed(range(max((path.count("/") + 1 for path in hashed), default=0))):
             free = defaultdict[object, deque[int]](deque)
             for at in sorted(self._paths.keys() - self.named.keys(), key=self._paths.__getitem__):
                 own = self._added[at]
-                free[own.digest, own.file.partitions, _end(self._paths[at], depth)].append(at)
+                digest = plain.get(own.digest, own.digest)
+                free[digest, own.file.partitions, _end(self._paths[at], depth)].append(at)
             for path in (path for path in hashed if path in self._unknown):
                 digest, partitions = unpacked.get(path, digests[path]), self._unknown[path].file.partitions
-                if alike := free.get((digest, partitions, _end(path, depth))):
+                if alike := free.get((plain.get(digest, digest), partitions, _end(path, depth))):
                     self._elsewhere.append(at := alike.popleft())
                     self.named[at] = self._unknown.pop(path)
 
     def refuse_copies(self, digests: Mapping[str, str]) -> None:
-        """Without a key, as a fit does. Old files are also often converted where they lie."""
+        """Without a key, as a fit does."""
         for at, copy in self._copies.items():
             refuse_twins(dict.fromkeys([self._added[at].file, copy], digests[copy.path]))
         named = {(self._added[at].digest, own.file.partitions): own.file for at, own in self.named.items()}
-        stems = {without_format(path): self._added[at].file for at, path in self._paths.items()}
-        stems |= {without_format(own.file.path): self._added[at].file for at, own in self.named.items()}
         for path, file in ((path, own.file) for path, own in self._unknown.items()):
             if twin := named.get((digests.get(path, ""), file.partitions)):
                 refuse_twins(dict.fromkeys([twin, file], digests[path]))
-            old = stems.get(without_format(path))
-            if old and (old.likeness == file.likeness or table_suffix(old.path) != table_suffix(path)):
+
+    def refuse_other_forms(self, *, allow_overlap: bool) -> None:
+        """Old files are often converted where they lie. `a.csv.gz` beside `a.csv` is no overlap of two."""
+        stems = {without_format(path): self._added[at].file for at, path in self._paths.items()}
+        stems |= {without_format(own.file.path): self._added[at].file for at, own in self.named.items()}
+        for file in (*self._copies.values(), *(own.file for own in self._unknown.values())):
+            if not (old := stems.get(without_format(path := file.path))):
+                continue
+            is_converted = table_suffix(old.path) != table_suffix(path)
+            if old.likeness == file.likeness or (is_converted and not allow_overlap):
                 raise InputError(
                     f"{path} looks like {old.path} in another form, which dataset {self._name} has, so its "
                     "rows would count twice. Leave it out, or rename it if they are new"

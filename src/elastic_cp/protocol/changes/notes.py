@@ -27,6 +27,8 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """The files that have superseded some of its rows. None if any may have."""
     weeks: tuple[int, ...] | None = None
     """Those in which its rows were stored. None in format 3."""
+    plain_digest: str | None = None
+    """That of the bytes that were added, if it has been compressed since."""
 
     @property
     def is_table(self) -> bool:

@@ -124,7 +124,7 @@ class Search(msgspec.Struct, frozen=True):
             exact[doubt.column] = texts = decoded(columns[doubt.column]).cast(pa.string())
             if doubt.quarters or doubt.tick:
                 later, is_repeated = _as_later(as_numpy(columns[doubt.column]), doubt.quarters)
-                is_cut = styles.tick_of(later) == doubt.tick
+                is_cut = styles.tick_of(later) >= doubt.tick
                 loose[doubt.column] = as_arrow(later // (doubt.tick or 1))
                 is_in_doubt |= (is_cut or not are_probes) if doubt.tick else is_repeated
                 continue

@@ -73,8 +73,9 @@ def tick_of(instants: np.ndarray) -> int:
     return next(tick for tick in _TICKS_NS if not (some[some > 0] % tick).any())
 
 
-def of_precision(instants: np.ndarray) -> int:
-    return _Kind.PRECISION | tick_of(instants) << _LENGTH_SHIFT
+def of_precision(instants: np.ndarray, *, has_seconds: bool = False) -> int:
+    tick = tick_of(instants)
+    return _Kind.PRECISION | (min(tick, 10**9) if has_seconds else tick) << _LENGTH_SHIFT
 
 
 def tick_in_conflict(styles: Collection[int]) -> int:

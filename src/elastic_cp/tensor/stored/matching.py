@@ -29,6 +29,7 @@ UNDATED_ROWS = 100_000
 _STORED = 1 << 62
 _ROW_BITS = 40
 _TRIAL_ROWS = 64
+_ROUND_SHARE = 0.2
 
 
 def compared_columns(columns: Sequence[Column], *, has_key: bool) -> list[int]:
@@ -117,15 +118,16 @@ class Matcher:
             return
         groups = np.arange(met.size)
         groups[later] = firsts
+        owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
         if self._seconds:  # Two times of a minute are the same only if one of them may lack its seconds.
-            is_round = np.any([each(met.columns[own] % 60, met.size) == 0 for own in self._seconds], axis=0)
+            seconds = (each(met.columns[own] % 60, met.size) for own in self._seconds)
+            is_round = np.any([_may_be_cut(own == 0, 2 * owners + is_stored) for own in seconds], axis=0)
             later, firsts = met.equals(self.compared)
             is_equal = is_round | np.isin(groups, groups[is_stored & is_round])
             is_equal[later[is_stored[firsts]]] = True
             shared = shared[is_equal[shared]]
         np.add.at(self.equal_to_stored, origins[shared] >> _ROW_BITS, 1)
         if len(shared):
-            owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
             found = overlaps_among(groups, owners, is_stored, is_sample=self._is_sample)
             self.overlaps = largest([*self.overlaps, *found])
 
@@ -163,6 +165,11 @@ class Matcher:
         pairs = np.unique((files[lost] << 32 | files[won])[files[lost] != files[won]])
         self.contests.update(divmod(pair, 1 << 32) for pair in pairs.tolist())
         return np.asarray(rivals[order[lost]])
+
+
+def _may_be_cut(is_round: Array, files: Array) -> Array:
+    """The times on whole minutes, in those files that have far more of them than one in sixty."""
+    return np.asarray(is_round & (np.bincount(files, is_round) > _ROUND_SHARE * np.bincount(files))[files])
 
 
 def without(rows: Rows, origins: Array) -> Rows:

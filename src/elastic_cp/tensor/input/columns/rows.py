@@ -17,6 +17,7 @@ from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
 from elastic_cp.tensor.input.columns import cells, dating, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
+    are_few_with_seconds,
     are_moved_midnights,
     local_seconds,
     on_service_days,
@@ -192,7 +193,8 @@ class _Rows:
     def _signs(self, mode: Mode, name: str) -> Seen:
         if mode.time_part == INSTANT:
             instants, zone = as_numpy(self._labels(mode)), None if mode.undated else self._options.timezone
-            styles = [of_precision(instants)]
+            has_seconds = any(are_few_with_seconds(self._columns[own]) for own in mode.sources)
+            styles = [of_precision(instants, has_seconds=has_seconds)]
             for quarter in repeated_quarters(instants, zone) if zone else ():
                 styles.append(of_repeated_quarter(*quarter, zoned=self._zoned[mode.source]))
             return Seen(numerals=frozenset(Numerals(name, style=style) for style in styles))

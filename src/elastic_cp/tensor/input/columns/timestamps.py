@@ -262,6 +262,13 @@ def lacks_seconds(cells: pa.Array, order: DateOrder | None, options: InputOption
     return False
 
 
+def are_few_with_seconds(cells: pa.Array) -> bool:
+    """Whether they are written with seconds, and too few to show by their values that those were lost."""
+    if len(cells) >= _FEWEST_TIMES or not is_text((texts := decoded(cells)).type):
+        return False
+    return bool(pc.all(pc.match_substring_regex(texts, ":[0-9]{2}:[0-9]{2}")).as_py())
+
+
 def shown_date_order(
     first: pa.Array, all_cells: Iterable[pa.Array], options: InputOptions
 ) -> DateOrder | None:
