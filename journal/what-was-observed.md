@@ -18,7 +18,7 @@ The report, `anomalies`, `track` and `expected` each worked out for themselves w
 `client/results/observed.py` works the numbers out at the export, from the list and the load's margins. A label with half or more is cut from both models, which is exact for a product of factors. A smaller part only raises that label's threshold. A weekday without a date is cut in the same way.
 The job's record carries one byte for each earlier row, and only the export joins them to labels. An earlier release's result gets its numbers from its list when it is read.
 
-`anomalies` must leave a dark station out of a sum by fares too. So it sums by that mode as well, and adds up afterwards.
+`anomalies` must leave a dark station out of a sum by fares too. So it sums by that mode as well, and adds up afterwards. Where that margin would be too large, it [filters the station out](bugs/a-dark-label-hid-closures-and-refused-questions.md).
 
 **A date that is there only in part** counts by its rows over those of its weekday. Weight 0 would have put late rows in cells that were "never observed", and most losses divide by that weight. The layout records the shares, so earlier results verify as they were fitted.
 

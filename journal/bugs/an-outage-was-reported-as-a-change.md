@@ -12,4 +12,4 @@ Status: fixed. Cases: reports-1, reports-2, answers-6, answers-7a, answers-7b, a
 
 **Tests.** tests/cli/test_unobserved.py and test_later_questions.py. One earlier test expected "Saturday is new" after a period without a Saturday. It now expects that day to be named as not compared.
 
-**Cost.** The export folds the list once more. A real closure is missed in cells that every earlier period had dark; the command says how much that is.
+**Cost.** The export folds the list once more. A real closure is missed in cells that every earlier period had dark; the command says how much that is. The fix also [hid other closures and refused some questions](a-dark-label-hid-closures-and-refused-questions.md) at first.

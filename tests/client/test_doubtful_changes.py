@@ -7,6 +7,7 @@ import pytest
 
 from elastic_cp import Result
 from elastic_cp.client.results.summary import Change, Origin
+from elastic_cp.errors import InputError
 from tests.cli.travellers import what_changed
 from tests.client.handmade import write_result
 
@@ -71,6 +72,8 @@ def test_a_result_without_its_mode_of_days_gives_the_earlier_counts_as_they_were
     times = TIMES * np.repeat(weekdays, 24)[:, None]
     result = warm(tmp_path / "whole", [14_000, 28_571], times=times, weekdays=weekdays)
     assert "than the calendar gives: 14,000 against 28,571" in what_changed(result)
+    with pytest.raises(InputError, match="no component"):  # A handful of cards make each.
+        result.strip(tmp_path / "plain", omit=["card"])
     kept = result.strip(tmp_path / "kept", omit=["card"], all_components=True)
     assert kept.summary.changes == result.summary.changes
     stripped = result.strip(tmp_path / "stripped", omit=["card", "hour-of-week"], all_components=True)

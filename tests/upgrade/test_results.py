@@ -92,6 +92,15 @@ def test_results_and_parts_keep_every_figure(stored, tmp_path):
     assert warm["converged"] and min(warm["similarities"]) > 0.95
 
 
+def test_a_plain_strip_of_a_stored_result_omits_the_labels_whose_riders_were_not_counted(stored, tmp_path):
+    run("strip", stored / "poisson", "--out", tmp_path / "stripped")
+    whole, stripped = (elastic_cp.Result(each) for each in (stored / "poisson", tmp_path / "stripped"))
+    assert set(stripped.summary.omitted_modes) == {"card", "station", "fare"}
+    assert stripped.summary.weights == whole.summary.weights
+    (time,) = stripped.exported_modes
+    assert (stripped.matrix(time) == whole.matrix(time)).all()
+
+
 def test_a_stored_result_is_shared_as_before_once_its_modes_are_named(stored, tmp_path):
     run(
         "strip",

@@ -107,7 +107,10 @@ def track(
     """Follow each component through a series of results, and flag those that drift from the first."""
     from elastic_cp.client.api import tracking
 
-    rows = tracking.track(results, out=out or ()).to_pylist()
+    with warnings.catch_warnings(record=True) as notes:
+        rows = tracking.track(results, out=out or ()).to_pylist()
+    for note in notes:
+        say(str(note.message))
     if as_json:
         return answer_json(rows)
     forms = {"column": "{}", "weight": "{:,.1f}", "share": "{:.1%}", "similarity": "{:.3f}"}

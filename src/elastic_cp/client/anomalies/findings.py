@@ -13,6 +13,7 @@ from elastic_cp.client.anomalies import outages
 from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut, date_of, partial_days
 from elastic_cp.client.anomalies.judging import Judged, judge
 from elastic_cp.client.anomalies.lengths import length_ratio
+from elastic_cp.client.anomalies.other_modes import ModelWithout, spread
 from elastic_cp.client.anomalies.periods import Axis, Period, calendar_scales, counted, modelled
 from elastic_cp.client.anomalies.question import WEEKDAY, Question
 from elastic_cp.client.anomalies.scores import CLOSED, LEAST_DAY_SCORE
@@ -20,7 +21,7 @@ from elastic_cp.client.anomalies.units import common_unit, label_units, require_
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.modes import has_the_dates
-from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, doubts_of
+from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, Doubts, doubts_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
@@ -48,15 +49,21 @@ def findings(
     results: Sequence[ResultFolder],
     inputs: Sequence[Margin | None],
     options: InputOptions,
+    left_out: Doubts,
 ) -> list[Anomaly]:
     """Worst first. `inputs` has the margin of each result's own input, where that could be read.
 
-    The margins are those of the `wider` question.
+    The margins are those of the `wider` question, and lack the rows of the labels in `left_out`.
     """
     if not margin.sums.any():
         raise InputError("the input has no entries")
     for baseline in results[1:]:
         require_like_value(baseline, options)
+    if left_out:
+        names = ", ".join(gaps(results[0], left_out, ()))
+        note = f"an earlier period observed too little of {names}, so that is left out of all periods"
+        warnings.warn(note, CellsLeftOut, 3)
+        results = [ModelWithout(each, left_out) for each in results]
     clock, labels = wider.clock, (each.to_arrow() for each in margin.labels)
     axes = [Axis.of(results[0], mode, seen) for mode, seen in zip(wider.modes, labels, strict=False)]
     unit = common_unit(margin)
@@ -68,10 +75,14 @@ def findings(
         return counted(own, axes, options, unit)
 
     now, models, earlier = count(margin, options), list[Period](), list[Period]()
-    known = []
+    first, known = modelled(results[0], axes, clock, now, unit), []
+    shares = outages.observed(results[0], options, margin, axes, first)
     for summed, result in zip(inputs, results, strict=True):
         ratio = 1.0 if clock else length_ratio(margin, options, result)
-        fitted = modelled(result, axes, clock, now, unit)
+        held = [axis for axis in axes if axis.mode in result.exported_modes]
+        fitted = first if result is results[0] else modelled(result, held, clock, now, unit)
+        if len(held) < len(axes):
+            fitted = spread(fitted, result, axes, now.cells + (1 - shares) * first.cells)
         true, is_known = fitted, outages.known(result, axes, clock, fitted)
         if summed:  # The model fills in for the earlier period's shorter outages.
             true = count(summed, its := msgspec.convert(result.summary.options, InputOptions))
@@ -86,9 +97,10 @@ def findings(
         pairs = zip(earlier, models, strict=True)
         earlier = [own if _has_the_days_of(own, now) else model for own, model in pairs]
     is_compared = is_judged[:, None] & np.any(known, axis=0)
-    _name_the_unknown(now.cells * is_judged[:, None], is_compared, results[0])
+    due = models[0].cells * shares * is_judged[:, None]
+    _name_the_unknown(now.cells * is_judged[:, None], due, is_compared, results[0])
     seen = now.cells * is_compared
-    exposure = is_compared * outages.observed(results[0], options, margin, axes, models[0])
+    exposure = is_compared * shares
     expected, model = (_median(each, known, are_whole, now) * exposure for each in (earlier, models))
     has_counts = [each.is_counted for each in earlier]
     units = label_units([margin, *filter(None, inputs)], axes, seen, expected)
@@ -138,11 +150,13 @@ def _rounded(amount: float) -> float:
     return float(f"{amount:.14g}")
 
 
-def _name_the_unknown(cells: Array, is_compared: Array, result: ResultFolder) -> None:
-    if not (part := cells[~is_compared].sum() / cells.sum()):
+def _name_the_unknown(cells: Array, due: Array, is_compared: Array, result: ResultFolder) -> None:
+    """A closure leaves nothing of the input there, so then the model's cells, `due`, tell how much it is."""
+    whole, own = ("the input", cells) if cells[~is_compared].any() else ("what was expected", due)
+    if not (part := own[~is_compared].sum() / (own.sum() or 1)):
         return
     names = ", ".join(gaps(result, doubts_of(result), result.summary.weekdays) or ["its declared outages"])
-    note = f"{part:.1%} of the input lies where the earlier period observed too little ({names})"
+    note = f"{part:.1%} of {whole} lies where the earlier period observed too little ({names})"
     if not cells[is_compared].any():
         raise InputError(f"{note}; compare it with another period")
     warnings.warn(f"{note}, and is not judged; add an ordinary week with --baseline", CellsLeftOut, 4)

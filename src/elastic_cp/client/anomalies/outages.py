@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
@@ -9,10 +10,10 @@ from msgspec.structs import replace
 from elastic_cp.client.anomalies.periods import Axis, Period
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates
-from elastic_cp.client.results.observed import UNOBSERVED, own_doubts_at
+from elastic_cp.client.results.observed import UNOBSERVED, folding_of, own_doubts_at
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import decoded
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, day_of, hours_of
 from elastic_cp.tensor.days.period import day_shares, period_of
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.unknown.folding import Folding
@@ -29,21 +30,30 @@ def observed(
     """In the shape of the cells of `like`, the result's model. Other modes' labels weigh as they do there."""
     if (options := replace(options, unknown=margin.unknown or options.unknown)).unknown is None:
         return np.ones((1, 1, 1))
-    schema, parts = (
-        _schema(result, options),
-        day_shares(margin.days, period_of(margin.days, options, margin.seen)),
-    )
-    folding = Folding(schema, options, list(dict(margin.days)), parts)
+    parts = day_shares(margin.days, period_of(margin.days, options, margin.seen))
+    return _observed(result, options, list(dict(margin.days)), parts, margin.clock, axes, like)
+
+
+def _observed(
+    result: ResultFolder,
+    options: InputOptions,
+    days: list[int],
+    parts: Sequence[tuple[int, float]],
+    clock: Clock | None,
+    axes: Sequence[Axis],
+    like: Period,
+) -> Array:
+    folding = Folding(schema := _schema(result, options), options, days, parts)
     folding.require_one_time()
     if not folding.modes:
         return np.ones((1, 1, 1))
-    numbers, clock = {axis.mode: number for number, axis in enumerate(axes)}, margin.clock
+    numbers = {axis.mode: number for number, axis in enumerate(axes)}
 
     def labels_of(mode: Mode) -> pa.Array:
         if mode.name in numbers:
             return axes[numbers[mode.name]].texts
-        if mode.time_part and margin.days:
-            hours = np.arange(margin.days[0][0] * HOURS_A_DAY, (margin.days[-1][0] + 1) * HOURS_A_DAY, 0.25)
+        if mode.time_part and days:
+            hours = np.arange(min(days) * HOURS_A_DAY, (max(days) + 1) * HOURS_A_DAY, 0.25)
             return decoded(time_labels((hours * 3600).astype(np.int64), mode.time_part)).unique()
         return result.labels(mode.name)
 
@@ -75,7 +85,10 @@ def observed(
 
 
 def known(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, like: Period) -> Array:
-    """Whether each cell of `like` lies outside the labels and weekdays that the result did not observe."""
+    """Whether each cell of `like` lies outside the labels and weekdays that the result did not observe.
+
+    Of such a label, the cells that no outage touched are known all the same.
+    """
     shape = [*(len(axis.labels) for axis in axes), DAYS_A_WEEK, HOURS_A_DAY]
     labels, week = np.ones(1, bool), np.ones(shape[-2:], bool)
     for axis in axes:
@@ -94,7 +107,18 @@ def known(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, like:
         week[np.array(result.summary.weekdays) == 0] = False
     if like.cells.shape[2] == 1:
         week = week.min(axis=1, keepdims=True) if like.cells.shape[1] > 1 else np.ones((1, 1), bool)
-    return np.asarray(labels[:, None, None] & week)
+    cells = labels[:, None, None]
+    return np.asarray((cells if labels.all() else cells | _untouched(result, axes, clock, like)) & week)
+
+
+def _untouched(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, like: Period) -> Array:
+    """The cells that lie between their labels' outages. A stripped result has no list, and knows of none."""
+    if folding_of(summary := result.summary) is None:
+        return np.zeros((1, 1, 1), bool)
+    options, days = msgspec.convert(summary.options, InputOptions), list(map(day_of, summary.dates))
+    parts = [(day_of(date), share) for date, share in summary.day_shares]
+    is_whole = np.isclose(_observed(result, options, days, parts, clock, axes, like), 1)
+    return np.asarray(is_whole & ~is_whole.all(axis=(1, 2), keepdims=True))
 
 
 def _as_cells(shares: Array, shape: list[int], like: Period) -> Array:

@@ -7,8 +7,7 @@ from dataclasses import dataclass, replace
 import msgspec
 
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import is_of_dates, mode_of_days, time_of
-from elastic_cp.client.results.observed import UNOBSERVED, doubts_of
+from elastic_cp.client.results.modes import mode_of_days, time_of
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK
 from elastic_cp.tensor.margins import MOST_CELLS, Clock, check_size
@@ -98,16 +97,6 @@ def question(result: ResultFolder, by: Sequence[str]) -> Question:
         slots = HOURS_A_WEEK
     clock = Clock(tuple(modes), days, kind, None if kind == "hour-of-week" else hours, slots)
     return Question(list(by), modes, time, clock, is_by_hour, hour)
-
-
-def to_be_summed(asked: Question, results: Sequence[ResultFolder]) -> Question:
-    """With the modes of which some result did not observe a label, so that it can be left out of the sums."""
-    told = {*asked.modes, *((asked.clock.days, asked.clock.hours) if asked.clock else ())}
-    doubts = [each for result in results for each in doubts_of(result).items()]
-    more = {mode for mode, own in doubts if max(own.values(), default=0) >= UNOBSERVED} - told
-    return asked.with_modes(
-        [mode for mode in results[0].exported_modes if mode in more and not is_of_dates(results[0], mode)]
-    )
 
 
 def _is_of_one_day(result: ResultFolder, hours: str) -> bool:

@@ -11,7 +11,8 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.anomalies.findings import Anomaly, findings
-from elastic_cp.client.anomalies.question import Question, question, to_be_summed
+from elastic_cp.client.anomalies.other_modes import reading_without, to_be_summed
+from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
 from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.margins import later_reading, margin_of, sum_here
@@ -19,6 +20,7 @@ from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, several
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.observed import Doubts
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.snapshots import DELTA_VERSION
 from elastic_cp.client.tables import as_paths
@@ -62,7 +64,7 @@ def anomalies(
     asked = question(result, several(by))
     for each in results:
         asked.check(each)
-    summed = to_be_summed(asked, results)
+    summed, left_out = to_be_summed(asked, results)
     stated = Options(since=since, until=until, closed=closed, unknown=unknown, value_is=value_is)
     options = later_reading(result, stated, multiline)
     require_kind_of_value(options)
@@ -70,23 +72,32 @@ def anomalies(
         paths = stack.enter_context(as_paths(counted_as(result, data)))
         named = cluster or cluster_of_dataset(data) or cluster_of_dataset(earlier)
         cluster = stack.enter_context(connected(named)) if named else None
-        margin = margin_of(result, paths, options, summed, cluster)
+        margin = margin_of(result, paths, reading_without(result, options, left_out), summed, cluster)
         places = [paths] if earlier is None else [stack.enter_context(as_paths(earlier))]
         is_stored = result.summary.dataset or dataset_in(earlier)
+        refusal = InputError(f"--earlier is not the very input that {result.location} was fitted to")
         if earlier is not None and not (is_stored or _own_files(result, places[0])):
-            raise InputError(f"--earlier is not the very input that {result.location} was fitted to")
+            raise refusal
         # Files cannot be told to be a dataset's without reading them, so only those of `earlier` are tried.
         inputs = [
             _own_margin(
                 each,
                 places * (earlier is not None or not each.summary.dataset),
                 summed,
+                left_out,
                 options.value_is,
                 cluster,
             )
             for each in results
         ]
-        return findings(asked, summed, margin, results, inputs, options)
+        if earlier is not None and inputs[0] is None and _is_of_delta(result):
+            raise refusal  # It has that version's number, but another total.
+        return findings(asked, summed, margin, results, inputs, options, left_out)
+
+
+def _is_of_delta(result: ResultFolder) -> bool:
+    names = [os.path.basename(file.path) for file in result.summary.inputs]
+    return bool(names) and all(name.startswith(DELTA_VERSION) for name in names)
 
 
 def _own_files(result: ResultFolder, paths: list[str]) -> list[InputFile]:
@@ -99,7 +110,7 @@ def _own_files(result: ResultFolder, paths: list[str]) -> list[InputFile]:
     own, theirs = (
         sorted(os.path.basename(file.path) for file in each) for each in (result.summary.inputs, files)
     )
-    is_that_version = own == theirs and all(name.startswith(DELTA_VERSION) for name in own)
+    is_that_version = own == theirs and _is_of_delta(result)
     return files if is_that_version or _identities(files) == _identities(result.summary.inputs) else []
 
 
@@ -107,6 +118,7 @@ def _own_margin(
     result: ResultFolder,
     places: list[list[str]],
     asked: Question,
+    left_out: Doubts,
     value_is: Literal["count", "amount"] | None,
     cluster: Cluster | None,
 ) -> Margin | None:
@@ -115,7 +127,7 @@ def _own_margin(
     options = replace(msgspec.convert(summary.options, InputOptions), value=summary.value, value_is=value_is)
     own = [DATASET + summary.dataset.name] if summary.dataset else [file.path for file in summary.inputs]
 
-    def summed(paths: list[str]) -> Margin | None:
+    def summed(paths: list[str], options: InputOptions) -> Margin | None:
         if dataset_in(paths):
             since, until = min(summary.dates, default=None), max(summary.dates, default=None)
             window = replace(options, since=options.since or since, until=options.until or until)
@@ -130,8 +142,10 @@ def _own_margin(
     for paths in filter(None, [own, *(each for each in places if each != own)]):
         tolerance = LATE_SHARE if summary.dataset and paths is own else 1e-3
         with contextlib.suppress(ElasticError, OSError):
-            if (margin := summed(paths)) and math.isclose(margin.sums.sum(), total, rel_tol=tolerance):
-                return margin
+            if (margin := summed(paths, options)) and math.isclose(
+                margin.sums.sum(), total, rel_tol=tolerance
+            ):
+                return summed(paths, reading_without(result, options, left_out)) if left_out else margin
     return None
 
 

@@ -3,6 +3,7 @@
 import copy
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 
 from elastic_cp.client.pages.changes import changes
@@ -12,7 +13,7 @@ from elastic_cp.client.pages.profiles import Profile, profiles_by_component, sig
 from elastic_cp.client.pages.rendering import fit_curve, render
 from elastic_cp.client.pages.titles import leaders_of, names_of
 from elastic_cp.client.results import label_tables, modes
-from elastic_cp.client.results.comparison import LEAST_SIMILARITY, compare, with_similarities
+from elastic_cp.client.results.comparison import LEAST_SIMILARITY, Comparison, compare, with_similarities
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import notes_on_withheld
@@ -65,7 +66,8 @@ class Component:
 
 def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
     whole, result = result, copy.copy(result)
-    result.summary = result.summary.without_dates_of(hidden)
+    doubts = label_tables.packed(doubts_of(whole))  # An earlier release's are worked out from its dates.
+    result.summary = msgspec.structs.replace(whole.summary, doubts=doubts).without_dates_of(hidden)
     summary, shown = with_similarities(result), [mode for mode in result.modes if mode not in hidden]
     compared = {mode: found for mode in shown if (found := compare(result, mode))}
     signs = {mode: signs_of(result, mode) for mode in result.exported_modes}
@@ -114,7 +116,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         changes=changed,
         is_filled=_is_filled(whole),
         unobserved=gaps(whole, doubts_of(whole), (), hidden),
-        left_out=_left_out(whole, hidden),
+        left_out=_left_out(whole, hidden, compared),
         is_sampled=summary.nnz > COUNTED,
         coverage=coverage(result, shown, whole.summary.dates),
         filters=list(map(str, summary.filters_without(hidden))),
@@ -141,15 +143,21 @@ def _is_filled(result: ResultFolder) -> bool:
     return folding_of(result.summary) is not None or any(doubts_of(result).values())
 
 
-def _left_out(result: ResultFolder, hidden: dict[str, str]) -> dict[str, list[str]]:
+def _left_out(
+    result: ResultFolder, hidden: dict[str, str], compared: dict[str, Comparison]
+) -> dict[str, list[str]]:
     """By period: what it did not observe, and the other may have."""
     if (origin := result.summary.warm_start) is None:
         return {}
     pairs = list(zip(result.summary.weekdays, origin.weekdays, strict=False))
     now, before = [own or not old for own, old in pairs], [old or not own for own, old in pairs]
+    earlier = label_tables.unpacked(origin.doubts)
+    for mode in (mode for mode, own in compared.items() if mode in earlier and not own.are_all_new):
+        kept = compared[mode].compared_labels()
+        earlier[mode] = {label: doubt for label, doubt in earlier[mode].items() if label not in kept}
     found = {
         "this period": gaps(result, doubts_of(result), now, hidden),
-        "the earlier period": gaps(result, label_tables.unpacked(origin.doubts), before, hidden),
+        "the earlier period": gaps(result, earlier, before, hidden),
     }
     return {period: names for period, names in found.items() if names}
 

@@ -57,6 +57,10 @@ class Comparison:
         label = self.labels[row] if row < len(self.labels) else self.gone[row - len(self.labels)]
         return label_text(label.as_py(), self.time) if self.is_shown[row] else WITHHELD
 
+    def compared_labels(self) -> set[str]:
+        texts = [text for each in (self.labels, self.gone) for text in label_tables.texts_of(each)]
+        return {text for text, is_out in zip(texts, self.is_left_out, strict=True) if not is_out}
+
     def hours(self) -> Array | None:
         """When each row begins, counted from a Monday's midnight. None unless all are times."""
         labels = pa.concat_arrays([each.cast(pa.large_string()) for each in (self.labels, self.gone)])
@@ -126,6 +130,10 @@ def _aligned(result: ResultFolder, mode: str) -> Comparison | None:
     gone = old_labels.filter(as_arrow(is_gone))
     is_shown = np.concatenate([are_shown(result, mode, each) for each in (labels, gone)])
     doubts, is_left_out = _doubts(result, mode, [labels, gone])
+    if not is_of_dates(result, mode):
+        # Whatever part of a label was observed before shows a fall to nothing.
+        is_shut = before.any(axis=1) & ~now.any(axis=1) & (doubts[0] < UNOBSERVED / WHOLE)
+        is_left_out &= ~(is_shut & (doubts[1] < 1))
     is_absent = is_left_out & (np.arange(len(now)) >= len(labels))
     kept_by_nodes, kept = (
         _part_outside(before, is_absent),

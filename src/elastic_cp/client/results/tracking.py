@@ -20,10 +20,11 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.modes import is_of_dates
-from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at
+from elastic_cp.client.results.modes import is_of_dates, mode_of_days
+from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at, weekdays_at
 from elastic_cp.client.results.overlap import LEAST_CHANGE
 from elastic_cp.client.results.people import riders_of
+from elastic_cp.client.results.periods import dates_tell_length
 from elastic_cp.client.results.readings import differences, reading_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -93,7 +94,23 @@ def _observed_parts(stage: Stage, stages: Sequence[Stage], modes: Sequence[str])
         if not (is_observed := _are_observed([stage.result], mode, other.result.labels(mode))).all():
             rows = np.abs(other.result.matrix(mode))
             parts *= 1 - rows[~is_observed].sum(axis=0) / rows.sum(axis=0).clip(1e-30)
+    if mode_of_days(other.result) not in modes:
+        parts *= _parts_on_weekdays(other.result, stage.result.summary.weekdays)
     return np.asarray(parts[other.numbers])
+
+
+def _parts_on_weekdays(result: ResultFolder, weekdays: Sequence[int]) -> Array | float:
+    """Of each component, on the weekdays that another period has. Without a mode of days, all weigh alike."""
+    own, is_there = np.array(result.summary.weekdays), np.array(weekdays) > 0
+    # A Tuesday after a Monday lacks nothing: it is as long.
+    if is_there.all() or sum(weekdays) >= own.sum():
+        return 1.0
+    if (mode := mode_of_days(result)) and (
+        days := weekdays_at(result, mode, result.labels(mode))
+    ) is not None:
+        rows = np.abs(result.matrix(mode))
+        return np.asarray(1 - rows[~is_there[days]].sum(axis=0) / rows.sum(axis=0).clip(1e-30))
+    return float(own[is_there].sum() / own.sum()) if dates_tell_length(result) else 1.0
 
 
 def drifted(stage: Stage, first: Stage) -> Array:
