@@ -60,8 +60,8 @@ def findings(
     for baseline in results[1:]:
         require_like_value(baseline, options)
     if left_out:
-        names = ", ".join(gaps(results[0], left_out, ()))
-        note = f"an earlier period observed too little of {names}, so that is left out of all periods"
+        dark = ", ".join(gaps(results[0], left_out, ()))
+        note = f"an earlier period observed too little of {dark}, so that is left out of all periods"
         warnings.warn(note, CellsLeftOut, 3)
         results = [ModelWithout(each, left_out) for each in results]
     clock, labels = wider.clock, (each.to_arrow() for each in margin.labels)
