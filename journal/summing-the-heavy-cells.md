@@ -19,3 +19,5 @@ All 44 are then within 0.005.
 
 **Cost.** A score visits up to twice as many cells as there are nonzeros, beside the nonzeros themselves. On 8,000 x 150 x 48 with 200,000 events, in three alternating runs, a score took 0.53 to 0.69 s of processor time under `beta`, `negative-binomial` and `huber`, for 0.48 to 0.61 before. `poisson-log` took 1.2 to 1.3 s both ways. None needed more samples, which can cost up to 17 times as much.
 `poisson` and `gaussian` have closed forms, and pay nothing. Jobs that an earlier release loaded keep their own way of sampling, since their null loss came from it.
+
+Cases fits-19 and fits-20 depend on timing, and show now and then on three shared cores. In alternating runs fits-19 overran in 5 of 7, and in 3 of 7 with e85b66e. fits-20 passed its one such run, and showed with e85b66e. So few runs do not rule out a small cost.
