@@ -29,8 +29,8 @@ import msgspec
 
 from elastic_cp.cluster.storage import files, reserve
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core.backup_folders import KEPT, RECORDS
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.storage.messages import KEPT, RECORDS
 
 T = TypeVar("T")
 

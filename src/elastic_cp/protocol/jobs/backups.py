@@ -17,6 +17,7 @@ from typing import TypeAlias
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.backup_folders import KEPT
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.peers import Caller, ask
@@ -25,7 +26,7 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.jobs import saved_records
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.nodes.membership import Membership
-from elastic_cp.protocol.storage.messages import KEPT, RESTORED, Put, Remove
+from elastic_cp.protocol.storage.messages import RESTORED, Put, Remove
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
 
 TIMEOUT_S = 30.0

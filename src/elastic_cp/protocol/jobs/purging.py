@@ -16,6 +16,7 @@ from collections.abc import Container, Iterator, Mapping
 
 from msgspec.structs import replace
 
+from elastic_cp.protocol.core.backup_folders import RECORDS
 from elastic_cp.protocol.core.dataset_states import pinning
 from elastic_cp.protocol.core.datasets import ID_PREFIX, DatasetRecord
 from elastic_cp.protocol.core.peers import ask
@@ -28,7 +29,7 @@ from elastic_cp.protocol.jobs.duties import Duties, Rota
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, STOCK_TIMEOUT_S, TURN_S, Upkeep
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.inventory import folders_of
-from elastic_cp.protocol.storage.messages import RECORDS, ListAll, Remove
+from elastic_cp.protocol.storage.messages import ListAll, Remove
 
 AGAIN_S = 30.0
 REMOVE_TIMEOUT_S = 120.0

@@ -14,12 +14,13 @@ from typing import TypeAlias
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import packing, placement, registry
+from elastic_cp.protocol.core.backup_folders import RECORDS
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Entry, Member, Refused, Unreachable
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.storage.inventory import targets
-from elastic_cp.protocol.storage.messages import RECORDS, Get, Put
+from elastic_cp.protocol.storage.messages import Get, Put
 
 TIMEOUT_S = 30.0
 MOST_TRIES = 8

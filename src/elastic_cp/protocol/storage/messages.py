@@ -10,10 +10,6 @@ DAMAGED = " (damaged)"
 """In a listing, this follows the name of a copy that did not match its checksum at its last reading."""
 RESTORED = "restored"
 """The empty folder that a restore leaves in each dataset's. It may be root's, so it is never opened."""
-KEPT = "kept"
-"""Has a file for each `keep-files` in force, while the dataset is whole. It goes before any other file."""
-RECORDS = "records"
-"""Has the saved copies of a dataset's record."""
 
 
 class Located(msgspec.Struct, frozen=True, array_like=True):
