@@ -40,6 +40,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [summing-the-heavy-cells](summing-the-heavy-cells.md) | Summing the heavy cells of a sampled loss | Stands |
 | [speed-of-the-losses](speed-of-the-losses.md) | Every loss beside Poisson, exact steps, and the log links' kernel | Stands; the aim is met in part |
 | [sampling-the-zeros](sampling-the-zeros.md) | Where absent cells are drawn for the reported loss | Stands |
 | [every-loss](every-loss.md) | Every loss on the one route | Stands |
@@ -64,6 +65,13 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [one-verdict-for-adds-and-fits](one-verdict-for-adds-and-fits.md) | One verdict for adds and fits | Stands |
+| [the-order-of-a-datasets-files](the-order-of-a-datasets-files.md) | The order of a dataset's files | Stands |
+| [one-search-for-two-spellings](one-search-for-two-spellings.md) | One search for two spellings | Stands |
+| [repeats-in-any-arrangement](repeats-in-any-arrangement.md) | Repeats in any arrangement | Stands |
+| [which-column-tells-the-date](which-column-tells-the-date.md) | Which column tells a row's date | Stands |
+| [whose-options-hold](whose-options-hold.md) | Whose options hold | Stands |
+| [accounting-for-an-erasure](accounting-for-an-erasure.md) | Accounting for every label of an erasure | Stands |
 | [stored-tiles](stored-tiles.md) | A dataset's files, and how adds, drops and erasures change them | Stands |
 | [fewer-passes-over-a-row](fewer-passes-over-a-row.md) | Native decoders, a fused scatter and a sorting network | Stands; replaces what tiles lists as left |
 | [one-record-a-row](one-record-a-row.md) | Pages by the megabyte, one record a row, and shared memory within a host | Stands; replaces what fewer-passes-over-a-row lists as left |
@@ -93,6 +101,10 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [judging-at-the-commit](judging-at-the-commit.md) | Copies are judged at the commit | Stands |
+| [handouts](handouts.md) | Values that every range needs | Stands |
+| [few-files](few-files.md) | A dataset with few files | Stands |
+| [placing-by-room](placing-by-room.md) | Placing blocks by room | Stands |
 | [keeping-datasets](keeping-datasets.md) | Sweeping, moving and recovering a dataset's files | Stands |
 | [fair-shares](fair-shares.md) | Turns, priority, standing still for smaller jobs, shared windows, and fifty analysts | Stands; replaces the order in jobs-side-by-side |
 | [slow-machines](slow-machines.md) | Leaving slow machines, SIGTERM, lost labels and sums by place | dealing-ranges replaced its trials and its move of a loaded job |
@@ -115,6 +127,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [backups-beside-changes](backups-beside-changes.md) | A backup of running machines holds a whole version in any order | Stands |
 | [ledger-replacements](ledger-replacements.md) | Replacing a ledger host by one with another name | Stands |
 | [ledger-lines](ledger-lines.md) | Telling ledgers and their resumptions apart without a clock | Stands |
 | [large-ledger-values](large-ledger-values.md) | A record that grows with the cluster | Stands |
@@ -137,6 +150,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [what-was-observed](what-was-observed.md) | One record of what a result observed | Stands |
+| [labels-that-many-use](labels-that-many-use.md) | A name shows only the labels that many riders use | Stands |
 | [after-the-fit](after-the-fit.md) | `score`, `--fix`, `expected`, drift and the estimator | Stands |
 | [asking-a-dataset](asking-a-dataset.md) | Reading a dataset without a job; erasing a rider from a result | Stands; not timed at full size |
 | [predictive-fit](predictive-fit.md) | A fit that says when there is no pattern | Stands from "Why it was wrong"; its last section has the present form |
@@ -161,6 +176,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [checking-the-datasets-fixes](checking-the-datasets-fixes.md) | Checking the fixes since `e85b66e` | Stands |
 | [simulator](simulator.md) | Its design, and the bugs that it found | Stands |
 | [fault-tests](fault-tests.md) | Checking the promises on real processes; every run | Stands |
 | [reviewing-the-native-code](reviewing-the-native-code.md) | Sanitizers, and an overflow in Python | Stands |
