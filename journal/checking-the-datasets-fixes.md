@@ -10,7 +10,7 @@ All testers were models that had not written the code. Three tried `e85b66e` its
 | `e85b66e`: clients and connectors | 12 | |
 | `e85b66e`: the operator's tools, also as another user than root | 6 | |
 | Fixes to adds and readers | 4 | 4 |
-| To drops, erasures and options | 9 | 6 |
+| To drops, erasures and options, cited as `erasures-1` to `-9` | 9 | 6 |
 | To copies, backups and disk records | 7 | 7 |
 | To the leader, placing and sampled fits | 2 | 2 |
 | To the analysts' figures | 6 | 3 |
@@ -49,7 +49,7 @@ By the medians the whole fit is unchanged, its load takes 4% longer, and a night
 
 None of these has a script that repeats.
 
-- A node that holds no files may never become safe to stop: `upkeep-9a` now waits for that in vain.
+- `fits-19` overran its time limit in 5 of 7 runs on busy cores, against 3 of 7 at `e85b66e`.
 - `cancel` of an add during its upload may leave the upload on record.
 - `status` may not name a frozen disk on a machine without a ledger member.
 - The backup script takes any `kept/` mark, also a restored one of an earlier `keep-files`.

@@ -12,8 +12,8 @@
 A drop goes ahead unasked if each row that it deletes is too early by every column. Then nothing is lost, whichever was meant. It may delete too little, which `dataset show` tells and a second drop mends. Later adds hold their late rows to the same rule.
 A period of files goes ahead if every column keeps the same rows.
 
-A period of a dataset first asked at once, since only the weeks of the first column would be read, and rows that the second keeps could pass unseen. That refused a timestamp beside its own date again (c2-7). Now such a fit reads every week, and compares the columns row by row as a fit of files does. Timed outages still ask at once, since two times of one day already give other weights. So does `unload`, which cannot read its lost week.
+A period of a dataset first asked at once, since only the weeks of the first column would be read, and rows that the second keeps could pass unseen. That refused a timestamp beside its own date again (erasures-7). Now such a fit reads every week, and compares the columns row by row as a fit of files does. Timed outages still ask at once, since two times of one day already give other weights. So does `unload`, which cannot read its lost week.
 
-A fit with one of the columns among its modes goes by that one, as a fit of the files does. But that held a dataset's outages against the cards' days of issue (c2-9). It now asks if the dataset has timed outages and its days go by another column, unless that one has only dates and the fit's has times. Going by the first column unasked would be wrong wherever the day of issue comes first.
+A fit with one of the columns among its modes goes by that one, as a fit of the files does. But that held a dataset's outages against the cards' days of issue (erasures-9). It now asks if the dataset has timed outages and its days go by another column, unless that one has only dates and the fit's has times. Going by the first column unasked would be wrong wherever the day of issue comes first.
 
 Naming another column than the first rewrites every file, since each holds one week. An earlier drop's date is not carried over by itself, for that could delete rows which nobody asked to drop. A named column cannot be changed.

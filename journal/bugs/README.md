@@ -14,7 +14,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [On full links, a machine that loses its large packets shows after more than 5 s](a-fault-on-full-links-shows-late.md) | cluster 6 |
 | [A file from which an erased rider was removed is refused as changed](a-file-without-its-erased-rider-is-refused.md) |  |
 | [A filter's hash of a rider outlives the rider's erasure](a-filters-hash-outlives-an-erasure.md) |  |
-| [A fit's only dated mode tells the date](a-fits-only-dated-mode-tells-the-date.md) |  |
+| [A fit's only dated mode tells the date](a-fits-only-dated-mode-tells-the-date.md) | erasures-9 |
 | [One giant card took a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
 | [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
@@ -26,19 +26,21 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A part of the input passed for the whole](a-part-passed-for-the-whole-input.md) |  |
 | [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
 | [A restore brings back riders who were erased after the backup](a-restore-brings-back-erased-riders.md) | cluster 24 |
-| [A result hands on what no longer holds](a-result-hands-on-what-no-longer-holds.md) |  |
+| [A result hands on what no longer holds](a-result-hands-on-what-no-longer-holds.md) | erasures-5, erasures-8 |
 | [A right fit of steep patterns with a billion counts ends as `stopped`](a-right-fit-of-steep-patterns-ends-stopped.md) | losses-6 |
 | [A stripped copy forgets a station that was wholly dark](a-stripped-copy-forgets-a-dark-station.md) |  |
 | [A warm start of a table by week renumbered its patterns](a-table-by-week-renumbered-its-patterns.md) |  |
 | [An add's filter made dates count as missing](an-adds-filter-made-dates-missing.md) |  |
 | [An unload after `--lose-history` bars a later, whole version](an-unload-barred-a-later-version.md) |  |
 | [`beta` drifts down on very sparse noise](beta-drifts-down-on-sparse-noise.md) |  |
+| [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
 | [Beyond `poisson`, a faint table's pass ignores the time limit](faint-steps-finish-their-pass.md) |  |
 | [Figures that are still wrong](figures-that-are-still-wrong.md) |  |
 | [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
 | [`huber` with a small threshold drifts where cells are unknown](huber-drifts-with-unknown-cells.md) | losses-5 |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [A dataset misread or refused files that were written otherwise than its first](later-adds-were-misread.md) | model 40 |
+| [Lost notes stopped erasures and drops](lost-notes-stopped-erasures.md) | cluster 14 |
 | [A dataset is lost if machines vanish faster than their files are copied](machines-can-go-faster-than-the-repair.md) | cluster 2 |
 | [Long keys and a dataset's giant card still exceed `--memory`](memory-is-still-exceeded.md) | loader-10c, review-7 |
 | [Telephone numbers that many riders share are shown in a column called `line`](numbers-that-many-riders-share-are-shown.md) | analyst-19 |
@@ -194,7 +196,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [After an upgrade, a job that had not been listed took other files than its release would](a-waiting-job-took-other-files-after-an-upgrade.md) |  |
 | [A warm-started job could not be exported over a slow link](a-warm-export-failed-on-a-slow-link.md) |  |
 | [A warm export said that no component had changed, because two nodes were down](a-warm-export-said-that-nothing-changed.md) | history-6, clients-14, analyst-18 |
-| [A warm start crashed after a station was erased](a-warm-start-crashed-after-an-erasure.md) |  |
+| [A warm start crashed after a station was erased](a-warm-start-crashed-after-an-erasure.md) | erasures-1 |
 | [A warm start on new weeks converged at the null model](a-warm-start-on-new-weeks-made-all-components-one.md) | losses-1a, losses-1b |
 | [A warm start put most of a new fare on cards that never use it](a-warm-start-put-a-new-fare-on-other-cards.md) | pages-8 |
 | [A warm start gave a pattern that was still there another component's number](a-warm-start-renumbered-patterns.md) | analyst-12, fits-8 |
@@ -260,7 +262,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`cluster down` from outside a cluster's container killed other processes](cluster-down-killed-strangers.md) |  |
 | [Commands replaced a user's files, opened a private folder, or kept the dates that were to be left out](commands-replaced-files-that-they-had-not-written.md) | clients-21, restore-11, storage-16 |
 | [Equal copies were taken for a shared folder, so an absent machine's files were left out](copies-were-taken-for-a-shared-folder.md) |  |
-| [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
 | [`--unknown` filled a quiet dark hour with 36 times its taps](dark-hours-were-overfilled.md) | answers-5 |
 | [Rows inside a declared outage were counted twice](dark-rows-counted-twice.md) |  |
 | [The dashboard showed the inputs' paths, and said "Recovered" too soon](dashboard-showed-paths.md) | pages-7 |
@@ -327,7 +328,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Lists of outages and labels were misread](lists-were-misread.md) | loader-6 |
 | [Logs under bare mount points won a plain `resume`, and jobs were lost](logs-under-bare-mount-points-won-a-plain-resume.md) |  |
 | [With `lost+found` in `nodes/`, SIGTERM handed nothing over](lost-and-found-stopped-the-handing-over.md) |  |
-| [Lost notes stopped erasures and drops](lost-notes-stopped-erasures.md) | cluster 14 |
 | [A job of 5,000 uploaded files seemed stuck in the queue](many-uploads-seemed-stuck.md) |  |
 | [The metrics said `up 0` when a job was deleted during a scrape](metrics-down-after-delete.md) |  |
 | [One file of midnights turned every file's hours into dates](midnights-turned-hours-into-dates.md) |  |
@@ -354,7 +354,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [One job's record could end every leader in turn, and a failing coordinator was restarted without a word](one-jobs-record-could-end-every-leader.md) | design-2, design-4 |
 | [A column whose type differed between files had each label twice](one-label-in-two-types.md) | input-3, input-23 |
 | [A part of one line was taken for a header, and a line of sizes for an entry](one-line-taken-for-a-header.md) | restore-10 |
-| [One list erased from a dataset, but not from its result](one-list-erased-from-a-dataset-but-not-its-result.md) |  |
+| [One list erased from a dataset, but not from its result](one-list-erased-from-a-dataset-but-not-its-result.md) | erasures-3, erasures-4 |
 | [An I/O error on one machine's mount failed the job as bad input](one-machines-io-error-failed-the-job.md) | storage-3 |
 | [`007` and `7`, or `4120.1` and `4120.10`, became two labels without a word](one-number-under-two-labels.md) | input-17, input-21 |
 | [One old or foreign disk replaced a serving ledger](one-old-or-foreign-disk-replaced-a-serving-ledger.md) | operator-3a, operator-3b, operator-3c, restore-3 |

@@ -1,7 +1,7 @@
 # A fit's only dated mode tells the date
 
 Status: open.
-Cases: c2-9, in part
+Cases: erasures-9, in part
 
 **Found by** independent testing of [the fix to drops and periods](a-drop-went-by-the-first-column-of-dates.md) (model-run).
 

@@ -1,7 +1,7 @@
 # A result hands on what no longer holds
 
 Status: open.
-Cases: c2-5; c2-8 with files
+Cases: erasures-5; erasures-8 with files
 
 **Found by** independent testing of [the fix to inherited options](options-forgot-where-they-came-from.md) (model-run).
 

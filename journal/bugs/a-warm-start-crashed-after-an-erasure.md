@@ -1,7 +1,7 @@
 # A warm start crashed after a station was erased
 
 Status: fixed.
-Cases: c2-1
+Cases: erasures-1
 
 **Found by** independent testing of [the fix that keeps erased labels out of warm starts](erased-labels-stayed-in-lists-jobs-and-logs.md) (model-run). It was never released.
 

@@ -1,6 +1,6 @@
 # Lost notes stopped erasures and drops
 
-Status: fixed.
+Status: open for adds. Drops and erasures are fixed.
 Cases: cluster 14
 
 **Found by** a reading of this journal's own limits (model-run).

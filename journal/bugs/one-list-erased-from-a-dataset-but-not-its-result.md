@@ -1,7 +1,7 @@
 # One list erased from a dataset, but not from its result
 
 Status: fixed.
-Cases: c2-3, c2-4
+Cases: erasures-3, erasures-4
 
 **Found by** independent testing of [the fix to erasures](an-erasure-took-others-and-missed-listed-riders.md) (model-run).
 

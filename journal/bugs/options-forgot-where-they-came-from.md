@@ -23,7 +23,7 @@ Cases: datasets-1a, datasets-1b, review-1, answers-1a, answers-1b, datasets-16, 
 
 | Case | What showed | Fix |
 |---|---|---|
-| c2-2, c2-8 | A deleted dataset's filters held for its successor, with status 0. Another dataset without their column was refused. | They hold for no dataset |
-| c2-6 | The first warm start after an upgrade forgot a fit's closure whose start was dropped | Only a row without an end is let go, and a note says so |
+| erasures-2, erasures-8 | A deleted dataset's filters held for its successor, with status 0. Another dataset without their column was refused. | They hold for no dataset |
+| erasures-6 | The first warm start after an upgrade forgot a fit's closure whose start was dropped | Only a row without an end is let go, and a note says so |
 
 Their tests are `test_another_dataset_goes_by_its_own_filters` and `tests/tensor/test_outages_of_a_release.py`, which fail without these fixes. [Some cases remain](a-result-hands-on-what-no-longer-holds.md).
