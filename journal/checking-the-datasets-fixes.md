@@ -15,7 +15,7 @@ All testers were models that had not written the code. Three tried `e85b66e` its
 | To the leader, placing and sampled fits | 2 | 2 |
 | To the analysts' figures | 6 | 3 |
 
-No group of fixes came back clean, and most regressions were refusals of ordinary use. **The mends of these 28 finds have had no tester.** Nor have the later fixes to the losses.
+No group of fixes came back clean, and most regressions were refusals of ordinary use. A last, short test of the mends of these 28 finds found three more regressions, which are open.
 The first full run of the tests after the fixes had 47 failures, and the second had one. Many tests were written after their fix, and not all of those were run on the earlier source.
 
 ## Tests that changed
@@ -59,3 +59,6 @@ None of these has a script that repeats.
 - With `07` and `7` in one file and only `7` in the next, an add takes what a fit refuses.
 - Iceberg, faults against S3, hung reads, a hung third disk, a zone that returns during a commit, and etcd above 3.4 were not tried by a tester.
 - The request `SearchKeys` is not in the simulator.
+- On a dataset with `day`, `time` and outages, `verify`, `anomalies` and warm starts of some results of `e85b66e` ask for `--dated-by`.
+- Under `poisson-log`, `transform` gave an empty sample extreme weights beside large counts.
+- `checkers/records.py` excuses a worse end after 15 s of real loss, without asking for the job's stall and note.

@@ -8,13 +8,16 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A baseline without the dark mode crashes `anomalies`](a-baseline-without-the-dark-mode-crashes-anomalies.md) |  |
 | [A correction of one tap at hh:mm:00 was refused](a-correction-on-the-minute-was-refused.md) |  |
 | [A damaged copy counts as a copy until it is read](a-damaged-copy-counts-until-it-is-read.md) | cluster 9 |
 | [A change waited for ever, and a late machine passed for a second restore](a-datasets-operator-was-misled.md) |  |
+| [A dataset's outage is spread over all days in a fit by its column of dates](a-datasets-outage-is-spread-over-a-column-of-dates.md) |  |
 | [On full links, a machine that loses its large packets shows after more than 5 s](a-fault-on-full-links-shows-late.md) | cluster 6 |
 | [A file from which an erased rider was removed is refused as changed](a-file-without-its-erased-rider-is-refused.md) |  |
 | [A filter's hash of a rider outlives the rider's erasure](a-filters-hash-outlives-an-erasure.md) |  |
 | [A fit's only dated mode tells the date](a-fits-only-dated-mode-tells-the-date.md) | erasures-9 |
+| [A fit's own filter is lost on another dataset](a-fits-own-filter-is-lost-on-another-dataset.md) |  |
 | [One giant card took a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
 | [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
@@ -44,6 +47,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A dataset is lost if machines vanish faster than their files are copied](machines-can-go-faster-than-the-repair.md) | cluster 2 |
 | [Long keys and a dataset's giant card still exceed `--memory`](memory-is-still-exceeded.md) | loader-10c, review-7 |
 | [Telephone numbers that many riders share are shown in a column called `line`](numbers-that-many-riders-share-are-shown.md) | analyst-19 |
+| [Restoring one ledger host beside two without nodes reports a rollback](one-restored-host-beside-two-without-nodes.md) |  |
 | [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
 | [Regular riders of an undated dataset are refused as a copy](regular-riders-are-refused-as-a-copy.md) |  |
 | [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
