@@ -13,6 +13,7 @@ from elastic_cp.cluster.ledger.founding import Standing
 from elastic_cp.cluster.setup import init
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.rollback import Rollback
+from tests.simulation.test_a_year_at_full_size import SCHEMA
 
 
 @pytest.mark.parametrize("hosts", [3, 5, 7])
@@ -38,6 +39,6 @@ def test_only_a_resume_that_may_lose_history_says_that_datasets_went_back(
     monkeypatch.setattr(operating, "Registry", lambda *_: registry)
     config = init(tmp_path / "cluster.json", ["alpha"], ())
     asyncio.run(operating.resume_ledger(config, lose_history=lose_history))
-    record = DatasetRecord(name="taps", id="1", version=2)
+    record = DatasetRecord(name="taps", id="1", version=2, schema=SCHEMA)
     changed = [call.args[0](record) for call in registry.update_datasets.await_args_list]
     assert [each.restored_in for each in changed] == [2] * lose_history
