@@ -70,20 +70,27 @@ def test_where_another_mode_has_become_the_longest(cluster, tmp_path, loss):
     hold_against_fresh(cluster, tmp_path, after, earlier, RANK, **options)
 
 
-@pytest.mark.parametrize("loss", ["poisson", "gamma"])
-def test_patterns_keep_their_numbers_on_new_weeks(cluster, tmp_path, loss, name="station"):
-    before, after = (table(loss, 0, first, 26) for first in (0, 26))
+@pytest.mark.parametrize(
+    ("loss", "name", "fares", "most_slices"),
+    [
+        *((loss, name, 0, STATIONS) for loss in ("poisson", "gamma") for name in ("station", "card")),
+        ("gamma", "card", 2, STATIONS),
+        ("gamma", "card", 0, STATIONS // 3),
+    ],
+)
+def test_patterns_keep_their_numbers_on_new_weeks(
+    cluster, tmp_path, monkeypatch, loss, name, fares, most_slices
+):
+    monkeypatch.setattr("elastic_cp.protocol.access.numbering.MOST_SLICES", most_slices)
+    before, after = (table(loss, 0, first, 26, fares=fares) for first in (0, 26))
     before[name], after[name] = before.pop("station"), after.pop("station")
-    options = {"cluster": cluster, "loss": loss, "modes": [name, "day"], "value": "value"}
+    modes = [name, "day", *["fare"] * bool(fares)]
+    options = {"cluster": cluster, "loss": loss, "modes": modes, "value": "value"}
     earlier = fit(before, RANK, tmp_path / "earlier", **options)
     for seed in range(1, 4):
-        warm = fit(after, RANK, warm_start=earlier, seed=seed, **options)
+        warm = fit(after, RANK, tmp_path / str(seed), warm_start=earlier, seed=seed, **options)
         assert cosines(earlier.matrix(name), warm.matrix(name)).argmax(axis=1).tolist() == [0, 1, 2, 3]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a private long mode's rows are not sent")
-def test_also_where_the_long_mode_is_private(cluster, tmp_path):
-    test_patterns_keep_their_numbers_on_new_weeks(cluster, tmp_path, "gamma", "card")
+    assert not list(tmp_path.glob("*/previous/card*"))
 
 
 def taps(rank):

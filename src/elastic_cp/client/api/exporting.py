@@ -90,7 +90,7 @@ async def export_into(
             has_long = warm_start.is_compared_though_long(long, size, summary.public)
             kept = [name for name in summary.modes if name not in omit and (name != long or has_long)]
             rows = await patience.during(warm_rows(control, record, patience)) if kept else {}
-            rows = {mode: own for mode, own in rows.items() if mode in kept}
+            rows = {mode: own for mode, own in rows.items() if mode in kept and not own.is_sample}
             summary = with_reading_compared(with_earlier_labels(summary, rows))
             keep_previous(record, rows, folder)
             summary.write(folder)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from elastic_cp.client.options import Options, with_list_read
 from elastic_cp.client.results.first_selves import to_hand_on
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import has_the_dates, mode_of_days
+from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days
 from elastic_cp.client.results.origin import for_fewer_rows, origin_of
 from elastic_cp.client.results.privacy import is_public_by_name
 from elastic_cp.client.results.summary import Event, Origin
@@ -20,6 +20,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search.continuing import CUT_SHORT, Earlier
+from elastic_cp.protocol.access import numbering
 from elastic_cp.protocol.access.sifting import LET_GO_NOTE
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.tensor.days.calendar import MOST_DATES
@@ -87,7 +88,10 @@ def is_compared_though_long(mode: str, size: int, public: Collection[str]) -> bo
 def rows_of(
     earlier: ResultFolder, settings: Settings, assigned: str | None, public: Iterable[str] = ()
 ) -> dict[str, EarlierRows]:
-    """A mode that is clearly the longest is not sent: its rows are refitted from the others in one pass."""
+    """A mode that is clearly the longest is not sent: its rows are refitted from the others in one pass.
+
+    Where only that mode may tell the patterns apart, some of its rows are.
+    """
     if earlier.rank != settings.rank:
         raise InputError(
             f"{earlier.location} has rank {earlier.rank}, so a warm start needs --rank {earlier.rank}"
@@ -105,22 +109,39 @@ def rows_of(
         long_mode, refitted = assigned, True
     elif long_mode in (settings.fix or ()) and earlier.summary.omitted_modes:
         long_mode, refitted = earlier.summary.omitted_modes[0], True  # Another mode takes its place.
-    rows = {}
-    for mode in earlier.modes:
-        if not (mode == long_mode and refitted) or mode in (settings.fix or ()):
-            label_parts, row_parts = zip(*itertools.chain(*earlier.groups(mode)), strict=True)
-            labels = pa.chunked_array(label_parts)
-            as_integers = pa.types.is_boolean(labels.type) or (
-                pa.types.is_integer(labels.type) and labels.type != pa.uint64()
-            )
-            labels = labels.cast(pa.int64() if as_integers else pa.large_string()).combine_chunks()
-            matrix = np.ascontiguousarray(np.concatenate(row_parts, dtype=np.float32))
-            if not np.isfinite(matrix).all() or (earlier.nonnegative and matrix.min() < 0):
-                raise InputError(
-                    f"{earlier.location} is damaged: {mode!r} has rows that its loss does not allow"
-                )
-            rows[mode] = EarlierRows(Labels.from_arrow(labels), matrix, to_hand_on(earlier, mode, matrix))
+    rows = {
+        mode: _read(earlier, mode)
+        for mode in earlier.modes
+        if not (mode == long_mode and refitted) or mode in (settings.fix or ())
+    }
+    if long_mode in earlier.exported_modes and not (long_mode in rows or assigned or settings.fix):
+        lasting = [len(own.labels) for mode, own in rows.items() if not is_of_dates(earlier, mode)]
+        if numbering.needs_slices(earlier.rank, len(rows), lasting):
+            rows[long_mode] = _read(earlier, long_mode, numbering.MOST_SLICES)
     return rows
+
+
+def _read(earlier: ResultFolder, mode: str, most: int | None = None) -> EarlierRows:
+    """All the mode's rows, or a sample of the leading ones."""
+    label_parts, row_parts = [], []
+    for own_labels, own_rows in itertools.chain(*earlier.groups(mode)):
+        label_parts.append(own_labels)
+        row_parts.append(own_rows)
+        if most and sum(map(len, row_parts)) >= most:
+            break
+    labels = pa.chunked_array(label_parts)
+    as_integers = pa.types.is_boolean(labels.type) or (
+        pa.types.is_integer(labels.type) and labels.type != pa.uint64()
+    )
+    labels = labels.cast(pa.int64() if as_integers else pa.large_string()).combine_chunks()
+    matrix = np.ascontiguousarray(np.concatenate(row_parts, dtype=np.float32))
+    if not np.isfinite(matrix).all() or (earlier.nonnegative and matrix.min() < 0):
+        raise InputError(f"{earlier.location} is damaged: {mode!r} has rows that its loss does not allow")
+    if not most:
+        return EarlierRows(Labels.from_arrow(labels), matrix, to_hand_on(earlier, mode, matrix))
+    # Evenly spaced, since a file puts the rows of one pattern together.
+    kept = np.arange(0, len(matrix), -(-len(matrix) // most))
+    return EarlierRows(Labels.from_arrow(labels).take(kept), matrix[kept], is_sample=True)
 
 
 def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:

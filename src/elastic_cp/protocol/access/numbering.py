@@ -4,6 +4,8 @@ It is the largest first, and after a warm start the earlier result's. The search
 pattern to any column of the center, so the version itself is matched with the rows that the job started from.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from elastic_cp.model.block import Array
@@ -19,7 +21,12 @@ from elastic_cp.tensor.factor_files import earlier_rows, matched
 from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 
 MOST_SLICES = 1 << 16
-"""Up to so many are fetched and compared too, where the other modes' labels are mostly new."""
+"""A warm start sends so many rows of a long mode, where it `needs_slices`."""
+
+
+def needs_slices(rank: int, shared_modes: int, lasting_sizes: Sequence[int]) -> bool:
+    """Whether a mode's labels are new, and the other shared modes are too short to tell the patterns apart."""
+    return len(lasting_sizes) < shared_modes and max(lasting_sizes, default=1) < rank
 
 
 async def kept_order(
@@ -44,22 +51,28 @@ async def kept_order(
         patience.moved()
         return packing.unpack(rows, Shard), packing.unpack(labels, Dictionary)
 
-    async def compared(wanted: list[int]) -> tuple[list[numbering.Mode], bool]:
-        """With whether any of them has mostly the earlier labels."""
-        shards = await every(
-            load(each) for each in range(sharding.count) if set(wanted) & set(sharding.modes_of(each))
-        )
-        whole, modes, is_known = joined([dictionary for _, dictionary in shards], wanted), [], False
-        for mode in wanted:
-            now: Array = np.concatenate([shard.rows[mode] for shard, _ in shards if mode in shard.rows])
-            before, labels = earlier[names[mode]], whole.labels[mode]
-            by_label = earlier_rows(earlier, names[mode], labels, manifest.rank)
-            modes.append(numbering.Mode(before.rows, by_label, now, whole.margins[mode]))
-            is_known |= bool(np.mean(matched(labels, before.labels) >= 0) >= 1 / 2)
-        return modes, is_known
+    def holding(wanted: Sequence[int]) -> list[int]:
+        return [each for each in range(sharding.count) if set(wanted) & set(sharding.modes_of(each))]
 
-    slices = layout.problem.slice_mode
-    modes, is_known = await compared([mode for mode in names if mode != slices])
-    if not is_known and slices in names and layout.problem.shape[slices] <= MOST_SLICES:
-        modes += (await compared([slices]))[0]
+    slices, modes, lasting_sizes = layout.problem.slice_mode, [], []
+    shared = [mode for mode in names if mode != slices]
+    shards = await every(map(load, holding(shared)))
+    whole = joined([dictionary for _, dictionary in shards], shared)
+    for mode in shared:
+        now: Array = np.concatenate([shard.rows[mode] for shard, _ in shards if mode in shard.rows])
+        before, labels = earlier[names[mode]], whole.labels[mode]
+        by_label = earlier_rows(earlier, names[mode], labels, manifest.rank)
+        modes.append(numbering.Mode(before.rows, by_label, now, whole.margins[mode]))
+        if np.mean(matched(labels, before.labels) >= 0) >= 1 / 2:
+            lasting_sizes.append(len(labels))
+    if slices in names and needs_slices(manifest.rank, len(layout.schema.modes) - 1, lasting_sizes):
+        before, parts = earlier[names[slices]], []
+        for each in holding([slices]):  # One at a time, since all may not fit in memory.
+            shard, own = await load(each)
+            is_known = (places := matched(own.labels[slices], before.labels)) >= 0
+            rows = np.asarray(shard.rows[slices])[is_known]
+            parts.append((before.rows[places[is_known]], rows, own.margins[slices][is_known]))
+        by_label, now, margins = map(np.concatenate, zip(*parts, strict=True))
+        if margins.any():
+            modes.append(numbering.Mode(by_label, by_label, now, margins))
     return numbering.kept_order(manifest.rank, modes)

@@ -55,4 +55,4 @@ def _others(pruner: Pruner, mode: str, own: EarlierRows) -> EarlierRows:
         return own
     kept = np.flatnonzero(~is_erased)
     first_selves = None if own.first_selves is None else own.first_selves[kept]
-    return EarlierRows(own.labels.take(kept), own.rows[kept], first_selves)
+    return EarlierRows(own.labels.take(kept), own.rows[kept], first_selves, own.is_sample)
