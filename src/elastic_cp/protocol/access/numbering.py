@@ -25,7 +25,7 @@ MOST_SLICES = 1 << 16
 
 
 def needs_slices(rank: int, shared_modes: int, lasting_sizes: Sequence[int]) -> bool:
-    """Whether a mode's labels are new, and the other shared modes are too short to tell the patterns apart."""
+    """Whether a mode's labels are new, and the other shared modes are too short to tell patterns apart."""
     return len(lasting_sizes) < shared_modes and max(lasting_sizes, default=1) < rank
 
 
