@@ -14,7 +14,6 @@ from tests.tensor.samples import schema_of
 from tests.tensor.test_blocks import form_of
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gives way, like every native call")
 @pytest.mark.parametrize(
     ("make", "freeing"), [(Lanes, "lanes_close"), (lambda form: KeyOpener(form, Pool()), "open_end")]
 )

@@ -4,6 +4,8 @@ import contextlib
 import ctypes
 import mmap
 import sys
+import weakref
+from collections.abc import Callable
 
 import numpy as np
 
@@ -32,6 +34,16 @@ def call(name: str, *arguments: object) -> None:
         raise InputError("a few labels have over 2 billion rows in one block; split another mode with --grid")
     if status == _MALFORMED:
         raise ValueError("a chunk is malformed")
+
+
+def freed_with(owner: object, name: str, pointer: object) -> Callable[[], object]:
+    """Has the function of that name free the memory when its owner goes, or when the result is called.
+
+    It does not give way to other jobs, as `call` does, since the collector may run it under any lock.
+    """
+    free = weakref.finalize(owner, getattr(libraries.load("tensor", "blocks"), name), pointer)
+    free.atexit = False  # A thread may still be at work on it then.
+    return free
 
 
 def native_array(address: int | None, count: int, kind: type[np.generic]) -> Array:

@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import math
-import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
@@ -14,7 +13,7 @@ from elastic_cp.libraries import address
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.paging.pool import Claim, Pool
 from elastic_cp.model.problem import Totals
-from elastic_cp.tensor.bindings import MOST_FIELDS, call
+from elastic_cp.tensor.bindings import MOST_FIELDS, call, freed_with
 from elastic_cp.tensor.blocks.entries import Entries
 from elastic_cp.tensor.blocks.renumbering import index_type, renumbered
 from elastic_cp.tensor.blocks.settled import Settled
@@ -109,7 +108,7 @@ class _Opener:
             uses=tuple(uses.get(field.role, 0) for field in form.body),
             value_type=1,
         )
-        weakref.finalize(self, call, "open_end", ctypes.byref(self._native)).atexit = False
+        freed_with(self, "open_end", ctypes.byref(self._native))
 
     def _open(self, tiles: Sequence[Tile], slices: Array, slice_count: int) -> None:
         """`slices` has one for each label of each tile."""

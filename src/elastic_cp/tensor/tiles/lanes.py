@@ -2,14 +2,13 @@
 
 import ctypes
 import functools
-import weakref
 from collections.abc import Sequence
 
 import numpy as np
 
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.bindings import call, fresh_bytes
+from elastic_cp.tensor.bindings import call, freed_with, fresh_bytes
 from elastic_cp.tensor.labelling.labels import Labels, NativeLabels
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import HEAD, RowFormat
@@ -55,8 +54,7 @@ class Lanes:
         self.rows = 0
         """All that were ever added."""
         self._native = ctypes.c_void_p()
-        self._close = weakref.finalize(self, call, "lanes_close", ctypes.byref(self._native))
-        self._close.atexit = False  # A thread may still be at work on it then.
+        self._close = freed_with(self, "lanes_close", ctypes.byref(self._native))
         fields = (*HEAD, *form.body)
         codings = np.array([field.coding for field in fields], np.int64)
         pointers = [form.vocabulary(field).pointer() for field in fields]
