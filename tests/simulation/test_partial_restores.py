@@ -1,15 +1,21 @@
 """Backups and restores of clusters in which only some machines have died or gone back."""
 
 import asyncio
+from datetime import date
 
 import pytest
-from msgspec.structs import replace
 
+from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import delete_dataset
+from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.core.datasets import Change
+from elastic_cp.protocol.core.records import JobRecord, Spec
+from elastic_cp.tensor.source import InputOptions
 from tests.simulation import users
-from tests.simulation.scenarios import followers, scenario
-from tests.simulation.stored_datasets import NAME, add, erase, record_of, state_of
+from tests.simulation.dataset_users import Taps
+from tests.simulation.scenarios import finished, followers, scenario
+from tests.simulation.stored_datasets import NAME, add, begin, erase, record_of, state_of
 from tests.simulation.test_backups_beside_changes import MACHINES, Backup, contents
 from tests.simulation.test_dataset_upkeep import notes
 from tests.simulation.world import World
@@ -63,22 +69,62 @@ def test_disks_with_a_later_version_do_not_vouch_for_the_ledger(host_has_nodes):
     backup.restore(story)
 
 
-@pytest.mark.xfail(strict=True, reason="an unload begins another history, which bars the later version")
-def test_an_unload_while_machines_are_away_does_not_bar_their_later_version():
-    def unloaded(record):
-        change = replace(record.changes[-1], job="unload", version=record.version + 1)
-        return record.followed_by(replace(record, tile_files=(), changes=(*record.changes, change)))
+@pytest.mark.xfail(strict=True, reason="a change begins another history, which bars the later version")
+@pytest.mark.parametrize("returns", [True, False])
+@pytest.mark.parametrize("asked", [{"unloads": date(2025, 3, 3)}, {"before": date(2025, 4, 7)}], ids=min)
+def test_a_change_while_machines_are_away_does_not_bar_their_later_version(asked, returns):
+    async def lose_history(world):
+        await users.assembled(world)
+        await finished(world, await taps.add(list(taps.feed.files)))
+        backup.ledger = {key: each.value for key, each in world.ledger.entries.items()}
+        await finished(world, await taps.drop(date(2025, 3, 5)))
+        await asyncio.sleep(10)
+        backup.disks = backup.unrestored = {place.id: contents(place) for place in world.places}
+        return taps.record, having(world, max(each.file.name for each in taps.record.tile_files))
 
     async def story(world):
-        await world.control.registry.update_datasets(lambda found: unloaded(found.restored()))
-        for place in world.places:
-            place.start()
-        await asyncio.sleep(60)
-        assert record_of(world).erased_in and record_of(world).tile_files
+        await world.control.registry.update_datasets(lambda found: found.restored())
+        change = Change(dataset=NAME, **asked)
+        spec = Spec(inputs=(), options=InputOptions(), settings=Settings(rank=1), change=change)
+        await world.control.registry.create_job(JobRecord(id="change", submitted_at=0, spec=spec))
+        await asyncio.sleep(30)
+        assert record_of(world).version == 1 and "cluster forget" in world.records["change"].reason
+        for place in map(world.place, sorted(away)):
+            place.start() if returns else await forget(world.control, place.machine, lose_files=True)
+        await asyncio.sleep(90)
+        assert world.records["change"].ended and (later.changes[-1] in record_of(world).changes) == returns
 
-    backup = HostsBackup(add, erase)
-    backup.unrestored = backup.disks
-    backup.restore(story, late=backup.disks)
+    taps, backup = Taps(first := World(0, MACHINES)), Backup.__new__(Backup)
+    later, away = first.run(lose_history)
+    backup.restore(story, late=away)
+
+
+@pytest.mark.xfail(strict=True, reason="ledger hosts without nodes are not counted")
+def test_a_restored_host_beside_hosts_without_nodes_takes_nothing_back():
+    async def story(world):
+        world.place(HOST).on_ledger_host = True
+        world.place(HOST).start()
+        await asyncio.sleep(60)
+        assert record_of(world).version == 2 and await notes(world) == ""
+
+    async def add_and_note_ledger(world):
+        await add(world)
+        ledger.update({key: each.value for key, each in world.ledger.entries.items()})
+
+    ledger = {}
+    backup = HostsBackup(add, add_and_note_ledger)
+    backup.ledger = ledger
+    backup.restore(story, late=[HOST])
+
+
+def test_the_only_hosts_restore_is_noted_though_no_worker_has_saved_the_later_record():
+    async def story(world):
+        world.place(HOST).on_ledger_host = True
+        world.place(HOST).start()
+        await asyncio.sleep(60)
+        assert "has gone back to version 1" in await notes(world)
+
+    HostsBackup(add, begin).restore(story, late=[HOST])
 
 
 def test_workers_do_not_outvote_the_only_ledger_host():
