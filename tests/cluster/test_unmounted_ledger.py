@@ -8,6 +8,7 @@ import uvloop
 from elastic_cp.cluster.config import connect
 from elastic_cp.cluster.ledger import founding, operating
 from elastic_cp.cluster.setup import init
+from elastic_cp.cluster.storage.disk_ids import STAMP, read_stamp
 from elastic_cp.errors import ElasticError
 from tests.cluster.machines import Machines, member_folder
 from tests.cluster.mounting import Mounts, hidden, type_the_command
@@ -34,14 +35,6 @@ def on_disks(tmp_path, mounts):
 
 def data_of(machines):
     return [machine.data_dir for machine in machines]
-
-
-def vouch_for_the_copies(cluster):
-    """Nothing shows that a copy was made after a crash, and not before it."""
-    start(*cluster, until="if it was made after a crash")
-    kill(*cluster)
-    for host in cluster:
-        type_the_command(host.log())
 
 
 def notes(cluster):
@@ -101,11 +94,8 @@ def test_a_host_that_lost_its_disk_and_its_record_founds_no_second_ledger(tmp_pa
         assert "a ledger is founded only once" in cluster[0].log()
 
 
-AFTER_A_CRASH = pytest.mark.xfail(strict=True, reason="a copy from after a crash looks like one from before")
-
-
 @pytest.mark.parametrize("hosts", [1, 3])
-@pytest.mark.parametrize("end", ["stop", pytest.param("kill", marks=AFTER_A_CRASH)])
+@pytest.mark.parametrize("end", ["stop", "kill"])
 def test_a_log_that_was_moved_after_its_last_write_serves_unaided(tmp_path, mounts, hosts, end):
     with Machines(tmp_path, count=hosts, ledgers=hosts, nodes=0) as cluster:
         count_up(cluster)
@@ -119,6 +109,20 @@ def test_a_log_that_was_moved_after_its_last_write_serves_unaided(tmp_path, moun
         assert count_up(cluster, 3) == 4
 
 
+def test_a_log_that_was_copied_before_a_crash_is_not_served(tmp_path, mounts):
+    with Machines(tmp_path, count=1, ledgers=1, nodes=0) as cluster:
+        (host,) = cluster
+        host.pause()
+        shutil.copytree(host.data_dir, copy := hidden(host.data_dir, "disk"))
+        host.resume()
+        count_up(cluster)
+        (record,) = tmp_path.glob("cluster.disks/*ledger*")
+        eventually(lambda: read_stamp(record).starts > read_stamp(copy / "etcd" / STAMP).starts)
+        host.kill()
+        mounts.mount(host.data_dir)
+        start(host, until="hides the data")
+
+
 @pytest.mark.parametrize("hosts", [1, 3])
 def test_a_log_that_a_disk_has_hidden_is_not_served_again(tmp_path, mounts, monkeypatch, hosts):
     monkeypatch.setattr(operating, "UNAIDED_S", 0)
@@ -128,7 +132,6 @@ def test_a_log_that_a_disk_has_hidden_is_not_served_again(tmp_path, mounts, monk
         for folder in data_of(cluster):
             shutil.copytree(folder, hidden(folder, "disk"))
         mounts.mount(*data_of(cluster))
-        vouch_for_the_copies(cluster)
         start(*cluster, until="this member serves")
         assert count_up(cluster, 3) == 4
         kill(*cluster)
@@ -147,7 +150,6 @@ def test_a_hidden_log_serves_once_its_disk_is_given_up_which_then_does_not(tmp_p
         host.kill()
         shutil.copytree(host.data_dir, hidden(host.data_dir, "disk"))
         mounts.mount(host.data_dir)
-        vouch_for_the_copies(cluster)
         start(host, until="this member serves")
         host.kill()
         mounts.unmount(host.data_dir)

@@ -16,6 +16,7 @@ from elastic_cp.cluster.processes.launch import NodePlan
 from elastic_cp.cluster.storage import disk_ids
 
 RETRY_S = 1.0
+STAMP_EVERY_S = 5.0
 
 log = logging.getLogger(__name__)
 
@@ -65,4 +66,5 @@ class NodeDisks:
             for disk in list(self._unstamped):
                 with contextlib.suppress(OSError):
                     disk.stamp()
+                    disk.keep_counting(STAMP_EVERY_S)
                     self._unstamped.remove(disk)

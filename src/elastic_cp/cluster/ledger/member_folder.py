@@ -23,6 +23,7 @@ from elastic_cp.cluster.storage import disk_ids, files
 
 ROOM_BYTES = 128 << 20
 """etcd takes 64 MB at once for a file of its log, keeps the next one ready, and ends if it cannot."""
+STAMP_EVERY_S = 0.5
 
 log = logging.getLogger(__name__)
 
@@ -65,6 +66,7 @@ class MemberFolder:
         """Before etcd runs here, and so before any other host hears of this life."""
         if self._life not in self.disk.lives:
             self.disk.stamp([*self.standing.lives, self._life])
+            self.disk.keep_counting(STAMP_EVERY_S)
 
     def has_room(self) -> bool:
         database = sum(path.stat().st_size for path in self.path.glob("member/snap/db"))

@@ -1,6 +1,8 @@
 """Tells whether a folder of a machine's data is the one that the machine last used.
 
 Each start and stop stamps the folder, in `disk.json`, and keeps a copy off that disk: the *record*.
+In between, both go on to a later stamp whenever something reads the folder's, and now and then for snapshots.
+So a copy of a running folder has an earlier stamp, and one that is made after a crash has the recorded one.
 A folder's *place* is its path within its own file system. That differs between a disk and its bare mount
 point, and is the same on a disk that was wiped or exchanged.
 
@@ -19,6 +21,7 @@ import os
 import secrets
 import shlex
 import shutil
+import threading
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
@@ -26,13 +29,15 @@ import msgspec
 import xxhash
 
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.storage import files, json_files, mounts
+from elastic_cp.cluster.storage import files, json_files, mounts, readers
 from elastic_cp.errors import InputError
 
 FORMAT = 1
 STAMP = "disk.json"
 NOT_IN_USE = "not-in-use"
 """A file by which the manual's backup knows a folder that `node` has refused."""
+_ROOM_FOR_DIGITS = b" " * 12
+"""A stamp is rewritten in place, and a power cut could tear one that grew."""
 
 log = logging.getLogger(__name__)
 
@@ -41,8 +46,7 @@ class Stamp(msgspec.Struct, frozen=True, omit_defaults=True):
     format: int
     id: str
     starts: int = 0
-    """Stops count too, so that a copy of a running folder is an earlier one. The record counts each
-    beforehand, since a crash would not."""
+    """Stops count too, and so does `keep_counting`. Until that begins, the record is one ahead."""
     path: str = ""
     place: str = ""
     mount_point: str = ""
@@ -112,6 +116,7 @@ class DiskId:
         self._mount = mounts.holding(self._real, mounts.table())
         self._place = str(self._mount.root / self._real.relative_to(self._mount.point))
         self._opened: int | None = None
+        self._counting = contextlib.ExitStack()
         self.records = [path for path in records if os.path.exists(path)]
         """None exist at a first start."""
         self._record = max(filter(None, map(read_stamp, records)), key=lambda each: each.starts, default=None)
@@ -133,15 +138,7 @@ class DiskId:
 
     def why_missing(self) -> str:
         assert self._record is not None
-        why = self._what_changed(Path(self._record.mount_point), self._mount.point)
-        if self._record == _stopped(self._stamp):
-            why += (
-                " (this is a copy from its last run: if it was made after a crash, or after the old disk"
-                " turned read-only, it lacks nothing, and the old data may count as gone)"
-            )
-        return why
-
-    def _what_changed(self, then: Path, now: Path) -> str:
+        then, now = Path(self._record.mount_point), self._mount.point
         if then in now.parents:
             return (
                 f"the disk at {now} hides the data in {self._folder}; unmount it, and move the data onto it"
@@ -156,6 +153,7 @@ class DiskId:
 
     def stamp(self, lives: Iterable[str] = ()) -> None:
         """Makes this the recorded folder. Raises OSError, unless the record names it already."""
+        self._counting.close()
         last, stamp = self._record or self._stamp, self._stamp
         is_known = self._record is not None and (last.id, last.place) == (stamp.id, self._place)
         stamp = msgspec.structs.replace(
@@ -173,7 +171,53 @@ class DiskId:
             self._close()
             self._opened = os.open(self._folder, os.O_RDONLY)
             (self._folder / NOT_IN_USE).unlink(missing_ok=True)
-            self._write(self._folder, stamp, _stopped(stamp), files.write_durably)
+            self._write(self._folder, stamp, _next(stamp), files.write_durably)
+
+    def keep_counting(self, every_s: float) -> None:
+        """From a `stamp` to the next, or to `release`. Its thread is its own, since another disk may hang."""
+        is_due, is_over = threading.Event(), threading.Event()
+
+        def count(own: int, records: Sequence[int]) -> None:
+            while self._count(own, records):
+                is_due.wait(every_s)
+                is_due.clear()
+                if is_over.is_set():
+                    return
+
+        def held(path: Path) -> int:
+            self._counting.callback(os.close, descriptor := os.open(path, os.O_WRONLY))
+            return descriptor
+
+        paths = [each for each in self._record_paths if read_stamp(each) in (self._stamp, _next(self._stamp))]
+        if self._opened is None or not paths:
+            return
+        with contextlib.suppress(OSError):
+            own, records = held(Path(f"/proc/self/fd/{self._opened}", STAMP)), [*map(held, paths)]
+            self._counting.enter_context(readers.watching(own, is_due))
+            (thread := threading.Thread(target=count, args=[own, records], daemon=True)).start()
+            for step in (thread.join, is_due.set, is_over.set):
+                self._counting.callback(step)
+
+    def _count(self, own: int, records: Sequence[int]) -> bool:
+        """If it fails, it leaves the record ahead, unless the folder can no longer change."""
+        stamp = _next(self._stamp)
+        try:
+            _overwrite(own, stamp)
+            self._stamp = stamp
+        except OSError as error:
+            if error.errno == errno.EROFS:
+                return False
+        try:
+            for record in records:
+                _overwrite(record, stamp)
+            for each in (*records, own):
+                os.fdatasync(each)
+            self._record = stamp
+        except OSError:
+            self._stamp = msgspec.structs.replace(stamp, starts=stamp.starts - 2)
+            with contextlib.suppress(OSError):
+                _overwrite(own, self._stamp)
+        return self._stamp == self._record
 
     def require_same_mount(self) -> None:
         if mounts.holding(mounts.real(self._folder), mounts.table()) != self._mount:
@@ -181,12 +225,13 @@ class DiskId:
 
     def release(self) -> None:
         """Once nothing uses the folder. If a new disk now hides it, its files are moved there."""
+        self._counting.close()
         table = mounts.table()
         try:
             if self._opened is None or self._mount not in table:
                 return
             held = Path(f"/proc/self/fd/{self._opened}")
-            stopped, record = _stopped(self._stamp), read_stamp(self._record_paths[0])
+            stopped, record = _next(self._stamp), read_stamp(self._record_paths[0])
             with contextlib.suppress(OSError):
                 if self._stamp == read_stamp(held / STAMP) and record in (self._stamp, stopped):
                     self._write(held, stopped, stopped, _rewrite)
@@ -200,7 +245,7 @@ class DiskId:
 
     def _write(self, folder: Path, stamp: Stamp, record: Stamp, write: Callable[[Path, bytes], None]) -> None:
         """A record on the folder's own disk is copied and hidden with it, so then the others are kept too."""
-        write(folder / STAMP, json_files.encode(stamp))
+        write(folder / STAMP, json_files.encode(stamp) + _ROOM_FOR_DIGITS)
         self._stamp = stamp
         first, *others = self._record_paths
         _write_record(first, record)
@@ -232,8 +277,12 @@ def giving_up(records: Iterable[Path]) -> str:
     return f"only if that data is gone for good, run `{command}` on that machine, and restart it"
 
 
-def _stopped(stamp: Stamp) -> Stamp:
+def _next(stamp: Stamp) -> Stamp:
     return msgspec.structs.replace(stamp, starts=stamp.starts + 1)
+
+
+def _overwrite(descriptor: int, stamp: Stamp) -> None:
+    os.pwrite(descriptor, json_files.encode(stamp).ljust(os.fstat(descriptor).st_size), 0)
 
 
 def _rewrite(path: Path, data: bytes) -> None:
@@ -249,7 +298,7 @@ def _rewrite(path: Path, data: bytes) -> None:
 
 def _write_record(path: Path, stamp: Stamp) -> None:
     files.make_folder(path.parent)
-    files.write_durably(path, json_files.encode(stamp))
+    files.write_durably(path, json_files.encode(stamp) + _ROOM_FOR_DIGITS)
 
 
 def _copy(hidden: Path, folder: Path) -> bool:
