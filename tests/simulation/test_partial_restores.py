@@ -69,7 +69,6 @@ def test_disks_with_a_later_version_do_not_vouch_for_the_ledger(host_has_nodes):
     backup.restore(story)
 
 
-@pytest.mark.xfail(strict=True, reason="a change begins another history, which bars the later version")
 @pytest.mark.parametrize("returns", [True, False])
 @pytest.mark.parametrize("asked", [{"unloads": date(2025, 3, 3)}, {"before": date(2025, 4, 7)}], ids=min)
 def test_a_change_while_machines_are_away_does_not_bar_their_later_version(asked, returns):
@@ -99,7 +98,6 @@ def test_a_change_while_machines_are_away_does_not_bar_their_later_version(asked
     backup.restore(story, late=away)
 
 
-@pytest.mark.xfail(strict=True, reason="ledger hosts without nodes are not counted")
 def test_a_restored_host_beside_hosts_without_nodes_takes_nothing_back():
     async def story(world):
         world.place(HOST).on_ledger_host = True

@@ -5,6 +5,7 @@ from datetime import timedelta
 
 from msgspec.structs import replace
 
+from elastic_cp.protocol.changes import later_versions
 from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
 from elastic_cp.protocol.core.records import JobRecord, State
 from elastic_cp.protocol.core.registry import Registry
@@ -72,6 +73,8 @@ async def claim(view: View, name: str) -> DatasetRecord:
     earlier = await view.cluster.registry.dataset(name)
     if await change_ahead(view.cluster.registry, view.writer.record):
         raise Recover
+    if earlier and not committed(earlier, view.epoch.job):
+        await later_versions.require_none(view, earlier)
     may_follow = {view.epoch.job, earlier and earlier.claimed_by and earlier.claimed_by.job}
 
     def change(dataset: DatasetRecord) -> DatasetRecord:

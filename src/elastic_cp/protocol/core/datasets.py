@@ -226,6 +226,10 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         return DatasetRecord(name=name, id=ID_PREFIX + secrets.token_hex(6))
 
     @property
+    def is_as_restored(self) -> bool:
+        return 0 < self.restored_in == self.version
+
+    @property
     def may_lack_erasures(self) -> bool:
         """Whether it has been restored, with no erasure since."""
         return self.restored_in >= max(1, self.erased_in)
@@ -261,6 +265,11 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     def is_purging(self) -> bool:
         """Whether a disk may still have what was erased or deleted."""
         return self.purged_in < self.to_purge or bool(self.unpurged)
+
+    def has_yet_to_reach(self, folder: str) -> bool:
+        """Whether it is a later claim's, from before the ledger went back."""
+        number = folder.rpartition("/")[2].partition("-")[0]
+        return number.isdecimal() and int(number) > self.claim
 
     def claimed(self, epoch: Epoch) -> "DatasetRecord":
         return replace(self, claim=self.claim + 1, claim_token=f"-{secrets.token_hex(4)}", claimed_by=epoch)
@@ -311,13 +320,6 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         version = self.version if self.exists else self.restored_in
         is_noted = self.restored_in == version and not self.keeps_files
         return self if is_noted else replace(self, restored_in=version, keeps_files=False)
-
-    def with_marks(self, found: Mapping[str, bool], known: Iterable[str]) -> "DatasetRecord":
-        """`found` says, for each node that has listed its disk, whether a restore has left its mark there."""
-        is_new = any(has_mark and node not in self.marked for node, has_mark in found.items())
-        record, nodes = (self.restored(), known) if is_new else (self, self.marked)
-        marked = tuple(sorted(node for node in nodes if found.get(node, True)))
-        return record if marked == record.marked else replace(record, marked=marked)
 
     def emptied(self) -> "DatasetRecord":
         """What is left of a deleted dataset."""

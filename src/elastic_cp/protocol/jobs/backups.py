@@ -11,8 +11,7 @@ See journal/backups-beside-changes.md.
 """
 
 import functools
-from collections.abc import Callable, Container, Mapping
-from typing import TypeAlias
+from collections.abc import Callable, Container
 
 from msgspec.structs import replace
 
@@ -23,16 +22,14 @@ from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tasks import every
-from elastic_cp.protocol.jobs import saved_records
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.storage.messages import RESTORED, Put, Remove
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
+from elastic_cp.protocol.storage.saved_records import Listings
 
 TIMEOUT_S = 30.0
-
-Listings: TypeAlias = Mapping[Member, Mapping[str, list[str]]]
-"""For the nodes that have answered, the names in each folder of one dataset."""
 
 
 class Backups:
@@ -104,7 +101,9 @@ class Backups:
         record = catalog.datasets[name]
         marked = {node for node, each in listings.items() if f"{record.id}/{RESTORED}" in each}
         is_news = any(node.id not in record.marked for node in marked)
-        if (is_news and not _is_vouched_for(record, listings, marked)) or self._is_nowhere(listed, listings):
+        if (
+            is_news and not _is_vouched_for(record, listings, marked, keeps_files=catalog.keeps_files)
+        ) or self._is_nowhere(listed, listings):
             known = tuple(sorted(self._members.nodes))
             await catalog.update_files_kept(lambda old: replace(old, token="") if old.token else old)
             for each in sorted(catalog.datasets, key=name.__eq__):  # Its own last, in case the leader ends.
@@ -117,13 +116,13 @@ class Backups:
 
     def may_be_behind(self, record: DatasetRecord, listings: Listings) -> bool:
         """Whether a disk has a later version than the ledger, which no operator is known to have given up."""
-        return record.exists and not is_as_restored(record) and _has_later_copy(record, listings)
+        return record.exists and not record.is_as_restored and _has_later_copy(record, listings)
 
     async def make_whole(self, record: DatasetRecord, listings: Listings, present: Container[str]) -> None:
         """Replaces a version that lacks files, or is behind, by one that the disks have, if there is one."""
         down, saved = self._down(), saved_records.copies_in(record, listings)
         other = await saved_records.later(down, record, saved, present)
-        if other is None and is_as_restored(record) and self._lacks_a_file(record, listings, present):
+        if other is None and record.is_as_restored and self._lacks_a_file(record, listings, present):
             other = await saved_records.earlier(down, record, saved, present)
             if other is None and self._was_begun_meanwhile(record, listings):
                 other = record.emptied()
@@ -157,11 +156,7 @@ class Backups:
     def _is_nowhere(self, record: DatasetRecord, listings: Listings) -> bool:
         """If only the log's backup came after a dataset's first add, a restore has no folder to mark."""
         folders = {path for each in listings.values() for path in each} - {f"{record.id}/{KEPT}"}
-        return not (folders or is_as_restored(record)) and self._was_begun_meanwhile(record, listings)
-
-
-def is_as_restored(record: DatasetRecord) -> bool:
-    return 0 < record.restored_in == record.version
+        return not (folders or record.is_as_restored) and self._was_begun_meanwhile(record, listings)
 
 
 def _has_later_copy(record: DatasetRecord, listings: Listings) -> bool:
@@ -169,13 +164,21 @@ def _has_later_copy(record: DatasetRecord, listings: Listings) -> bool:
     return any(saved_records.version_in(name) > record.version for name in names)
 
 
-def _is_vouched_for(record: DatasetRecord, listings: Listings, marked: set[Member]) -> bool:
+def _is_vouched_for(
+    record: DatasetRecord, listings: Listings, marked: set[Member], *, keeps_files: bool
+) -> bool:
     """Whether only some machines were restored. Any ledger host that was not has kept the newest log.
 
     A saved record tells such a disk from an empty one, which gets none before the marks are judged.
+    If all ledger hosts that run nodes were restored, others may run none. Then any sign of a backup's log
+    decides: it still keeps files for that backup, or a disk has files of a claim that it has not reached.
     """
     hosts = {node.machine for node in listings if node.on_ledger_host}
-    if _has_later_copy(record, listings) or (hosts and hosts <= {node.machine for node in marked}):
+    may_all_be_restored = hosts and hosts <= {node.machine for node in marked}
+    has_sign = keeps_files or any(
+        record.has_yet_to_reach(path) for each in listings.values() for path in each
+    )
+    if _has_later_copy(record, listings) or (may_all_be_restored and has_sign):
         return False
     holders = [node for node, names in saved_records.copies_in(record, listings).items() if names]
     others = [node for node in holders if node not in marked]

@@ -7,7 +7,6 @@ from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs.view import some
-from elastic_cp.protocol.jobs.backups import is_as_restored
 
 
 def of(
@@ -27,9 +26,9 @@ def of(
             f"dataset {record.name} keeps all its files for a backup; "
             "end that with `elastic-cp dataset keep-files --undo`"
         )
-    if is_as_restored(record) and not record.exists:
+    if record.is_as_restored and not record.exists:
         yield f"the restored backup has no dataset {record.name}; if it should exist, add its files again"
-    if record.exists and (is_as_restored(record) or (record.erased_in and record.may_lack_erasures)):
+    if record.exists and (record.is_as_restored or (record.erased_in and record.may_lack_erasures)):
         yield (
             f"dataset {record.name} has gone back to version {record.restored_in}. Later erasures cannot be "
             "applied, since the ledger no longer has them: repeat them, and any later adds and drops"

@@ -22,14 +22,15 @@ from elastic_cp.protocol.core.datasets import ID_PREFIX, DatasetRecord
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tasks import Scope, every
-from elastic_cp.protocol.jobs import saved_records
-from elastic_cp.protocol.jobs.backups import Backups, Listings, is_as_restored
+from elastic_cp.protocol.jobs.backups import Backups
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.duties import Duties, Rota
-from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, STOCK_TIMEOUT_S, TURN_S, Upkeep
+from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, TURN_S, Upkeep
 from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.storage.inventory import folders_of
-from elastic_cp.protocol.storage.messages import ListAll, Remove
+from elastic_cp.protocol.storage.messages import Remove
+from elastic_cp.protocol.storage.saved_records import Listings
 
 AGAIN_S = 30.0
 REMOVE_TIMEOUT_S = 120.0
@@ -64,16 +65,7 @@ class Purging:
         return AGAIN_S if kept.token or len(listings) < len(self._members.alive()) else math.inf
 
     async def _list(self, dataset_id: str) -> Listings:
-        members, down, alive = self._members, self._upkeep.down(), self._members.alive()
-        answers = await every(
-            members.while_alive(node, ask(down, node.address, ListAll(dataset_id), STOCK_TIMEOUT_S))
-            for node in alive
-        )
-        return {
-            node: each
-            for node, each in zip(alive, answers, strict=True)
-            if each is not None and not node.lacks_disk
-        }
+        return await saved_records.list_disks(self._upkeep.down(), self._members, dataset_id)
 
     def _occasion(self, record: DatasetRecord) -> object:
         own = self._oldest_read(record), self._ended_claims(record), record.version, record.restored_in
@@ -134,10 +126,7 @@ class Purging:
         await self._backups.note_restore(before, listings)
         record, keeps_files = catalog.datasets[name], catalog.keeps_files
         saved = saved_records.copies_in(record, listings)
-        present = set[str]()
-        for listing in listings.values():
-            present.update(f"{path}/{each}" for path, names in listing.items() for each in names)
-            await asyncio.sleep(0)
+        present = await saved_records.present_in(listings)
         is_whole = saved_records.is_whole(before, present)
         if record.version == before.version and (
             not is_whole or self._backups.may_be_behind(record, listings)
@@ -150,7 +139,7 @@ class Purging:
             await self._backups.keep(record, kept, listings, copies)
         else:
             await self._backups.release(record, kept, listings, is_whole=is_whole)
-        if not is_whole and (is_as_restored(catalog.datasets[name]) or not record.is_purging):
+        if not is_whole and (catalog.datasets[name].is_as_restored or not record.is_purging):
             return {node.id for node in listings}, set()
         files, litter = record.files(), dict[Member, tuple[str, ...]]()
         folders = set(folders_of(files))
@@ -190,10 +179,8 @@ def _litter(
                 and not saved_records.is_of(name, record)
             )
             continue
-        number = path.rpartition("/")[2].partition("-")[0]
         is_open = record.claimed_by is not None and path == record.claim_folder
-        is_ahead = number.isdecimal() and int(number) > record.claim
-        if is_open or (is_ahead and not record.is_purging):
+        if is_open or (record.has_yet_to_reach(path) and not record.is_purging):
             continue
         if path in folders:
             yield from (file for name in names if (file := f"{path}/{name}") not in files)

@@ -18,15 +18,36 @@ from elastic_cp.protocol.core.backup_folders import RECORDS
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Entry, Member, Refused, Unreachable
+from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.zones import Topology
+from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.inventory import targets
-from elastic_cp.protocol.storage.messages import Get, Put
+from elastic_cp.protocol.storage.messages import Get, ListAll, Put
 
 TIMEOUT_S = 30.0
 MOST_TRIES = 8
 
 Copies: TypeAlias = Mapping[Member, Sequence[str]]
 """The names in that folder, by node."""
+Listings: TypeAlias = Mapping[Member, Mapping[str, list[str]]]
+"""For the nodes that have answered, the names in each folder of one dataset."""
+
+
+async def list_disks(caller: Caller, members: Membership, dataset_id: str) -> Listings:
+    alive = members.alive()
+    answers = await every(
+        members.while_alive(node, ask(caller, node.address, ListAll(dataset_id), TIMEOUT_S)) for node in alive
+    )
+    pairs = zip(alive, answers, strict=True)
+    return {node: each for node, each in pairs if each is not None and not node.lacks_disk}
+
+
+async def present_in(listings: Listings) -> set[str]:
+    present = set[str]()
+    for listing in listings.values():
+        present.update(f"{path}/{each}" for path, names in listing.items() for each in names)
+        await asyncio.sleep(0)
+    return present
 
 
 def version_in(name: str) -> int:
@@ -54,7 +75,7 @@ async def save(caller: Caller, record: DatasetRecord, copies: Copies, usable: Se
     return len(kept)
 
 
-def copies_in(record: DatasetRecord, listings: Mapping[Member, Mapping[str, list[str]]]) -> Copies:
+def copies_in(record: DatasetRecord, listings: Listings) -> Copies:
     return {node: each.get(f"{record.id}/{RECORDS}", []) for node, each in listings.items()}
 
 

@@ -1,0 +1,26 @@
+"""After a rollback, a change must not begin another history while the disks may have a later, whole version.
+
+Only a version that comes from the ledger's is ever taken up: see `storage/saved_records.py`.
+"""
+
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.epochs.view import Hindrance, View, some
+from elastic_cp.protocol.storage import saved_records
+
+
+async def require_none(view: View, dataset: DatasetRecord) -> None:
+    """If the ledger's version is whole, the operator has given up the later ones."""
+    if not (dataset.exists and dataset.is_as_restored):
+        return
+    members = view.cluster.members
+    listings = await saved_records.list_disks(view.down, members, dataset.id)
+    if saved_records.is_whole(dataset, present := await saved_records.present_in(listings)):
+        return
+    state = f"dataset {dataset.name} has gone back to a version that lacks files"
+    if away := {node.machine for node in members.known() if node not in listings}:
+        raise Hindrance(
+            f"{state}, and {some(sorted(away))} may have a whole one. Start every machine; only for one "
+            "that is gone for good, run `elastic-cp cluster forget NAME --lose-files`"
+        )
+    if await saved_records.later(view.down, dataset, saved_records.copies_in(dataset, listings), present):
+        raise Hindrance(f"{state}, and a later one is being taken up from the disks")
