@@ -24,10 +24,10 @@ from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.own_memory import resident_bytes
 from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.cluster.processes.trimming import keep_within
-from elastic_cp.cluster.storage import disk, reserve
+from elastic_cp.cluster.storage import bookmarks, disk, reserve
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.model.paging.pool import Pools
-from elastic_cp.protocol.core.ports import Host, Ledger, Member, Network, Request
+from elastic_cp.protocol.core.ports import Bookmark, Host, Ledger, Member, Network, Request
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.listing.memory import note_mounts
@@ -114,6 +114,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         mounts=mounts.table,
         speed=threads.speedometer.read,
         ping=ping,
+        bookmark=Bookmark() if config.is_local else bookmarks.of_node(Path(me.data_dir)),
         pools=Pools(
             SpillFolder(Path(me.data_dir, "scratch"), reserve_bytes=reserve_bytes),
             me.memory_bytes,

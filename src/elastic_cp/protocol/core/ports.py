@@ -180,6 +180,15 @@ def fail_together(addresses: Iterable[str]) -> bool:
 
 
 @dataclass(frozen=True)
+class Bookmark:
+    """A kilobyte or two that outlast a restart of the node, but not a restore by the manual's scripts."""
+
+    at_start: bytes = b""
+    save: Callable[[bytes], None] = lambda _: None
+    """It returns at once, and may fail unseen."""
+
+
+@dataclass(frozen=True)
 class Host:
     me: Member
     network: Network
@@ -206,5 +215,7 @@ class Host:
     """Keeps a thread busy for so many seconds. Then tells the node's speed at work since it last did."""
     ping: Callable[[str], Awaitable[None]] = lambda _: asyncio.sleep(0)
     """Returns once the kernel at a node's address has answered, which may be never."""
+    bookmark: Bookmark = field(default_factory=Bookmark)
+    """For how far the ledger has got."""
     pools: "Pools | None" = None
     """Where jobs keep what may not fit in memory."""

@@ -1,26 +1,37 @@
 """Reports a ledger that has gone back, so that every leader stalls until the operator consents.
 
 The leader may have died in the same event, or have gone back too. So each of its successors remembers the
-lease's revision, which only rises while the ledger is whole.
+lease's revision, which only rises while the ledger is whole. In case no node runs throughout, they and the
+leader also keep it on their disks.
 """
 
+import contextlib
 import logging
 import math
 
+import msgspec
+
+from elastic_cp.protocol.core.ports import Bookmark
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.rollback import Rollback
 from elastic_cp.protocol.core.tasks import now
 
 LOOK_EVERY_S = 5.0
+SAVE_EVERY_S = 2.0
 A_RENEWAL = "a renewal of the lease"
 
 log = logging.getLogger(__name__)
 
 
 class Witness:
-    def __init__(self, registry: Registry) -> None:
-        self._registry = registry
+    def __init__(self, registry: Registry, bookmark: Bookmark | None = None) -> None:
+        self._registry, self._bookmark = registry, bookmark or Bookmark()
         self._revision, self._before, self._looked_at = 0, Rollback(), math.inf
+        with contextlib.suppress(msgspec.DecodeError):
+            self._revision, self._before = msgspec.json.decode(
+                self._bookmark.at_start, type=tuple[int, Rollback]
+            )
+        self._is_from_disk, self._saved_at = bool(self._revision), -math.inf
 
     def is_due(self) -> bool:
         """Not at once, since many nodes are successors for a moment while a cluster assembles."""
@@ -33,6 +44,19 @@ class Witness:
         if revision < self._revision:
             await self.report(A_RENEWAL, self._before)
         self._revision, self._before = revision, rollback
+        self._is_from_disk = False
+        self.remember(revision, rollback)
+
+    def remember(self, revision: int, rollback: Rollback) -> None:
+        if now() - self._saved_at >= SAVE_EVERY_S:
+            self._saved_at = now()
+            self._bookmark.save(msgspec.json.encode((revision, rollback)))
+
+    async def compare_with_disk(self, revision: int) -> None:
+        """At the node's first sight of the lease, before renewals can make up for what was lost."""
+        if self._is_from_disk:
+            await self.before_leading(revision)
+            self._is_from_disk = False
 
     async def before_leading(self, revision: int) -> None:
         """The lease's `revision` may come from a member that lags, so it proves nothing by itself."""
