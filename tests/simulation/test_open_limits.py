@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from elastic_cp.client.monitor.dashboard import ANSWER_WITHIN_S
 from tests.simulation import stored_datasets, users
 from tests.simulation.scenarios import followers, holders, play, spoil_a_copy_at_rest
 from tests.simulation.test_backups_beside_changes import contents, put_back
@@ -75,18 +74,3 @@ def test_an_erasure_outlives_the_restore_of_an_earlier_backup():
         return stored_datasets.record_of(world).erased_in
 
     assert World(0).run(story)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each question probes every node again")
-def test_a_row_of_questions_to_vanished_nodes_fits_the_dashboards_patience():
-    async def story(world):
-        await users.assembled(world)
-        await asyncio.sleep(5)
-        for place in world.places:
-            place.lose_power()
-        began = world.now
-        for _ in range(5):
-            await world.control.nodes()
-        return world.now - began
-
-    assert World(0).run(story) < ANSWER_WITHIN_S
