@@ -11,7 +11,6 @@ from elastic_cp.errors import ElasticError
 QUESTIONS = ("jobs", "overview", "nodes", "machines", "datasets")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are asked in a row")
 def test_no_question_waits_for_anothers_answer(cluster, monkeypatch):
     all_asked = threading.Barrier(len(QUESTIONS))
 

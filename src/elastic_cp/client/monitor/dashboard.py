@@ -12,6 +12,7 @@ import socket
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from operator import attrgetter
 from pathlib import Path
@@ -124,8 +125,12 @@ def take_snapshot(cluster: Cluster, paces: dict[str, TimeLeft] | None = None) ->
     details, nodes, machines, datasets, trouble = [], [], [], [], None
     left: dict[str, float | None] = {}
     notes: list[str] = []
+    with ThreadPoolExecutor(5) as pool:  # Side by side, since each may wait seconds for vanished nodes.
+        all_jobs, overview = pool.submit(cluster.jobs), pool.submit(cluster.overview)
+        all_nodes, all_machines = pool.submit(cluster.nodes), pool.submit(cluster.machines)
+        all_datasets = pool.submit(cluster.datasets)
     try:
-        listed = cluster.jobs()
+        listed = all_jobs.result()
         submitters = {job.submitter for job in listed if job.submitter and "/" in job.submitter}
         jobs = [_without_input(job, submitters) for job in listed]
         left = _seconds_left(jobs, {} if paces is None else paces)
@@ -134,9 +139,9 @@ def take_snapshot(cluster: Cluster, paces: dict[str, TimeLeft] | None = None) ->
         for status in [*active, *reversed(ended[-_ENDED_JOBS_SHOWN:])]:
             with contextlib.suppress(InputError):  # It has been deleted since it was listed.
                 details.append(_detail(cluster, status))
-        notes = list(map(without_paths, cluster.overview()[1]))
-        nodes = sorted(cluster.nodes(), key=lambda node: (node.alive, in_natural_order(node.id)))
-        machines, datasets = cluster.machines(), cluster.datasets()
+        notes = list(map(without_paths, overview.result()[1]))
+        nodes = sorted(all_nodes.result(), key=lambda node: (node.alive, in_natural_order(node.id)))
+        machines, datasets = all_machines.result(), all_datasets.result()
     except ElasticError as error:
         trouble = str(error)
     return Snapshot(time.time(), jobs, details, nodes, trouble, machines, datasets, left, notes)
