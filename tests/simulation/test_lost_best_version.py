@@ -4,7 +4,10 @@ import asyncio
 
 import pytest
 
+from elastic_cp.protocol.train import restoring
+from elastic_cp.protocol.train.versions import Versions
 from tests.simulation import users
+from tests.simulation.checkers import Violation
 from tests.simulation.scenarios import finished, holders, play, stalled, training
 from tests.simulation.test_best_version import SLIGHTLY
 from tests.simulation.world import World
@@ -30,3 +33,21 @@ def test_it_goes_back_to_that_only_if_its_holders_have_returned(do_return):
             place.start()
 
     play(story, World(0, 6))
+
+
+def test_a_worse_end_without_a_note_is_caught(plant):
+    @plant(Versions, "_note")
+    async def say_nothing(*_):
+        pass
+
+    with pytest.raises(Violation, match="readers have seen a better"):
+        test_it_goes_back_to_that_only_if_its_holders_have_returned(do_return=False)
+
+
+def test_a_worse_end_without_a_stall_that_names_the_version_is_caught(plant):
+    @plant(restoring, "_loss")
+    def name_no_version(loss, view, folder, what):
+        return loss(view, folder, "a part of shard" if what.startswith("version") else what)
+
+    with pytest.raises(Violation, match="readers have seen a better"):
+        test_it_goes_back_to_that_only_if_its_holders_have_returned(do_return=False)

@@ -65,6 +65,8 @@ class RecordChecker:
         """By job, run and rank, then by version."""
         self._lost_for = {}
         """By job and version, while a shard is on no running node: when that was first and last seen."""
+        self._awaited = set()
+        """Each job and version that a stall has named as lost."""
         self._finals = defaultdict(dict)
         """By job and run, then by rank: the version on which its fit ended."""
 
@@ -244,6 +246,8 @@ class RecordChecker:
             self._complain(f"P3: version {line.version} reports a fit that its loss does not give")
 
     def _note_lost_versions(self, record):
+        if record.state == "stalled" and (named := re.search(r"a copy of version (\d+) ", record.reason)):
+            self._awaited.add((record.id, int(named[1])))
         for manifest in record.manifests:
             shards = [self._written[name] for name in folder_files(manifest.shards)]
             since, _ = self._lost_for.pop(key := (record.id, manifest.version), (self.now(), None))
@@ -251,9 +255,11 @@ class RecordChecker:
                 self._lost_for[key] = since, self.now()
 
     def _has_been_lost(self, record, version):
-        """For the 15 s that its holders are promised."""
+        """For the 15 s that its holders are promised. The job has stalled for it, and says how it ends."""
+        note = f"the fit came to rest below version {version}, which no live node has"
+        is_told = (record.id, version) in self._awaited and any(each.text == note for each in record.events)
         since, until = self._lost_for.get((record.id, version), (0, 0))
-        return until - since >= 15
+        return is_told and until - since >= 15
 
     def _check_objective(self, record, manifest, center):
         sums = [np.sum(list(rows.values()), axis=0, dtype=np.float64) for rows in center]
