@@ -19,7 +19,7 @@ import random
 from collections.abc import Callable
 
 from elastic_cp.protocol.core.pings import Vanished
-from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Refused, Unreachable
+from elastic_cp.protocol.core.ports import Bookmark, LedgerUnavailable, Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import first, now
@@ -51,7 +51,12 @@ log = logging.getLogger(__name__)
 
 class Election:
     def __init__(
-        self, me: Member, registry: Registry, following: Following, make_leader: Callable[[Lease], Leader]
+        self,
+        me: Member,
+        registry: Registry,
+        following: Following,
+        make_leader: Callable[[Lease], Leader],
+        bookmark: Bookmark | None = None,
     ) -> None:
         self.leader: Leader | None = None
         """Set while this node leads."""
@@ -59,7 +64,7 @@ class Election:
         self._registry = registry
         self._following = following
         self._make_leader = make_leader
-        self._witness = Witness(registry)
+        self._witness = Witness(registry, bookmark)
         self._random = random.Random(me.incarnation)
         self._turn = self._random.random()
         """Its place among nodes that would otherwise all act at once."""
@@ -97,6 +102,7 @@ class Election:
             due_in_s, followed = 0.0, following.lease
             try:
                 lease, revision = await self._look()
+                await self._witness.compare_with_disk(revision)
             except LedgerUnavailable as error:
                 if complaint is None:
                     log.info("%s", complaint := str(error))
@@ -229,6 +235,7 @@ class Election:
                     self._following.follow(found)
                     return A_RENEWAL if revision < known else None
             leader.heard_from_ledger()
+            self._witness.remember(revision, leader.rollback)
             leader.root.renewal_due_at = now() + self._slack_s()
 
 
