@@ -1,0 +1,105 @@
+"""Columns of dates other than the one that a fit goes by, in files and in a dataset alike."""
+
+import pandas as pd
+import pytest
+
+from elastic_cp import InputError, anomalies, assign, fit, verify
+from tests.cli.alike_weeks import MODES, Outage, at, period, week
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+TUESDAY = Outage("Stop 00", at(1), at(2))
+OPEN = pytest.mark.xfail(strict=True, reason="only one column's dates are looked at")
+
+
+@pytest.fixture(params=["csv", "parquet", "dataset"])
+def stored(request, cluster, tmp_path):
+    def stored(taps, **options):
+        if request.param == "dataset":
+            (dataset := cluster.dataset(tmp_path.name)).add(taps, modes=list(taps), **options)
+            return dataset
+        getattr(taps, f"to_{request.param}")(path := tmp_path / f"taps.{request.param}", index=False)
+        return path
+
+    return stored
+
+
+def two_weeks():
+    return pd.concat([week(0, cards=60), week(1, cards=60)], ignore_index=True)
+
+
+@OPEN
+@pytest.mark.parametrize("ends", [["since"], ["until"], ["since", "until"]], ids="-".join)
+def test_a_period_asks_before_it_goes_by_the_day_of_issue(stored, cluster, ends):
+    taps = two_weeks()
+    taps.insert(0, "issued", (at(0) + pd.to_timedelta(taps.card.str[1:].astype(int) % 14, "D")).dt.date)
+    asked = {"cluster": cluster, "modes": ["card", "station", "issued:week"]}
+    data, dates = stored(taps), {end: period(4)[end] for end in ends}
+    with pytest.raises(InputError, match="--dated-by issued"):
+        fit(data, 1, **asked, **dates)
+    wanted = taps.issued.between(dates.get("since", at(0).date()), dates.get("until", at(14).date()))
+    assert fit(data, 1, dated_by="issued", **asked, **dates).summary.total == wanted.sum()
+
+
+def test_a_period_does_not_ask_about_dates_that_would_add_no_row(stored, cluster):
+    taps = two_weeks()
+    service_day, expires = (taps.time - pd.Timedelta(hours=4)).dt.date, at(900).date()
+    data = stored(taps.assign(service_day=service_day, expires=expires, born=at(-9000).date()))
+    result = fit(data, 1, cluster=cluster, modes=MODES, **period(7))
+    assert result.summary.total == (taps.time >= at(7)).sum()
+
+
+def test_later_input_goes_by_the_column_that_the_result_did(stored, cluster, tmp_path):
+    result = fit(week(0, cards=60), 1, cluster=cluster, modes=MODES)
+    data = stored(two_weeks().assign(issued=at(9).date()))
+    assert not anomalies(result, data, ["fare"], cluster=cluster, **period(7))
+    assert any(assign(result, data, out=tmp_path / "out", cluster=cluster, **period(7)).iterdir())
+
+
+def with_days(cluster, name, day_starts, dated_by):
+    taps = TUESDAY.taken_from(week(0).query("station in ['Stop 00', 'Stop 01']"))
+    taps = taps.assign(day=(taps.time - pd.Timedelta(hours=day_starts)).dt.date)
+    (dataset := cluster.dataset(name)).add(taps, modes=list(taps), unknown=TUESDAY.listed, dated_by=dated_by)
+    return dataset
+
+
+@OPEN
+@pytest.mark.parametrize(
+    ("dated_by", "modes"), [("time", ["day"]), ("time", ["day", "time:hour"]), ("day", ["time:date"])]
+)
+def test_an_outage_stays_on_its_day_whichever_column_names_that(cluster, tmp_path, dated_by, modes):
+    dataset = with_days(cluster, tmp_path.name, 0, dated_by)
+    result = fit(dataset, 1, cluster=cluster, modes=["card", "station", *modes], **period(0))
+    days = result.matrix(result.modes[2])[:, 0]
+    assert days[1] == pytest.approx(days.mean(), rel=0.1)
+    assert verify(result, dataset, cluster=cluster).agrees
+    assert not anomalies(result, dataset, ["station"], cluster=cluster, **period(0))
+
+
+@OPEN
+def test_so_it_does_in_files(cluster):
+    taps = TUESDAY.taken_from(week(0).query("station in ['Stop 00', 'Stop 01']"))
+    taps, modes = taps.assign(day=taps.time.dt.date), ["card", "station", "day", "time:hour"]
+    result = fit(taps, 1, cluster=cluster, modes=modes, dated_by="time", unknown=TUESDAY.listed)
+    days = result.matrix(result.modes[2])[:, 0]
+    assert days[1] == pytest.approx(days.mean(), rel=0.1)
+    assert verify(result, taps).agrees
+
+
+@OPEN
+def test_service_days_need_their_hour_before_an_outage_is_put_on_them(cluster, tmp_path):
+    dataset = with_days(cluster, tmp_path.name, 4, "time")
+    asked = {"cluster": cluster, "modes": ["card", "station", "day"], **period(0, 6)}
+    with pytest.raises(InputError, match="--day-starts"):
+        fit(dataset, 1, **asked)
+    days = fit(dataset, 1, day_starts="04:00", **asked).matrix("day")[:, 0]
+    assert days[1] == pytest.approx(days.mean(), rel=0.1)
+
+
+@OPEN
+def test_anomalies_puts_an_outage_on_its_day_after_dated_by(cluster):
+    result = fit(
+        TUESDAY.taken_from(week(0)), 3, cluster=cluster, modes=MODES, dated_by="time", unknown=TUESDAY.listed
+    )
+    later = Outage("Stop 01", at(9), at(10))
+    by = ["station", "hour-of-week"]
+    assert not anomalies(result, later.taken_from(week(1)), by, unknown=later.listed, **period(7))
