@@ -103,10 +103,7 @@ def test_a_keys_times_may_not_lose_their_seconds(add):
         add("c.csv", timed(taps(0)[100:], MINUTES))
 
 
-BY_LABEL = pytest.param("fare!=void", marks=pytest.mark.xfail(strict=True, reason="no fit sees such a date"))
-
-
-@pytest.mark.parametrize("where", ["time:weekday=mon..fri", BY_LABEL])
+@pytest.mark.parametrize("where", ["time:weekday=mon..fri", "fare!=void"])
 def test_dates_that_the_adds_filter_leaves_out_are_not_missing(add, dataset, cluster, tmp_path, where):
     period = {"modes": FITTED, "since": day(0), "until": day(8)}
     add(

@@ -50,7 +50,6 @@ def test_a_datasets_outages_go_by_no_other_column_than_its_days(added, cluster, 
         fit(dataset, 1, dated_by="issued", **asked)
 
 
-@pytest.mark.xfail(strict=True, reason="The fit's only dated mode tells the date, as for files.")
 def test_a_period_does_not_go_by_the_day_of_issue_unasked(added, cluster):
     dataset = added(with_new_cards())
     with pytest.raises(InputError, match="--dated-by"):

@@ -92,7 +92,6 @@ def test_the_least_integer_is_a_label_like_any_other(add, dataset, cluster):
     assert dataset.erase({"card": [least]}).erased == 1
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/a-filters-hash-outlives-an-erasure.md")
 def test_a_filter_keeps_no_hash_of_an_erased_label(add, dataset):
     add(["a", "b", "c"], leave_out={"card": ["b", "c"]})
     dataset.erase({"card": ["b"]})

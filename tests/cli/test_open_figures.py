@@ -80,7 +80,6 @@ def test_huber_fills_in_thinned_counts_to_the_level_of_the_others(cluster):
     assert thinned == pytest.approx(np.mean(others), rel=0.15)
 
 
-@still("the nodes check later input as counts", InputError)
 def test_negative_values_are_laid_beside_a_result_by_the_nodes_too(cluster):
     values = np.random.default_rng(0).normal(size=(30, 5, 4))
     result = fit(values, 1, cluster=cluster, loss="gaussian")

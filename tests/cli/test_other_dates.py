@@ -8,7 +8,6 @@ from tests.cli.alike_weeks import MODES, Outage, at, period, week
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 TUESDAY = Outage("Stop 00", at(1), at(2))
-OPEN = pytest.mark.xfail(strict=True, reason="only one column's dates are looked at")
 
 
 @pytest.fixture(params=["csv", "parquet", "dataset"])
@@ -27,7 +26,6 @@ def two_weeks():
     return pd.concat([week(0, cards=60), week(1, cards=60)], ignore_index=True)
 
 
-@OPEN
 @pytest.mark.parametrize("ends", [["since"], ["until"], ["since", "until"]], ids="-".join)
 def test_a_period_asks_before_it_goes_by_the_day_of_issue(stored, cluster, ends):
     taps = two_weeks()
@@ -56,13 +54,13 @@ def test_later_input_goes_by_the_column_that_the_result_did(stored, cluster, tmp
 
 
 def with_days(cluster, name, day_starts, dated_by):
-    taps = TUESDAY.taken_from(week(0).query("station in ['Stop 00', 'Stop 01']"))
+    outage = Outage("Stop 00", at(1, day_starts), at(2, day_starts))
+    taps = outage.taken_from(week(0).query("station in ['Stop 00', 'Stop 01']"))
     taps = taps.assign(day=(taps.time - pd.Timedelta(hours=day_starts)).dt.date)
-    (dataset := cluster.dataset(name)).add(taps, modes=list(taps), unknown=TUESDAY.listed, dated_by=dated_by)
+    (dataset := cluster.dataset(name)).add(taps, modes=list(taps), unknown=outage.listed, dated_by=dated_by)
     return dataset
 
 
-@OPEN
 @pytest.mark.parametrize(
     ("dated_by", "modes"), [("time", ["day"]), ("time", ["day", "time:hour"]), ("day", ["time:date"])]
 )
@@ -75,7 +73,6 @@ def test_an_outage_stays_on_its_day_whichever_column_names_that(cluster, tmp_pat
     assert not anomalies(result, dataset, ["station"], cluster=cluster, **period(0))
 
 
-@OPEN
 def test_so_it_does_in_files(cluster):
     taps = TUESDAY.taken_from(week(0).query("station in ['Stop 00', 'Stop 01']"))
     taps, modes = taps.assign(day=taps.time.dt.date), ["card", "station", "day", "time:hour"]
@@ -85,7 +82,6 @@ def test_so_it_does_in_files(cluster):
     assert verify(result, taps).agrees
 
 
-@OPEN
 def test_service_days_need_their_hour_before_an_outage_is_put_on_them(cluster, tmp_path):
     dataset = with_days(cluster, tmp_path.name, 4, "time")
     asked = {"cluster": cluster, "modes": ["card", "station", "day"], **period(0, 6)}
@@ -95,7 +91,6 @@ def test_service_days_need_their_hour_before_an_outage_is_put_on_them(cluster, t
     assert days[1] == pytest.approx(days.mean(), rel=0.1)
 
 
-@OPEN
 def test_anomalies_puts_an_outage_on_its_day_after_dated_by(cluster):
     result = fit(
         TUESDAY.taken_from(week(0)), 3, cluster=cluster, modes=MODES, dated_by="time", unknown=TUESDAY.listed

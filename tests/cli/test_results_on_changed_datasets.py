@@ -1,9 +1,11 @@
 """What a result hands on to a dataset that has changed since, or to another."""
 
+import pyarrow as pa
 import pytest
 
-from elastic_cp import InputError, assign
+from elastic_cp import InputError, anomalies, assign, expected, score, verify
 from elastic_cp.client.results import label_tables
+from elastic_cp.tensor.labelling import left_out
 from tests.cli.test_dataset_options import A_WEEK, Weeks, day, outage, week
 from tests.tensor.reading_support import save
 
@@ -42,17 +44,49 @@ def test_an_erased_station_shifts_no_other_stations_facts(weeks):
     assert shown == [{"71", "73"}, {"73"}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The drop prunes the dataset's newer word.")
-def test_a_fits_outage_stays_ended_though_its_end_is_dropped(weeks):
+@pytest.mark.parametrize("own", [outage(2), outage(2, 30), outage(2, weight=0.5)])
+def test_a_fits_outage_stays_ended_though_its_end_is_dropped(weeks, own):
+    weeks.add(0)
+    first = weeks.fit(0, unknown=own)
+    weeks.add(1, unknown=outage(2, 4, "72.0"), drop_before=day(7))
+    with pytest.raises(InputError, match=f"outage that began on {day(2)}"):
+        weeks.fit(1, warm_start=first)
+    second = weeks.fit(1, warm_start=first, unknown=outage(2, 4))
+    assert second.summary.total == weeks.fit(1, warm_start=second).summary.total == A_WEEK
+
+
+def test_a_station_stays_closed_though_other_outages_are_dropped(weeks):
     weeks.add(0)
     first = weeks.fit(0, unknown=outage(2))
-    weeks.add(1, unknown=outage(2, 4), drop_before=day(7))
-    assert weeks.fit(1, warm_start=first).summary.total == A_WEEK
+    weeks.add(1, unknown=outage(2, 4, 71) + outage(1, 2), drop_before=day(7))
+    assert weeks.fit(1, warm_start=first).summary.total == A_WEEK - 7 * 8
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="Nothing lifts a dataset's filter for `assign`.")
 def test_a_cleaned_export_needs_no_column_of_the_datasets_filter(weeks):
     weeks.add(0, where="gate=G0,G1")
     save(path := weeks.folder / "clean.csv", {name: own for name, own in week(0).items() if name != "gate"})
-    assign(weeks.fit(0), path, cluster=weeks.cluster, out=(out := weeks.folder / "assigned"))
-    assert any(out.iterdir())
+    first, out = weeks.fit(0), weeks.folder / "assigned"
+    assert verify(first, path).agrees
+    with pytest.raises(InputError, match="say --where ''"):
+        assign(first, path, cluster=weeks.cluster, out=out)
+    assert any(assign(first, path, cluster=weeks.cluster, out=out, where="").iterdir())
+    assert score(first, path, cluster=weeks.cluster, where="").total == A_WEEK
+    assert sum(expected(first, ["station"], beside=path, where="")["observed"].to_pylist()) == A_WEEK
+    assert not anomalies(first, path, ["station"], where="")
+
+
+@pytest.mark.parametrize("option", ["leave_out", "where"])
+def test_an_add_may_repeat_a_list_with_or_without_its_erased_rider(weeks, option):
+    def listing(*cards):
+        return {option: {"card" + "!=" * (option == "where"): cards}}
+
+    weeks.add(0, **listing("C1", "C2"))
+    weeks.dataset.erase({"card": ["C1"]})
+    assert weeks.add(1, **listing("C1", "C2")).rows == 2 * (A_WEEK - 14)
+    assert weeks.add(2, **listing("C2")).rows == 3 * (A_WEEK - 14)
+    with pytest.raises(InputError, match="was begun with"):
+        weeks.add(3, **listing("C3"))
+    summary = weeks.fit(2).summary
+    (own,) = summary.reading().where
+    assert left_out.among(pa.array(["C1", "C2"]), own.listed).tolist() == [False, True]
+    assert not summary.options["unlisted"]

@@ -24,6 +24,7 @@ def expected(
     since: later_input.Since = None,
     until: later_input.Until = None,
     closed: later_input.Closed = None,
+    where: later_input.Where = None,
     multiline: later_input.Multiline = False,
     cluster: Annotated[Path | None, Option(help="Have this cluster's nodes read --beside.")] = None,
     as_json: p.Json = False,
@@ -41,6 +42,7 @@ def expected(
             since=since,
             until=until,
             closed=closed.split(",") if closed else None,
+            where=where or None,
             multiline=multiline,
             cluster=cluster,
         )

@@ -11,3 +11,7 @@ Unknown = Annotated[
     str | None, Option(metavar="FILE", help="What was not observed of INPUT, such as outages.")
 ]
 Multiline = Annotated[bool, Option("--multiline", help="Quoted CSV cells of INPUT may hold line breaks.")]
+Where = Annotated[
+    list[str] | None,
+    Option(metavar="COLUMN=LABELS", help="In place of the result's filters. '' applies none."),
+]

@@ -179,6 +179,7 @@ def anomalies(
     until: later_input.Until = None,
     closed: later_input.Closed = None,
     unknown: later_input.Unknown = None,
+    where: later_input.Where = None,
     multiline: later_input.Multiline = False,
     value_is: Annotated[
         Literal["count", "amount"] | None, Option(help="What the value is, unless the result records that.")
@@ -205,6 +206,7 @@ def anomalies(
             until=until,
             closed=closed.split(",") if closed else None,
             unknown=unknown,
+            where=where or None,
             multiline=multiline,
             value_is=value_is,
             earlier=earlier or None,

@@ -24,6 +24,7 @@ MOST_RANKS = 12
 """The job's record in the ledger lists the files of a version for each."""
 Location: TypeAlias = str | os.PathLike[str]
 Ranks: TypeAlias = int | Sequence[int]
+Where: TypeAlias = str | Sequence[str] | Mapping[str, object] | None
 T = TypeVar("T", bound=Location)
 
 
@@ -55,7 +56,7 @@ class Options(TypedDict, total=False):
     dated_by: str | None
     closed: Sequence[date | str] | None
     leave_out: Mapping[str, Location | Iterable[object]] | None
-    where: str | Sequence[str] | Mapping[str, object] | None
+    where: Where
     day_starts: time | str | None
     unknown: Any
     """A file, or a table in any form that `fit` takes."""

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
+from itertools import zip_longest
 from typing import Any, ClassVar, Literal
 
 import msgspec
@@ -120,6 +121,12 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     leave_out: tuple[tuple[str, str], ...] = ()
     """Modes, each with the labels whose rows are left out, as `left_out.packed` gives them."""
     where: tuple[Filter, ...] = ()
+    repeated_filters: tuple[int, ...] = ()
+    """Of a job: the numbers of its dataset's filters that it was given too, and need not apply."""
+    emptied: tuple[date, ...] = ()
+    """Of a dataset: the dates whose rows its filters of labels have all left out."""
+    unlisted: str = ""
+    """Of a dataset: what erasures took out of its filters, as `unlisting.py` keeps it."""
     day_starts: str | None = None
     """Like `04:00`. An earlier time of day counts for the date before."""
     unknown: Unknown | None = None
@@ -346,6 +353,10 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The mode that tells a row's date, if the user has said so or the modes are in another order."""
     rival_dates: tuple[str, ...] = ()
     """The modes that may be meant as well. A period must keep the same rows by each."""
+    unfitted_dates: tuple[Mode, ...] = ()
+    """The columns of dates that are no modes, where a period must be held against them."""
+    same_dates: tuple[str, ...] = ()
+    """Once all rows are read: the modes of other columns that have each row's date, and so its outages."""
     keeps_zeros: bool = False
     """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 
@@ -397,6 +408,12 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """Those that had rows at any hour before `--where` chose among them."""
     skipped_days: frozenset[int] = frozenset()
     """Those of them that a filter leaves out by their date."""
+    within_period: frozenset[str] = frozenset()
+    """Those of the schema's `unfitted_dates` by which some row is of the period."""
+    at_odds: frozenset[str] = frozenset()
+    """Those by which the period would have other rows."""
+    rows_on_their_date: tuple[int, ...] = ()
+    """For the dated column, and then each of `dating.other_times`: the rows that have their date there."""
 
     @property
     def served_days(self) -> frozenset[int]:
@@ -404,8 +421,12 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
         return self.days or self.touched_days
 
     def __or__(self, other: "Seen") -> "Seen":
-        either = Seen(*(getattr(self, name) | getattr(other, name) for name in self.__struct_fields__))
-        return msgspec.structs.replace(either, dark_rows=self.dark_rows + other.dark_rows)
+        def joined(own: Any, theirs: Any) -> Any:
+            if isinstance(own, tuple):
+                return tuple(map(sum, zip_longest(own, theirs, fillvalue=0)))
+            return own + theirs if isinstance(own, int) else own | theirs
+
+        return Seen(*map(joined, msgspec.structs.astuple(self), msgspec.structs.astuple(other)))
 
 
 NOTHING_SEEN = Seen()

@@ -63,7 +63,7 @@ def findings(
         dark = ", ".join(gaps(results[0], left_out, ()))
         note = f"an earlier period observed too little of {dark}, so that is left out of all periods"
         warnings.warn(note, CellsLeftOut, 3)
-        results = [ModelWithout(each, left_out) for each in results]
+        results = [ModelWithout(each, left_out, results[0]) for each in results]
     clock, labels = wider.clock, (each.to_arrow() for each in margin.labels)
     axes = [Axis.of(results[0], mode, seen) for mode, seen in zip(wider.modes, labels, strict=False)]
     unit = common_unit(margin)

@@ -9,8 +9,6 @@ import dataclasses
 import math
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from elastic_cp.client.anomalies.periods import Axis, Period
 from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.results import label_tables
@@ -41,8 +39,8 @@ def to_be_summed(asked: Question, results: Sequence[ResultFolder]) -> tuple[Ques
     return asked, left_out
 
 
-def reading_without(result: ResultFolder, options: InputOptions, left_out: Doubts) -> InputOptions:
-    filters = (
+def filters_against(result: ResultFolder, options: InputOptions, left_out: Doubts) -> tuple[Filter, ...]:
+    return tuple(
         Filter(
             name=result.summary.names.asked_as(mode),
             keeps=False,
@@ -51,15 +49,19 @@ def reading_without(result: ResultFolder, options: InputOptions, left_out: Doubt
         )
         for mode, labels in left_out.items()
     )
-    return replace(options, where=(*options.where, *filters))
 
 
 class ModelWithout(ResultFolder):
     """A result that expects nothing at some labels. Its columns still add up to 1."""
 
-    def __init__(self, whole: ResultFolder, left_out: Doubts) -> None:
+    def __init__(self, whole: ResultFolder, left_out: Doubts, first: ResultFolder) -> None:
+        """Where it lacks such a mode, it loses the same part as the `first` result does."""
         vars(self).update(vars(whole))
         self._rest: dict[str, Array] = {}
+        if lacking := {mode: own for mode, own in left_out.items() if mode not in whole.exported_modes}:
+            self.weights = (
+                self.weights * ModelWithout(first, lacking, first).weights.sum() / first.weights.sum()
+            )
         for mode in (mode for mode in whole.exported_modes if mode in left_out):
             is_kept = label_tables.looked_up(whole.labels(mode), left_out[mode]) == 0
             rows = whole.matrix(mode) * is_kept[:, None]

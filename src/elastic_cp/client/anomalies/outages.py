@@ -52,8 +52,9 @@ def _observed(
     def labels_of(mode: Mode) -> pa.Array:
         if mode.name in numbers:
             return axes[numbers[mode.name]].texts
-        if mode.time_part and days:
-            hours = np.arange(min(days) * HOURS_A_DAY, (max(days) + 1) * HOURS_A_DAY, 0.25)
+        if mode.time_part and (days or mode.name == _WEEK):
+            own = days or [seconds // (3600 * HOURS_A_DAY) for seconds in folding.period]
+            hours = np.arange(min(own) * HOURS_A_DAY, (max(own) + 1) * HOURS_A_DAY, 0.25)
             return decoded(time_labels((hours * 3600).astype(np.int64), mode.time_part)).unique()
         return result.labels(mode.name)
 
@@ -140,8 +141,9 @@ def _schema(result: ResultFolder, options: InputOptions) -> Schema:
         return replace(mode, time_part=part, has_service_days=bool(part and options.day_starts_s))
 
     schema = result.summary.unknown_in or Schema(modes=tuple(map(described, result.modes)), value=None)
-    if not (schema.dated_mode and (rows := matched(schema, options)).is_timed):
+    if not ((timed := modes_of_time(schema)) and (rows := matched(schema, options)).is_timed):
         return schema
-    idle = set(modes_of_time(schema)) - rows.codes.keys()
-    week = replace(schema.dated_mode, name=_WEEK, column=schema.dated_mode.source, time_part="hour-of-week")
-    return replace(schema, modes=(*(own for n, own in enumerate(schema.modes) if n not in idle), week))
+    idle, dated = set(timed) - rows.codes.keys(), schema.dated_mode or schema.modes[timed[0]]
+    week = replace(dated, name=_WEEK, column=dated.source, time_part="hour-of-week")
+    others = (own for number, own in enumerate(schema.modes) if number not in idle)
+    return replace(schema, modes=(*others, week), dated_by=_WEEK)

@@ -11,23 +11,22 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.anomalies.findings import Anomaly, findings
-from elastic_cp.client.anomalies.other_modes import reading_without, to_be_summed
+from elastic_cp.client.anomalies.other_modes import filters_against, to_be_summed
 from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
 from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.margins import later_reading, margin_of, sum_here
 from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
-from elastic_cp.client.options import Location, Options, several
+from elastic_cp.client.options import Location, Options, Where, several
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.observed import Doubts
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.snapshots import DELTA_VERSION
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.verify.entries import files_of
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.tensor.margins import Margin
-from elastic_cp.tensor.source import InputFile, InputOptions
+from elastic_cp.tensor.source import Filter, InputFile, InputOptions
 
 LATE_SHARE = 0.02
 """By which late rows and erasures may have changed a dataset's days, for them to be the result's input."""
@@ -45,6 +44,7 @@ def anomalies(
     closed: Sequence[date | str] | None = None,
     unknown: Any = None,
     value_is: Literal["count", "amount"] | None = None,
+    where: Where = None,
     multiline: bool = False,
     earlier: Any = None,
 ) -> list[Anomaly]:
@@ -65,14 +65,15 @@ def anomalies(
     for each in results:
         asked.check(each)
     summed, left_out = to_be_summed(asked, results)
-    stated = Options(since=since, until=until, closed=closed, unknown=unknown, value_is=value_is)
+    stated = Options(since=since, until=until, closed=closed, unknown=unknown, where=where, value_is=value_is)
     options = later_reading(result, stated, multiline)
     require_kind_of_value(options)
     with contextlib.ExitStack() as stack:
         paths = stack.enter_context(as_paths(counted_as(result, data)))
         named = cluster or cluster_of_dataset(data) or cluster_of_dataset(earlier)
         cluster = stack.enter_context(connected(named)) if named else None
-        margin = margin_of(result, paths, reading_without(result, options, left_out), summed, cluster)
+        dark = filters_against(result, options, left_out)
+        margin = margin_of(result, paths, replace(options, where=options.where + dark), summed, cluster)
         places = [paths] if earlier is None else [stack.enter_context(as_paths(earlier))]
         is_stored = result.summary.dataset or dataset_in(earlier)
         refusal = InputError(f"--earlier is not the very input that {result.location} was fitted to")
@@ -84,7 +85,7 @@ def anomalies(
                 each,
                 places * (earlier is not None or not each.summary.dataset),
                 summed,
-                left_out,
+                dark,
                 options.value_is,
                 cluster,
             )
@@ -118,7 +119,7 @@ def _own_margin(
     result: ResultFolder,
     places: list[list[str]],
     asked: Question,
-    left_out: Doubts,
+    dark: tuple[Filter, ...],
     value_is: Literal["count", "amount"] | None,
     cluster: Cluster | None,
 ) -> Margin | None:
@@ -145,7 +146,7 @@ def _own_margin(
             if (margin := summed(paths, options)) and math.isclose(
                 margin.sums.sum(), total, rel_tol=tolerance
             ):
-                return summed(paths, reading_without(result, options, left_out)) if left_out else margin
+                return summed(paths, replace(options, where=options.where + dark)) if dark else margin
     return None
 
 

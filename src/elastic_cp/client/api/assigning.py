@@ -16,7 +16,7 @@ from elastic_cp.client.api.fitting import fit
 from elastic_cp.client.api.fixed_result import FixedResult
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.input_names import cluster_of_dataset
-from elastic_cp.client.options import Location
+from elastic_cp.client.options import Location, Where
 from elastic_cp.client.results.assignment import require_counts, write_assignment, writers_for
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.status import OnStatus
@@ -34,6 +34,7 @@ def assign(
     until: date | str | None = None,
     closed: Sequence[date | str] | None = None,
     unknown: Any = None,
+    where: Where = None,
     multiline: bool = False,
     cluster: Cluster | Location | None = None,
     nodes: int | None = None,
@@ -61,8 +62,8 @@ def assign(
     if fixed.summary.only_given:
         raise InputError(f"{fixed.location} was fitted with --absent unknown, so it has no counts to assign")
     if data is None:
-        if any(each is not None for each in (since, until, closed)):
-            raise InputError("--since, --until and --closed are for an INPUT, and none is given")
+        if any(each is not None for each in (since, until, closed, where)):
+            raise InputError("--where, --since, --until and --closed are for an INPUT, and none is given")
         if unknown is not None:
             raise InputError("--unknown is for an INPUT, and none is given; a result knows its own list")
         require_counts(fixed, fixed.assigned)
@@ -94,6 +95,7 @@ def assign(
                 until=until,
                 closed=closed,
                 unknown=unknown,
+                where=where,
                 multiline=multiline or fixed.summary.reading().multiline,
                 upload=upload,
                 stall_timeout=stall_timeout,

@@ -159,9 +159,8 @@ class Cluster:
         rows = (earlier.modes, warm.rows_of(earlier, settings, assigned, named)) if earlier else None
         reading = warm.reading_as(earlier, values) if earlier else InputOptions.for_new_job(values)
         if earlier and assigned:
-            own = {
-                name: getattr(reading, name) for name in ("multiline", "since", "until", "closed", "unknown")
-            }
+            sayable = "multiline", "since", "until", "closed", "unknown", "where"
+            own = {name: getattr(reading, name) for name in sayable}
             reading = msgspec.structs.replace(earlier.summary.reading(), **own)
         notes = public.notes_on(named, reading.modes, earlier)
         data = given_cells(data) if settings.only_given else data
@@ -302,13 +301,14 @@ class Cluster:
         modes: Sequence[str],
         by: Sequence[str],
         clock: Clock | None = None,
+        loss: str = "poisson",
     ) -> Margin:
         """For `anomalies`: has the nodes sum the input of these `modes` over all but those in `by`."""
         from elastic_cp.protocol.access.summing import sum_on_nodes  # A fit's client need not import a node.
 
         if not (self.config.is_local or named_by(tuple(paths))):
             Comparison(self._control, self._run, paths).require_seen()
-        return self._run(sum_on_nodes(self._control, paths, options, modes, by, clock))
+        return self._run(sum_on_nodes(self._control, paths, options, modes, by, clock, loss))
 
     def read_dataset(
         self, name: str, options: InputOptions, loss: str, work: Callable[["StoredRows"], T]

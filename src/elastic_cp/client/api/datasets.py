@@ -25,7 +25,7 @@ from elastic_cp.protocol.core.datasets import PREFIX, Change, Changed, DatasetRe
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.stored import erasures
+from elastic_cp.tensor.stored import erasures, unlisting
 
 _OF_FITS = {"since", "until"}
 
@@ -148,10 +148,10 @@ class Dataset:
         erases = tuple(
             (name, erasures.digests(own, record.salt, are_exact=exact_labels)) for name, own in lists.items()
         )
+        unlisted = unlisting.digests(lists, record.options, record.salt)
         try:
-            return self._change(
-                Change(dataset=self.name, erases=erases, salt=record.salt), stall_timeout, on_status
-            )
+            change = Change(dataset=self.name, erases=erases, salt=record.salt)
+            return self._change(change, stall_timeout, on_status, unlisted=unlisted)
         except InputError as error:
             raise InputError(erasures.with_labels(str(error), [*itertools.chain(*lists.values())])) from None
 
@@ -187,9 +187,14 @@ class Dataset:
         return Spec(inputs=(), options=options, settings=settings, change=change)
 
     def _change(
-        self, change: Change, stall_timeout: float, on_status: OnStatus | None, dated_by: str | None = None
+        self,
+        change: Change,
+        stall_timeout: float,
+        on_status: OnStatus | None,
+        dated_by: str | None = None,
+        unlisted: str = "",
     ) -> Changed:
-        options = InputOptions.for_new_job(checked(1, {"dated_by": dated_by}))
+        options = InputOptions.for_new_job(checked(1, {"dated_by": dated_by}) | {"unlisted": unlisted})
         job = self._submit(self._spec(change, options), False, stall_timeout)
         return _outcome(job, stall_timeout, on_status)
 

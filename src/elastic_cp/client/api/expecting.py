@@ -14,7 +14,7 @@ from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.margins import later_reading, margin_of
 from elastic_cp.client.indices import counted_as
-from elastic_cp.client.options import Location, several
+from elastic_cp.client.options import Location, Where, several
 from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
@@ -57,6 +57,7 @@ def expected(
     since: date | str | None = None,
     until: date | str | None = None,
     closed: Sequence[date | str] | None = None,
+    where: Where = None,
     multiline: bool = False,
     cluster: Cluster | Location | None = None,
 ) -> "pa.Table | Path":
@@ -83,13 +84,17 @@ def expected(
         if loss_named(result.summary.loss_name).binary:
             raise InputError(f"{result.location} expects cells with a 1, which --beside's sums do not count")
         check_size([result.shape[result.mode_index(mode)] for mode in modes])
-        options = later_reading(result, {"since": since, "until": until, "closed": closed}, multiline)
+        options = later_reading(
+            result, {"since": since, "until": until, "closed": closed, "where": where}, multiline
+        )
         beside = given_cells(beside) if result.summary.only_given else beside
         with as_paths(counted_as(result, beside)) as paths:
             margin = margin_of(result, paths, options, Question(modes, modes, None, None), cluster)
         observed = _on_own_labels(result, axes, margin)
-    elif any(each is not None for each in (since, until, closed)):
-        raise InputError("--since, --until and --closed are for the input of --beside, and none is given")
+    elif any(each is not None for each in (since, until, closed, where)):
+        raise InputError(
+            "--where, --since, --until and --closed are for the input of --beside, and none is given"
+        )
     tables = (
         table.select([*names, *table.column_names[len(names) :]])
         for table in _tables(result, axes, sums, scale, observed)

@@ -8,7 +8,7 @@ from elastic_cp import resources
 from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.warm_start import require_lists
-from elastic_cp.client.input_names import cluster_of_dataset
+from elastic_cp.client.input_names import cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, checked, with_list_read
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.model.losses import loss_named
@@ -19,6 +19,7 @@ from elastic_cp.tensor.input.reading import read_schemas
 from elastic_cp.tensor.local_input import LocalInput
 from elastic_cp.tensor.margins import Margin, schema_for
 from elastic_cp.tensor.source import InputFile, InputOptions
+from elastic_cp.tensor.stored.precedence import filters_of_warm_start
 
 
 def later_reading(result: ResultFolder, stated: Options, multiline: bool) -> InputOptions:
@@ -36,6 +37,8 @@ def later_reading(result: ResultFolder, stated: Options, multiline: bool) -> Inp
         value_is=own.value_is or options.value_is,
         multiline=multiline or options.multiline,
     )
+    if stated.get("where") is not None:
+        options = replace(options, where=filters_of_warm_start(own.where, options.where))
     require_lists(result, options)
     return options
 
@@ -53,8 +56,11 @@ def margin_of(
         margin = sum_here(files, options, result.modes, asked, loss=result.summary.loss_name)
     else:
         with connected(cluster) as nodes:
-            margin = nodes.margin(paths, options, result.modes, asked.modes, asked.clock)
-    options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
+            margin = nodes.margin(
+                paths, options, result.modes, asked.modes, asked.clock, result.summary.loss_name
+            )
+    if not dataset_in(paths):  # Only its sum knows which of the filters it has yet to apply.
+        options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     period = replace(InputOptions.for_new_job({}), since=options.since, until=options.until)
     require_dates(
         margin.days,

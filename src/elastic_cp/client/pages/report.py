@@ -119,7 +119,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         left_out=_left_out(whole, hidden, compared),
         is_sampled=summary.nnz > COUNTED,
         coverage=coverage(result, shown, whole.summary.dates),
-        filters=list(map(str, summary.filters_without(hidden))),
+        filters=list(dict.fromkeys(map(str, summary.filters_without(hidden)))),
         indexes=[index(result, each.mode) for each in by_component[0] if each.kind == "top"],
         least_predictive_fit=LEAST_PREDICTIVE_FIT,
         least_stability=LEAST_STABILITY,

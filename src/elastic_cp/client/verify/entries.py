@@ -28,6 +28,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.scoring.recompute import EntrySums
 from elastic_cp.tensor.arrays import as_arrow, is_text
 from elastic_cp.tensor.factor_files import LABEL
+from elastic_cp.tensor.input.columns.choice import NoColumnToFilter
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.reading import Piece, pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.input.search import was_taken
@@ -88,7 +89,12 @@ class Input(Rows):
         )
         self.rows = sum(file.rows for file in files)
         self.superseded: Array = np.empty(0, np.int64)
-        schema = read_schemas(files, self._options, pool, fitted=result.modes, is_refit=True)
+        try:
+            schema = read_schemas(files, self._options, pool, fitted=result.modes, is_refit=True)
+        except NoColumnToFilter:  # The comparison will tell whether the files were filtered already.
+            own = tuple(each for each in self._options.where if not each.is_of_dataset)
+            self._options = replace(self._options, where=own)
+            schema = read_schemas(files, self._options, pool, fitted=result.modes, is_refit=True)
         by_name = {mode.name: mode for mode in schema.modes}
         modes = tuple(_as_fitted(by_name[name], result) for name in result.modes)
         orders = {mode.source.lower(): mode.date_order for mode in modes}

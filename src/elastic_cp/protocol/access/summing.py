@@ -71,6 +71,8 @@ class SumBy(Request[tuple[Margin, CellSample]], frozen=True):
     modes: int
     """How many of the schema's first modes the margin has."""
     clock: Clock | None = None
+    loss: str = "poisson"
+    """It says which values are allowed."""
     sampled_share: float = 0.0
     keys: str | None = None
     """The name under which the input's keys were scattered."""
@@ -83,6 +85,7 @@ async def sum_on_nodes(
     modes: Sequence[str],
     by: Sequence[str],
     clock: Clock | None = None,
+    loss: str = "poisson",
 ) -> Margin:
     """`modes` are all of the result's, whose `options` these are."""
     name, asked_at = f"sum-{secrets.token_hex(3)}", control.wall_clock()
@@ -100,7 +103,9 @@ async def sum_on_nodes(
             window = await find_window(
                 control, dataset, replace(options, modes=options.modes or tuple(modes))
             )
-            return await on_loan(window.inputs.sources, partial(_sum_window, control, window, by, clock))
+            return await on_loan(
+                window.inputs.sources, partial(_sum_window, control, window, by, clock, loss)
+            )
         listed = finding.whole_input(control, patterns, nodes, faulty)
         sources, claimed = await first(listed, until_one_is_lost([node.address for node in alive]))
         sources = sorted(sources, key=lambda source: source.file.path)
@@ -145,7 +150,7 @@ async def sum_on_nodes(
         schema = margins.schema_for(
             clock.modes if clock else by, merge_schemas(found, options, modes), options
         )
-        request = SumBy(shares, schema, options, len(by), clock)
+        request = SumBy(shares, schema, options, len(by), clock, loss)
         if schema.key:
             return await _sum_by_key(control, request, sources)
         return await _sum_unless_repeated(control, request, sources, readers)
@@ -166,15 +171,21 @@ async def sum_on_nodes(
 
 
 async def _sum_window(
-    control: Control, window: FoundWindow, by: Sequence[str], clock: Clock | None, shares: tuple[Share, ...]
+    control: Control,
+    window: FoundWindow,
+    by: Sequence[str],
+    clock: Clock | None,
+    loss: str,
+    shares: tuple[Share, ...],
 ) -> Margin:
     """Keys and repeats were settled when the rows were added."""
     filters = InputOptions(
         allow_overlap=True, leave_out=window.options.leave_out, unknown=window.options.unknown
     )
     schema = margins.schema_for(clock.modes if clock else by, window.inputs.schema, filters)
-    request = SumBy(shares, schema, window.options, len(by), clock)
+    request = SumBy(shares, schema, window.options, len(by), clock, loss)
     margin, _ = await control.network.call(shares[0].address, request)
+    window.options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     margin.seen |= Seen(days=frozenset(map(day_of, window.options.closed or ())))
     margin.unknown = window.options.unknown
     return margin

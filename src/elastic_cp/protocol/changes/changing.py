@@ -36,12 +36,12 @@ from elastic_cp.protocol.load import gridding, judging, shuffling
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import complete_options, current, existing
-from elastic_cp.tensor.days.calendar import date_of, day_of
+from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.repeats.counts import Equals
-from elastic_cp.tensor.source import InputOptions, Numerals, Schema, Seen
-from elastic_cp.tensor.stored import erasures, facts, precedence, schemas
+from elastic_cp.tensor.source import Numerals, Schema, Seen
+from elastic_cp.tensor.stored import erasures, facts, precedence, schemas, unlisting
 from elastic_cp.tensor.stored.columns import stored_form
 from elastic_cp.tensor.stored.rewriting import Plan, week_of
 
@@ -94,9 +94,10 @@ class Changing:
             erased = await self._compute(lambda: erasing.erased_after(notes.erased, dataset, change))
             self._notes = replace(notes, erased=erased)
         else:
-            options = precedence.options_of_add(
-                dataset.name, view.spec.options, dataset.options, dataset.schema
+            given = await self._compute(
+                lambda: unlisting.without(view.spec.options, dataset.options.unlisted, dataset.salt)
             )
+            options = precedence.options_of_add(dataset.name, given, dataset.options, dataset.schema)
             await complete_options(view, options)
             self.inputs, self._notes = await adding.planned(view, dataset, notes)
             columns = self.inputs.schema if self.inputs else existing(dataset.name, dataset)[1].schema
@@ -161,7 +162,7 @@ class Changing:
             ),
             schema=_with_clocks(columns, dataset.schema, replies),
             long_mode=grid.slice_mode,
-            options=_with_closed(with_lists.options, unsent.seen),
+            options=with_lists.options,
             seen=seen,
             tile_files=tuple(files),
             sample=None,
@@ -171,6 +172,7 @@ class Changing:
             before=before,
             erased_in=dataset.version + 1 if self._change.erases else dataset.erased_in,
         )
+        new = lists.with_dates_left_out(new, unsent.seen)
         contests = await self._compute(lambda: {pair for own in counts for pair in own.contests})
         if inputs:
             await self._judge(inputs, new, plan, replies)
@@ -273,12 +275,6 @@ async def _await_third_copies(view: View, folder: str) -> None:
         return []
 
     await first(every(wait_for(node.address) for node in view.workers), lose_patience())
-
-
-def _with_closed(options: InputOptions, seen: Seen) -> InputOptions:
-    """No fit sees the rows of the dates that the add's filters leave out, and those are not missing."""
-    closed = {*(options.closed or ()), *map(date_of, seen.skipped_days)}
-    return replace(options, closed=tuple(sorted(closed))) if seen.skipped_days else options
 
 
 def _former_integers(earlier: Schema | None, columns: Schema) -> Seen:

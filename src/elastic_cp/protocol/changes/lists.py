@@ -12,8 +12,9 @@ from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows.versions import with_outages
-from elastic_cp.tensor.source import InputOptions, Schema
-from elastic_cp.tensor.stored import precedence
+from elastic_cp.tensor.days.calendar import date_of, day_of
+from elastic_cp.tensor.source import InputOptions, Schema, Seen
+from elastic_cp.tensor.stored import precedence, unlisting
 from elastic_cp.tensor.stored.pruning import Pruner
 
 MOST_RECORDED_BYTES = 32_768
@@ -41,10 +42,28 @@ async def kept(
     def after() -> InputOptions:
         own = precedence.options_to_keep(spec.options, stored, columns) if spec.inputs else stored
         own = replace(own, dated_by=stored.dated_by or spec.options.dated_by)
+        own = replace(own, unlisted=unlisting.united(stored.unlisted, spec.options.unlisted))
+        own = unlisting.without(own, own.unlisted, dataset.salt)
         has_lists = own.unknown or own.where
         return Pruner(columns, own, erased, dataset.salt).pruned(own, before) if has_lists else own
 
     return Kept(stored, await view.cluster.host.threads.compute(after))
+
+
+def with_dates_left_out(dataset: DatasetRecord, seen: Seen) -> DatasetRecord:
+    """No fit sees the rows that an add's filters left out, and their dates are not missing.
+
+    Those that were left out by their date are closed. The others are days without rows.
+    """
+    options = dataset.options
+    closed = tuple(sorted({*(options.closed or ()), *map(date_of, seen.skipped_days)})) or options.closed
+    served = sorted({*options.emptied, *map(date_of, seen.served_days - seen.skipped_days)})
+    emptied = (
+        own
+        for own in served
+        if own >= (dataset.before or date.min) and not dataset.rows_by_day.get(day_of(own))
+    )
+    return replace(dataset, options=replace(options, closed=closed, emptied=tuple(emptied)))
 
 
 async def saved(view: View, dataset: DatasetRecord, new: Kept) -> DatasetRecord:

@@ -29,7 +29,7 @@ def cleared(job: JobRecord) -> JobRecord:
     if not (change.salt or spec.options.unknown or spec.options.where or spec.options.leave_out):
         return job
     change = replace(change, salt=b"", erases=tuple((name, b"") for name, _ in change.erases))
-    options = replace(spec.options, unknown=None, where=(), leave_out=())
+    options = replace(spec.options, unknown=None, where=(), leave_out=(), unlisted="")
     return replace(job, spec=replace(spec, change=change, options=options), has_long_lists=False)
 
 
@@ -41,7 +41,7 @@ def awaited(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobReco
     """The changes that may hold a label of the latest erasure, and will let go of it by themselves."""
 
     def may_hold_one(job: JobRecord) -> bool:
-        return cleared(job) is not job if job.ended else job.uploading or bool(job.uploads)
+        return job.uploading or (cleared(job) is not job if job.ended else bool(job.uploads))
 
     return list(filter(may_hold_one, _earlier_adds(dataset, jobs)))
 

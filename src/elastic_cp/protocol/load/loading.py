@@ -25,6 +25,8 @@ from elastic_cp.protocol.load.masking import Loaded, masking
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.days.calendar import joined_hours
 from elastic_cp.tensor.days.period import checked_period
+from elastic_cp.tensor.days.two_columns import with_same_dates
+from elastic_cp.tensor.input.columns.dating import require_one_period
 from elastic_cp.tensor.input.unknown.matching import modes_of_time
 from elastic_cp.tensor.labelling import users
 from elastic_cp.tensor.labelling.labels import Labels
@@ -70,18 +72,20 @@ async def load(view: View, inputs: Inputs) -> None:
     unsent, tallies = built[0].unsent, [block.tally for block in built]
     if grid.in_hash_order:  # Each has seen only its own rows.
         unsent = sum((block.unsent for block in built), Unsent())
+    require_one_period(inputs.schema, unsent.seen, spec.options)
     spec.options.require_matches(unsent.seen, has_entries=problem.totals.nnz > 0)
     if problem.totals.absolute == 0:
         raise judging.no_entries(view, inputs)
     if not writer.record.warm_start:
         spec.options.require_lists_used(unsent.seen)
     days = joined_hours(day for tally in tallies for day in tally.hours)
-    tensor = Loaded(inputs.schema, problem, sharding, dictionaries, layer_sizes, list(dict(days)))
-    masked = await masking(view, tensor, unsent.seen.dark_rows)
-    parts = [inputs.schema.modes[mode].time_part for mode in modes_of_time(inputs.schema)]
+    schema = with_same_dates(inputs.schema, unsent.seen) if spec.options.dated_by else inputs.schema
+    tensor = Loaded(schema, problem, sharding, dictionaries, layer_sizes, list(dict(days)))
+    masked = await masking(view, tensor, unsent.seen)
+    parts = [schema.modes[mode].time_part for mode in modes_of_time(schema)]
     period = checked_period(days, spec.options, masked.named_days, unsent.seen, parts)
     if period.day_shares:  # Only the first folding tells which of the absent dates were declared.
-        masked = await masking(view, tensor._replace(day_shares=period.day_shares), unsent.seen.dark_rows)
+        masked = await masking(view, tensor._replace(day_shares=period.day_shares), unsent.seen)
     equals = Equals.total([tally.equals for tally in tallies])
     if not inputs.dataset:  # Its rows were judged when they were added.
         await judging.refuse_repeats(view, inputs, equals, unsent)
@@ -96,7 +100,7 @@ async def load(view: View, inputs: Inputs) -> None:
     baseline = Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms))
     layout = Layout(
         epoch=view.epoch.number,
-        schema=_resolve_label_types(inputs.schema, saved),
+        schema=_resolve_label_types(schema, saved),
         grid=grid,
         sharding=sharding,
         problem=replace(problem, deviance=baseline.null - baseline.saturated),
@@ -137,8 +141,9 @@ async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[i
     if not filled:
         await fill_again(view, inputs, layout.grid, blocks)
     inputs = _as_loaded(view, inputs)
+    schema = replace(inputs.schema, same_dates=layout.schema.same_dates)
     tensor = Loaded(
-        inputs.schema, layout.problem, layout.sharding, layout.dictionaries, layout.layer_sizes, layout.days
+        schema, layout.problem, layout.sharding, layout.dictionaries, layout.layer_sizes, layout.days
     )
     unobserved = (await masking(view, tensor._replace(day_shares=layout.day_shares))).unobserved
     placed, hashes = by_node(view.blocks, filled or blocks), dict(enumerate(layout.content_hashes))

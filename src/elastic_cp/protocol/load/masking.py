@@ -17,10 +17,11 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load.messages import Unobserved
 from elastic_cp.protocol.storage.fetching import Fetch
 from elastic_cp.protocol.storage.messages import Get
+from elastic_cp.tensor.days.two_columns import require_placed
 from elastic_cp.tensor.input.unknown.folding import Folded, Folding
 from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 from elastic_cp.tensor.layout.grid import Sharding
-from elastic_cp.tensor.source import InputOptions, Schema
+from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Schema, Seen
 
 MOST_LABELS = 4_000_000
 """Of a mode that the list names. Every node gets a number for each."""
@@ -45,7 +46,7 @@ class Loaded(NamedTuple):
     day_shares: Sequence[tuple[int, float]] = ()
 
 
-async def masking(view: View, tensor: Loaded, dark_rows: int = 0) -> Masking:
+async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Masking:
     options, problem, compute = view.spec.options, tensor.problem, view.cluster.host.threads.compute
     only_given = problem.settings.only_given
     plain = Masking(Unobserved(only_given), (math.prod(problem.shape) - problem.totals.nnz) * only_given)
@@ -54,8 +55,10 @@ async def masking(view: View, tensor: Loaded, dark_rows: int = 0) -> Masking:
     folding = await compute(lambda: Folding(tensor.schema, options, tensor.days, tensor.day_shares))
     if options.reader_edition >= 7:
         folding.require_one_time()
+    if options.dated_by and folding.is_timed and folding.modes:
+        require_placed(tensor.schema, seen, options.dated_by, are_whole_days=folding.has_whole_days)
     notes = [f"--unknown: {note}" for note in folding.rows.notes]
-    if dark_rows:
+    if dark_rows := seen.dark_rows:
         notes.append(
             f"--unknown: {dark_rows:,} of the input's rows lie inside ranges that it declares dark, and were "
             "left out; if they are real, correct its times or give those ranges a weight"

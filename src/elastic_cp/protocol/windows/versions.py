@@ -30,16 +30,28 @@ def existing(name: str, dataset: DatasetRecord | None) -> tuple[DatasetRecord, V
     return dataset, replace(VersionRead(**own), options=replace(dataset.options, unknown=None))
 
 
-def window_of(name: str, found: DatasetRecord | None, given: InputOptions) -> tuple[Inputs, InputOptions]:
-    """With the options completed from the dataset's. Pass the inputs through `readable`."""
+def window_of(
+    name: str, found: DatasetRecord | None, given: InputOptions, *, is_fit: bool = False
+) -> tuple[Inputs, InputOptions]:
+    """With the options completed from the dataset's. Pass the inputs through `readable`.
+
+    Unless it `is_fit`, a result has settled which of the columns are looked at.
+    """
     dataset, read = existing(name, found)
     options = precedence.options_of_job(name, given, dataset.options, read.schema, dataset.before)
-    schema = schemas.for_job(name, read.schema, options)
-    dating.require_outages_dated(schema, read.schema, dataset.options, given.dated_by)
+    if given.unknown and given.reader_edition < 7:  # That result's outages went by its first column of dates.
+        schema = schemas.for_job(name, read.schema, replace(options, unknown=None))
+    else:
+        schema = schemas.for_job(name, read.schema, options)
+        dating.require_outages_dated(schema, read.schema, dataset.options, given.dated_by)
+    if is_fit and dating.looks_at_unfitted(replace(given, dated_by=options.dated_by)):
+        schema = dating.with_unfitted(schema, read.schema)
     margin = options.day_starts_s != read.options.day_starts_s
     first, last = day_of(options.since or date.min) - margin, day_of(options.until or date.max) + margin
     by_week = _dated_column(schema) in (None, _dated_column(read.schema))
-    reads_all = not by_week or schema.rival_dates  # Another column may put any week's rows in the period.
+    options = options if by_week else replace(options, emptied=())
+    # Another column may put any week's rows in the period.
+    reads_all = not by_week or schema.rival_dates or schema.unfitted_dates
     _refuse_unloaded(dataset, options, range(first, last + 1) if by_week else None)
     sources = tuple(
         Source(
@@ -102,7 +114,7 @@ async def job_inputs(view: View) -> Inputs:
         await writer.write(lambda record: replace(record, pin=pin))
         dataset = await with_outages(view, existing(name, await current(registry, name))[0])
         found, options = await view.cluster.host.threads.compute(
-            lambda: window_of(name, dataset, view.spec.options)
+            lambda: window_of(name, dataset, view.spec.options, is_fit=view.spec.assigns is None)
         )
         await complete_options(view, options)
         share = await sizing.kept_share(view, dataset, found, lambda: _located(view, found))

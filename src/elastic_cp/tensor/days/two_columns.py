@@ -1,8 +1,35 @@
-"""Refuses outages that cannot be placed, because a tensor's times are made from its columns in two ways."""
+"""Places outages where a tensor's times are made from its columns in two ways, or refuses them."""
+
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
-from elastic_cp.tensor.source import Schema
+from elastic_cp.tensor.input.columns.dating import other_times
+from elastic_cp.tensor.source import Schema, Seen
+
+
+def with_same_dates(schema: Schema, seen: Seen) -> Schema:
+    """`seen` is of the whole input. An outage is spread over any other dates, as it is over the riders."""
+    rows, *counts = seen.rows_on_their_date or (0,)
+    same = (mode.name for mode, count in zip(other_times(schema), counts, strict=False) if count == rows)
+    return replace(schema, same_dates=tuple(same))
+
+
+def require_placed(schema: Schema, seen: Seen, dated_by: str, *, are_whole_days: bool) -> None:
+    """Refuses a mode that follows the rows' dates, but not closely enough to be given their outages."""
+    rows, *counts = seen.rows_on_their_date or (0,)
+    for mode, count in zip(other_times(schema), counts, strict=False):
+        if rows / 2 < count < rows and mode.time_part not in PARTS_OF_A_DAY:
+            raise InputError(
+                f"--unknown goes by {dated_by!r}, and {mode.source!r} has the same date in all but "
+                f"{rows - count:,} of {rows:,} rows, so the outages cannot be put on its days. Fit "
+                f"{dated_by}:{mode.time_part} in its place, or say --day-starts if one has service days"
+            )
+        if count == rows and mode.time_part in CLOCK_PARTS and not are_whole_days:
+            raise InputError(
+                f"--unknown has times of day, and goes by {dated_by!r} while the hours are those of "
+                f"{mode.source!r}; give the fit --dated-by {mode.source}"
+            )
 
 
 def require_one_time(schema: Schema, *, are_whole_days: bool) -> None:

@@ -23,6 +23,7 @@ from elastic_cp.tensor.days.closed_dates import missing_days, require_dates
 from elastic_cp.tensor.days.hours import hours_of_batch
 from elastic_cp.tensor.input import files as input_files
 from elastic_cp.tensor.input import manifests
+from elastic_cp.tensor.input.columns.dating import require_one_period
 from elastic_cp.tensor.input.reading import (
     Map,
     Piece,
@@ -248,6 +249,7 @@ class Census:
 
     def require_all(self) -> None:
         """Refuses the input for a label, a date or entries that it lacks."""
+        require_one_period(self._schema, self.seen, self._options)
         self._options.require_lists_used(self.seen)
         self._options.require_matches(self.seen, has_entries=self.rows > 0)
         require_dates(joined_hours(self.hours + self._hours_met), self._options.closed_by_filters(self.seen))

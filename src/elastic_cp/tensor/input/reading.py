@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input import small_files
-from elastic_cp.tensor.input.columns import doubts, samples
+from elastic_cp.tensor.input.columns import dating, doubts, samples
 from elastic_cp.tensor.input.columns.agreement import merge_schemas
-from elastic_cp.tensor.input.columns.choice import choose_schema
+from elastic_cp.tensor.input.columns.choice import choose_schema, dates_among
 from elastic_cp.tensor.input.columns.rows import FirstBad, batches
 from elastic_cp.tensor.input.files import full_hash, refuse_twins, suspected_twins, unchanged
 from elastic_cp.tensor.input.formats import open_table
@@ -69,7 +69,7 @@ def read_schema(file: InputFile, options: InputOptions) -> Schema | None:
     with unchanged(file):
         table = _with_partitions(open_table(file.path, options), file, options)
         schema = choose_schema(table, options)
-        return _with_others(schema, table) if schema and schema.modes else schema
+        return _with_others(schema, table, options) if schema and schema.modes else schema
 
 
 def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Schema | None:
@@ -86,7 +86,7 @@ def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Sch
             and not schema.doubt
             and not any(map(_needs_each_file, (*schema.modes, *schema.key)))
         ):
-            return _with_others(schema, table, cells)
+            return _with_others(schema, table, options, cells)
     return None
 
 
@@ -154,7 +154,9 @@ def _first_cells(table: Table) -> dict[str, pa.Array]:
     return (samples.first_rows(table, names) if names else None) or {}
 
 
-def _with_others(schema: Schema, table: Table, cells: dict[str, pa.Array] | None = None) -> Schema:
+def _with_others(
+    schema: Schema, table: Table, options: InputOptions, cells: dict[str, pa.Array] | None = None
+) -> Schema:
     used = {name.lower() for mode in schema.modes for name in (*mode.sources, schema.value) if name}
     names = [name.lower() for name in table.types]
     others = tuple(
@@ -164,6 +166,8 @@ def _with_others(schema: Schema, table: Table, cells: dict[str, pa.Array] | None
         and names.count(name) == 1
         and not (pa.types.is_nested(kind) or doubts.INDEX_NAME.fullmatch(name))
     )
+    if dating.looks_at_unfitted(options):
+        schema = replace(schema, unfitted_dates=tuple(dates_among(table, others, options)))
     cells = cells or (_first_cells(table) if others else {})
     numbering = (name.lower() for name, own in cells.items() if samples.counts_rows(own, table.stored.files))
     return replace(

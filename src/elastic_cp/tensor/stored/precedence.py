@@ -5,8 +5,8 @@ Rules:
 - Otherwise a command's word comes first, then the dataset's, and last a result's. `unknown/gathering.py`
   applies that to each outage.
 - Consent holds for the command that gives it. Neither a later add nor a warm start has it.
-- A job has only the filters that it must apply itself. Its result records the dataset's too. Those hold for
-  later files, but for no dataset, since each has its own word on which rows count.
+- A job has only the filters that it must apply itself. Its result records all that it was given, and apart
+  from them all of the dataset's. Those hold for later files, but for no dataset, since each has its own.
 """
 
 from collections.abc import Collection, Sequence
@@ -29,8 +29,8 @@ _SAID_WHEN_NEEDED = ("date_order", "time_format", "missing", "thousands")
 _OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "key", "first_index")
 """They decided what the stored rows are."""
 _OF_THE_FILES = (*_SAID_WHEN_NEEDED, "columns", *_LENIENT, *CONSENT)
-_OF_ONE_JOB = ("leave_out", "keeps_times")
-_GATHERED = ("closed", "unknown", "dated_by")
+_OF_ONE_JOB = ("leave_out", "keeps_times", "unlisted")
+_GATHERED = ("closed", "unknown", "dated_by", "emptied", "unlisted")
 HANDED_ON = (
     *_SAID_WHEN_NEEDED,
     *("timezone", "drop_incomplete", "exact_labels", "strip_zeros", "key", "multiline", "trust_quotes"),
@@ -90,15 +90,13 @@ def options_of_job(
     """The dataset's days `before` that date are dropped."""
     _refuse_differences(name, given, replace(stored, value=columns.value), _OF_THE_ROWS)
     own = {field: getattr(given, field) for field in _OF_ONE_JOB}
-    theirs = {field: getattr(stored, field) for field in _OF_THE_FILES}
+    theirs = {field: getattr(stored, field) for field in (*_OF_THE_FILES, "emptied")}
     options, applied = replace(_completed(given, stored), **own, **theirs), _filters_of(stored, columns)
     first_day = day_of(before or date.min)
     unknown = gathering.of_job(name, stored.unknown, given.unknown, columns, options, first_day)
-    where = [
-        each
-        for each in given.where
-        if not each.is_of_dataset and (each.time_part or not _is_among(each, applied))
-    ]
+    said = [each for each in given.where if not each.is_of_dataset]
+    where = [each for each in said if each.time_part or not _is_among(each, applied)]
+    repeated = (at for at, each in enumerate(applied) if not each.time_part and _is_among(each, said))
     if unknown and options.day_starts_s == stored.day_starts_s:  # Times that were left out weigh nothing.
         times = {"+".join(column.sources).lower() for column in columns.modes if column.time_part}
         where += (each for each in applied if each.time_part and _split(each.name)[0] in times)
@@ -108,14 +106,19 @@ def options_of_job(
         value=None if options.count_rows else columns.value,
         found_date_order=False,
         where=tuple(where),
+        repeated_filters=tuple(sorted({*given.repeated_filters, *repeated})),
         unknown=unknown,
     )
 
 
 def options_of_result(of_job: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
     """With which the dataset's files would give the job's tensor."""
-    applied = (each for each in _filters_of(stored, columns) if not _is_among(each, of_job.where))
-    return replace(of_job, where=(*of_job.where, *applied))
+    applied = _filters_of(stored, columns)
+    repeated = (
+        replace(each, is_of_dataset=False) for at, each in enumerate(applied) if at in of_job.repeated_filters
+    )
+    others = (each for each in applied if each not in of_job.where)
+    return replace(of_job, where=(*of_job.where, *repeated, *others), repeated_filters=(), emptied=())
 
 
 def filters_of_warm_start(given: Sequence[Filter], earlier: Sequence[Filter]) -> tuple[Filter, ...]:

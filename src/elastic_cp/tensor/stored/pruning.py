@@ -10,6 +10,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.input.unknown.declared import Unknown
+from elastic_cp.tensor.input.unknown.gathering import with_pruned
 from elastic_cp.tensor.input.unknown.matching import local_times
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import Filter, InputOptions, Schema
@@ -52,6 +53,7 @@ class Pruner:
         rows, is_gone = unknown.rows(), np.zeros(unknown.count, np.bool_)
         if before:  # A fit's days may begin at another hour than the dataset's.
             is_gone |= local_times(rows, self._stored)[1] <= (day_of(before) - 1) * DAY_S
+            unknown = with_pruned(unknown, is_gone, self._columns, self._stored)
         for name, texts, codes in zip(rows.columns, rows.labels, rows.codes, strict=True):
             is_gone |= np.isin(codes, np.flatnonzero(self._are_listed(name, texts)))
         return unknown.only(~is_gone)

@@ -14,6 +14,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.bindings import PADDING_BYTES, RANGES_WORDS, call
+from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import dating, selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
@@ -75,6 +76,20 @@ class Question(msgspec.Struct, frozen=True, dict=True):
             raise self.doubt()
         return columns
 
+    @functools.cached_property
+    def unfitted(self) -> list[int]:
+        """The columns of the schema's `unfitted_dates`, if it has any, after the dated one."""
+        return self._after_the_dated(self.schema.unfitted_dates)
+
+    @functools.cached_property
+    def other_times(self) -> list[int]:
+        """Likewise for the modes that outages may have to follow."""
+        return self._after_the_dated(dating.other_times(self.schema) if self.options.unknown else ())
+
+    def _after_the_dated(self, modes: Sequence[Mode]) -> list[int]:
+        dated = self.schema.dated_mode or self.stored.dated_mode
+        return [self.column_of(mode) or 0 for mode in (dated, *modes)] if dated and modes else []
+
     def doubt(self) -> InputError:
         return dating.doubt(self._doubted, self.options)
 
@@ -89,6 +104,8 @@ class Question(msgspec.Struct, frozen=True, dict=True):
             VALUE if self.schema.value else VOID,
             *self.sifted,
             *self.rivals,
+            *self.unfitted,
+            *self.other_times,
             *map(self.column_of, self.schema.modes),
             *self.dark_clock,
         }
@@ -118,18 +135,17 @@ class Window:
         self.question = question
         self.codes: list[dict[int, Array]] = [{} for _ in files]
         """By file and column: for each of the file's own codes the common one, or LEFT_OUT."""
-        self._in_period: list[dict[int, Array]] = [{} for _ in files]
-        """Likewise, for the rivals."""
+        self._seconds: list[dict[int, Array]] = [{} for _ in files]
+        """Likewise its time, for the columns of dates that are compared."""
         for index in question.read_columns:
             if (column := question.columns[index]).role in ("label", "quarter"):
                 labels, (_, *codes) = common_codes(
                     [column.no_labels(), *(file.lists[index] for file in files)]
                 )
                 self.lists[index] = labels = self._on_its_calendar(column, labels)
-                if index in question.rivals:
-                    is_within = selection.within_period(labels.values * QUARTER_S, question.options)
-                    for tables, own in zip(self._in_period, codes, strict=True):
-                        tables[index] = is_within[own]
+                if index in (*question.rivals, *question.unfitted, *question.other_times):
+                    for tables, own in zip(self._seconds, codes, strict=True):
+                        tables[index] = labels.values[own] * QUARTER_S
                 is_kept = self._wanted(column.name, labels) if index in question.sifted else None
                 for tables, own in zip(self.codes, codes, strict=True):
                     tables[index] = (
@@ -141,6 +157,9 @@ class Window:
 
         self._darkness = darkness_of(question.schema, question.options) if question.options.unknown else None
         self._dark_codes: dict[int, Array] = {}
+        if (emptied := question.options.emptied) and (dated := question.stored.dated_mode):
+            noons = np.array(list(map(day_of, emptied))) * DAY_S + DAY_S // 2
+            self.seen |= selection.days_seen(noons, dated, question.schema, question.options)
 
     def tile(self, file: int, cut: Cut, fields: Sequence[int | None]) -> Tile | None:
         """`fields` has the column of each field of the body, as `fields_for` gives them."""
@@ -169,7 +188,7 @@ class Window:
         """The rows that are kept unless a code leaves them out, or None for all; and how many are live."""
         question, has_void = self.question, cut.packed[VOID][2:] != (0, 0)
         if cut.is_live is None and not (
-            has_void or None in question.sifted or self._darkness or question.rivals
+            has_void or None in question.sifted or self._darkness or self._seconds[file]
         ):
             return None, cut.size
         is_kept = np.ones(cut.size, np.bool_) if cut.is_live is None else cut.is_live
@@ -180,14 +199,29 @@ class Window:
             is_kept &= np.repeat(
                 self._wanted(question.stored.modes[question.dataset.long_mode].name, cut.labels), cut.lengths
             )
-        chosen = [own.take(each(cut.numbers(at), cut.size)) for at, own in self._in_period[file].items()]
-        if any(((own != chosen[0]) & is_kept).any() for own in chosen[1:]):
-            raise question.doubt()
+        seconds = {at: own.take(each(cut.numbers(at), cut.size)) for at, own in self._seconds[file].items()}
+        self._compare_periods(seconds, is_kept)
         if self._darkness:
             dark = self._dark(file, cut)
             self.seen |= Seen(dark_rows=int(np.count_nonzero(is_kept[dark])))
             is_kept[dark] = False
+        if question.other_times:
+            rows = np.flatnonzero(is_kept)
+            for at in self._sifting[file]:
+                rows = rows[self.codes[file][at].take(each(cut.numbers(at), cut.size)[rows]) != LEFT_OUT]
+            days = [seconds[at][rows] // DAY_S for at in question.other_times]
+            self.seen |= Seen(rows_on_their_date=tuple(int(np.count_nonzero(own == days[0])) for own in days))
         return is_kept, live
+
+    def _compare_periods(self, seconds: dict[int, Array], is_kept: Array) -> None:
+        question, options = self.question, self.question.options
+        chosen = [selection.within_period(seconds[at], options) for at in question.rivals]
+        if any(((own != chosen[0]) & is_kept).any() for own in chosen[1:]):
+            raise question.doubt()
+        for at, mode in zip(question.unfitted[1:], question.schema.unfitted_dates, strict=True):
+            self.seen |= dating.compared(
+                seconds[question.unfitted[0]][is_kept], mode, seconds[at][is_kept], options
+            )
 
     def count(self, live: int, kept: int) -> None:
         self.kept += kept

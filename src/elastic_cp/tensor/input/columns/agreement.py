@@ -96,6 +96,8 @@ def merge_schemas(
             for mode in own
         )
 
+    dated = {mode.name: mode for _, own in found for mode in own.unfitted_dates}
+    dated |= {mode.name: mode for _, own in found for mode in own.unfitted_dates if mode.date_order}
     merged = Schema(
         modes=on_one_calendar(modes),
         filters=on_one_calendar(filters),
@@ -103,6 +105,7 @@ def merge_schemas(
         key=tuple(key),
         others=tuple(sorted(others)),
         numbering=tuple(sorted(numbering)),
+        unfitted_dates=tuple(dated[name] for name in sorted(others & dated.keys()) if fitted is None),
         is_one_table=all(own.is_one_table for _, own in found),
     )
     return dating.settled(merged, options)

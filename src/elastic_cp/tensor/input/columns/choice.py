@@ -1,7 +1,8 @@
 """Which columns of a file are the modes and the value, and what kind of labels each mode has."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from itertools import chain
 from typing import NamedTuple
 
@@ -13,7 +14,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_bytes, is_text
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, TIME_PARTS
 from elastic_cp.tensor.input.columns import counts, doubts, samples
-from elastic_cp.tensor.input.columns.cells import unusable
+from elastic_cp.tensor.input.columns.cells import BadCell, unusable
 from elastic_cp.tensor.input.columns.meanings import meanings_of
 from elastic_cp.tensor.input.columns.timestamps import (
     check_time_options,
@@ -30,12 +31,16 @@ from elastic_cp.tensor.input.columns.timestamps import (
 from elastic_cp.tensor.input.formats.delimited import is_unnamed
 from elastic_cp.tensor.input.formats.table import Table
 from elastic_cp.tensor.labelling.spellings import fractions_in
-from elastic_cp.tensor.source import INSTANT, MOST_MODES, Evidence, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import INSTANT, MOST_MODES, Evidence, Filter, InputOptions, Mode, Schema
 
 _VALUE_NAMES = ("value", "count")
 _LARGEST_SIZE = 2**31 - 1
 _MOST_FRACTIONS = 4096
 _SHORTEST_HASH_BYTES = 4
+
+
+class NoColumnToFilter(InputError):
+    """A file lacks the column by which a result's dataset chose its rows."""
 
 
 class _Asked(NamedTuple):
@@ -97,7 +102,7 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
             raise InputError(doubt) from None
         raise
     schema = replace(schema, key=tuple(_key_mode(table, name, sample, options) for name in options.key or ()))
-    schema = replace(schema, filters=tuple(_filter_mode(table, own.name, options) for own in options.where))
+    schema = replace(schema, filters=tuple(_filter_mode(table, own, options) for own in options.where))
     schema = replace(schema, flaw=table.stored.lake() or _utc_clock(table.stored, [*named, *key], options))
     if (options.since or options.until) and not schema.dated_mode:
         raise InputError(
@@ -108,6 +113,16 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
             names = ", ".join(mode.name for mode in schema.modes)
             raise InputError(f"--leave-out {name}: there is no such mode; the modes are {names}")
     return schema
+
+
+def dates_among(table: Table, names: Sequence[str], options: InputOptions) -> Iterator[Mode]:
+    """Those of the columns that hold dates or timestamps. Nobody asked for them, so none is refused."""
+    sample = (samples.first_rows(table, list(map(table.find, names))) if names else None) or {}
+    for name in names if sample else ():
+        with suppress(InputError, BadCell, pa.ArrowException):
+            mode = _mode(table, _Asked(name), name, sample, replace(options, keeps_times=True), 0)
+            if mode.time_part and not mode.undated:
+                yield replace(mode, evidence=None, whole_days=False)
 
 
 def _utc_clock(table: Table, names: list[str], options: InputOptions) -> str | None:
@@ -215,12 +230,17 @@ def _key_mode(table: Table, name: str, sample: dict[str, pa.Array], options: Inp
     return replace(_mode(table, _Asked(name), name, sample, options, 0), declared=None)
 
 
-def _filter_mode(table: Table, name: str, options: InputOptions) -> Mode:
+def _filter_mode(table: Table, own: Filter, options: InputOptions) -> Mode:
     """The column is read as it would be as a mode, but its numbers may have fractions."""
-    asked = _split_mode(table, name, "--where")
+    asked = _split_mode(table, name := own.name, "--where")
     try:
         columns = [table.find(each) for each in (asked.column, asked.clock_column) if each]
     except InputError as error:
+        if own.is_of_dataset:
+            raise NoColumnToFilter(
+                f"{error}. The result's dataset chose its rows by {name}; if this input has only rows that "
+                "all of the result's filters would keep, say --where ''"
+            ) from None
         raise InputError(f"--where: {error}") from None
     sample = samples.first_rows(table, columns) or {}
     mode = _mode(table, asked, name, sample, replace(options, keeps_times=False), 0)

@@ -1,9 +1,17 @@
-"""Which column tells a row's date. Of several, such as a tap's time and a card's day of issue, users say."""
+"""Which column tells a row's date. Of several, such as a tap's time and a card's day of issue, users say.
 
+Until they have:
+- Timed outages are refused, if several columns make modes.
+- A period must keep the same rows by each column that makes a mode. `compared` is for the other columns.
+"""
+
+import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.source import NO_MODE, InputOptions, Mode, Schema
+from elastic_cp.tensor.input.columns.selection import within_period
+from elastic_cp.tensor.input.columns.timestamps import DAY_S
+from elastic_cp.tensor.source import NO_MODE, InputOptions, Mode, Schema, Seen
 
 
 def dated_columns(schema: Schema) -> dict[str, Mode]:
@@ -49,6 +57,46 @@ def settled(schema: Schema, options: InputOptions) -> Schema:
     return replace(schema, rival_dates=tuple(mode.name for mode in dated_columns(schema).values())[1:])
 
 
+def looks_at_unfitted(options: InputOptions) -> bool:
+    return bool(options.since or options.until) and not options.dated_by and options.reader_edition >= 7
+
+
+def with_unfitted(schema: Schema, columns: Schema) -> Schema:
+    """Of a job on a dataset with these `columns`."""
+    others = (own for own in dated_columns(columns).values() if own.source.lower() in schema.others)
+    return replace(schema, unfitted_dates=tuple(others)) if schema.dated_mode else schema
+
+
+def compared(own: np.ndarray, other: Mode, seconds: np.ndarray, options: InputOptions) -> Seen:
+    """What some rows' `seconds` in an unfitted column show beside their `own`.
+
+    A neighbouring date is the same event's, as a service day is. Of a period with two ends, only the rows
+    count that the other column would add: then the input may be just that period's, beside a day of issue.
+    """
+    is_kept, would_be = within_period(own, options), within_period(seconds, options)
+    differs = would_be > is_kept if options.since and options.until else would_be != is_kept
+    is_at_odds = bool((abs(own[differs] // DAY_S - seconds[differs] // DAY_S) > 1).any())
+    names = [other.name]
+    return Seen(within_period=frozenset(names * bool(would_be.any())), at_odds=frozenset(names * is_at_odds))
+
+
+def require_one_period(schema: Schema, seen: Seen, options: InputOptions) -> None:
+    """`seen` is of the whole input. A column that would leave no row, such as a birthday, is not meant."""
+    for other in (mode for mode in schema.unfitted_dates if mode.name in seen.within_period & seen.at_odds):
+        own, theirs = next(iter(dated_columns(schema))), "+".join(other.sources)
+        raise InputError(
+            f"{_asker(options)} could go by the dates in {own!r} or in {theirs!r}, which keep other rows; "
+            f"say which tells a row's date: --dated-by {own}, or --dated-by {theirs} with a mode like "
+            f"{theirs}:date"
+        )
+
+
+def other_times(schema: Schema) -> list[Mode]:
+    """The modes that are made from another column of dates than the one that tells a row's date."""
+    dated = schema.dated_mode.source.lower() if schema.dated_mode else None
+    return [own for own in schema.modes if own.time_part and not own.undated and own.source.lower() != dated]
+
+
 def of_job(schema: Schema, columns: Schema, options: InputOptions) -> Schema:
     """A job on a dataset with these `columns` may be dated by one that is none of its modes."""
     if not options.dated_by:
@@ -71,12 +119,13 @@ def require_outages_dated(schema: Schema, columns: Schema, stored: InputOptions,
     own, theirs = schema.dated_mode, columns.dated_mode
     if not (own and theirs and own.source.lower() != theirs.source.lower() and _asker(stored)):
         return
+    if theirs.whole_days and not own.whole_days:  # It may be the date of those times, which is ordinary.
+        return
     if stored.dated_by:
         raise InputError(
             f"--dated-by {said}: the dataset's outages go by {theirs.source!r}; omit that option"
         )
-    may_be_its_date = theirs.whole_days and not own.whole_days  # Such input is ordinary.
-    if not (said or may_be_its_date):
+    if not said:
         raise InputError(
             f"the dataset's outages could go by the dates in {theirs.source!r} or in {own.source!r}; "
             f"say once which tells a row's date, by giving `dataset add` {choices(columns)}"

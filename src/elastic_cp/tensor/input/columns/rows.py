@@ -55,9 +55,10 @@ def batches(
     """`also` names the columns for `Batch.others`, which has the dropped rows too."""
     names = [name for mode in (*schema.modes, *schema.key, *schema.filters) for name in mode.sources]
     names += [schema.value] if schema.value else []
+    unfitted = {mode.source: table.find(mode.source) for mode in schema.unfitted_dates}
     own = {name: table.find(name) for name in names}
     # A row of another day may correct one of these.
-    may_skip = (options.since or options.until) and not (schema.key or schema.rival_dates)
+    may_skip = (options.since or options.until) and not (schema.key or schema.rival_dates or unfitted)
     dated = schema.dated_mode if may_skip else None
     if dated and (rows := table.rows_if_outside(piece, own[dated.source], options.since, options.until)):
         yield Batch(_no_labels(schema.modes), np.empty(0), rows, np.empty(0, np.intp))
@@ -65,10 +66,15 @@ def batches(
     if options.exact_labels and options.reader_edition >= 7:
         table.stored.untrimmed = {own[name] for name in _only_labels(schema)}
     others = {name: table.find(name) for name in also}
-    for chunk in table.chunks(piece, list(dict.fromkeys([*own.values(), *others.values()]))):
+    for chunk in table.chunks(
+        piece, list(dict.fromkeys([*own.values(), *others.values(), *unfitted.values()]))
+    ):
         named = Chunk({name: chunk.columns[own[name]] for name in names}, chunk.place)
         for start in range(0, len(named.columns[names[0]]), BATCH_ROWS):
             some = _Rows(table, named, start, options)
+            some.unfitted = {
+                name: chunk.columns[at][start : start + BATCH_ROWS] for name, at in unfitted.items()
+            }
             batch = some.batch(schema, first_bad)
             yield dataclasses.replace(
                 batch, others={name: chunk.columns[others[name]][start : start + BATCH_ROWS] for name in also}
@@ -121,6 +127,8 @@ class _Rows:
         self._zoned: dict[str, bool] = {}
         self._midnights: dict[str, bool | None] = {}
         self._bare: set[str] = set()
+        self.unfitted: dict[str, pa.Array] = {}
+        """The schema's `unfitted_dates`, with all the rows that were read."""
 
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
         self._tidy([*schema.modes, *schema.key])
@@ -140,6 +148,8 @@ class _Rows:
             # First, so that flaws in the rows of other days stop nobody.
             self._drop_incomplete(dated.sources, None)
             if self._count:
+                for other in schema.unfitted_dates:
+                    seen |= self._beside(dated, other)
                 self._keep(self._within_period(dated, schema))
         seen |= self._filter(schema) if schema.filters and self._count else Seen()
         self._drop_incomplete(self._columns, schema.value)
@@ -151,6 +161,7 @@ class _Rows:
         seen |= Seen(lists=frozenset(lists))
         if options.unknown and self._count and not options.keeps_times:  # A dataset stores such rows too.
             seen |= Seen(dark_rows=self._leave_out_dark(schema))
+            seen |= Seen(rows_on_their_date=self._rows_on_their_date(schema))
         dropped = rows_read - self._count, self._kept
         if not self._count:
             seen |= self._signs_of_dates(schema)
@@ -272,6 +283,13 @@ class _Rows:
                 raise dating.doubt(schema, self._options)
         return is_kept
 
+    def _beside(self, dated: Mode, other: Mode) -> Seen:
+        alone = _Rows(self._table, Chunk(self.unfitted, self._chunk.place), 0, self._options)
+        seconds = alone._times_or_zeros(other)[slice(None) if self._kept is None else self._kept]
+        own = self._times(replace(dated, time_part="date"))
+        filled = slice(None) if seconds.all() else seconds != 0
+        return dating.compared(own[filled], other, seconds[filled], self._options)
+
     def _times_or_zeros(self, mode: Mode) -> np.ndarray:
         """A flawed time is refused later, and only if its row is kept."""
         seconds, is_filled = np.zeros(self._count, np.int64), np.ones(self._count, np.bool_)
@@ -357,6 +375,13 @@ class _Rows:
         if len(dark := darkness.covers(self._count, codes, seconds)):
             self._keep(np.bincount(dark, minlength=self._count) == 0)
         return len(dark)
+
+    def _rows_on_their_date(self, schema: Schema) -> tuple[int, ...]:
+        dated, others = schema.dated_mode, dating.other_times(schema)
+        if not (dated and others and self._count):
+            return ()
+        days = [self._times(mode) // DAY_S for mode in (dated, *others)]
+        return tuple(int(np.count_nonzero(own == days[0])) for own in days)
 
     def _keep(self, wanted: np.ndarray) -> None:
         if wanted.all():

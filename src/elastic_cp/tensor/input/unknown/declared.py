@@ -59,6 +59,8 @@ class Unknown(msgspec.Struct, frozen=True):
     """From an earlier result or a dataset, so that it need not match anything."""
     is_handed_on: bool = False
     """From the result of another input, so that it may be out of date."""
+    pruned: str = ""
+    """Of a dataset: a sieve of fixed size, in which `gathering.py` marks the outages that drops took out."""
 
     @staticmethod
     def of(rows: Rows, *, is_inherited: bool = False) -> "Unknown":

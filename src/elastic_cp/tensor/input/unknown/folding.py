@@ -125,6 +125,8 @@ class Folding:
         filtered = (own for own in schema.filters if selection.tells_the_date(own, schema, options))
         if dated := schema.dated_mode or next(filtered, None):
             counts &= selection.kept(dated, as_arrow(on_days), schema, options).is_kept
+        for mode in (mode for mode in schema.modes if mode.name in schema.same_dates):
+            counts &= selection.kept(mode, as_arrow(on_days), schema, options).is_kept
         return Clock(starts, on_days, counts, shares)
 
     def folded(self, labels: Mapping[int, pa.Array]) -> Folded:

@@ -5,20 +5,27 @@ Rules:
   on it holds. So an outage that was still going on gets its end, and a weight of 1 takes one back.
 - A job's list notes each row's origin. What a result had from a dataset, it does not hand back to it. What it
   had from a command holds until the dataset says something new of that outage.
+- A drop prunes the dataset's word. A result's outage that it may have ended is then refused.
 """
+
+import base64
+import zlib
 
 import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
-from elastic_cp.tensor.days.calendar import TIME_PARTS
+from elastic_cp.tensor.days.calendar import TIME_PARTS, date_of
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, SAID, UNSURE, WHOLE, Rows, Unknown
 from elastic_cp.tensor.input.unknown.matching import local_times, spelled
 from elastic_cp.tensor.labelling.labels import row_hashes
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
+
+_SIEVE_BITS = 1 << 14
 
 
 def of_add(
@@ -29,7 +36,17 @@ def of_add(
         return stored
     rows = _stacked(*(own.rows() for own in (stored, given) if own)).from_origin(0)
     is_given = np.arange(len(rows.weights)) >= len(rows.weights) - given.count
-    return _settled(rows, _outages(rows, columns, options), is_given)
+    settled = _settled(rows, _outages(rows, columns, options), is_given)
+    return replace(settled, pruned=stored.pruned if stored else "")
+
+
+def with_pruned(stored: Unknown, is_over: Array, columns: Schema, options: InputOptions) -> Unknown:
+    """Marks these rows, which are about to go."""
+    if not is_over.any():
+        return stored
+    sieve = _sieve(stored)
+    sieve[_marks(stored.rows().chosen(np.flatnonzero(is_over)), columns, options)] = True
+    return replace(stored, pruned=base64.b64encode(zlib.compress(np.packbits(sieve).tobytes())).decode())
 
 
 def of_job(
@@ -43,16 +60,21 @@ def of_job(
     """`stored` is of the dataset with that name, whose days before the first are dropped."""
     if given is None:
         return stored and Unknown.of(stored.rows().from_origin(_origin_of(name)), is_inherited=True)
-    if stored is None:
-        return given
-    own = beside_dataset(name, given, first_day).rows()
+    own = (beside_dataset(name, given, first_day) if stored else given).rows()
     own = own.from_origin(np.where(own.origins == 0, SAID, own.origins))
+    if stored is None:
+        return replace(given, packed=Unknown.of(own).packed)
     rows = _stacked(stored.rows().from_origin(_origin_of(name)), own)
     outages, is_given = _outages(rows, columns, options), np.arange(len(rows.weights)) >= stored.count
     words = np.full(len(outages), SAID)
     said = row_hashes([as_arrow(rows.times[1].copy()), as_arrow(rows.weights.view(np.int64))]).view(np.int64)
     np.add.at(words, outages[~is_given], said[~is_given])
     if given.is_handed_on:
+        starts, ends = local_times(rows, options)
+        is_alone = (
+            ~np.isin(outages, outages[~is_given]) & (starts < first_day * DAY_S) & (first_day * DAY_S < ends)
+        )
+        _refuse_pruned(name, stored, rows.chosen(np.flatnonzero(is_alone)), columns, options)
         overruled = outages[is_given & (rows.origins == words[outages])]
         return _settled(rows, outages, is_given == np.isin(outages, overruled))
     origins = np.where(rows.origins == SAID, words[outages], rows.origins)
@@ -72,6 +94,33 @@ def may_have_ended(rows: Rows, first_day: int) -> Array:
     """The open outages that may be the dataset's, and whose end a drop may have pruned."""
     starts, ends = rows.times
     return np.asarray((rows.origins == UNSURE) & (starts < first_day * DAY_S) & (ends >= FOREVER))
+
+
+def _refuse_pruned(name: str, stored: Unknown, rows: Rows, columns: Schema, options: InputOptions) -> None:
+    if not (stored.pruned and len(rows.weights)):
+        return
+    for start in local_times(rows, options)[0][_sieve(stored)[_marks(rows, columns, options)]].tolist():
+        began = f"on {date_of(start // DAY_S)}" if start > -FOREVER else "before the dataset's first day"
+        raise InputError(
+            f"--unknown: the earlier result has an outage that began {began}, and dataset {name} may have "
+            "dropped its end with those days. If it has ended, give this command --unknown with its end; "
+            "if it goes on, give it to `dataset add --unknown`"
+        )
+
+
+def _sieve(stored: Unknown) -> Array:
+    data = zlib.decompress(base64.b64decode(stored.pruned)) if stored.pruned else bytes(_SIEVE_BITS // 8)
+    return np.unpackbits(np.frombuffer(data, np.uint8)).astype(np.bool_)
+
+
+def _marks(rows: Rows, columns: Schema, options: InputOptions) -> Array:
+    """Each outage's place in a sieve. It is the same in any list."""
+    hashes = row_hashes([as_arrow(local_times(rows, options)[0].copy())])
+    for name, texts, codes in zip(rows.columns, rows.labels, rows.codes, strict=True):
+        if texts and (mode := _possible_mode(name, columns)):
+            own = row_hashes([spelled(text_array(texts), mode, options)])
+            hashes = hashes + np.append(own, np.zeros(2, own.dtype))[codes]
+    return np.asarray(hashes % np.uint64(_SIEVE_BITS), np.intp)
 
 
 def _origin_of(dataset: str) -> int:

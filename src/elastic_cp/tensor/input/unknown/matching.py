@@ -18,7 +18,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, text_array
 from elastic_cp.tensor.days.calendar import TIME_PARTS
-from elastic_cp.tensor.input.columns import cells, timestamps
+from elastic_cp.tensor.input.columns import cells, dating, timestamps
 from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, UNNAMED, WHOLE, Rows
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.forms import canonical
@@ -110,7 +110,11 @@ def places(labels: pa.Array, among: pa.Array) -> Array:
 def modes_of_time(schema: Schema) -> list[int]:
     """Those that `start` and `end` stand for."""
     sources = schema.dated_mode.sources if schema.dated_mode else ()
-    return [number for number, mode in enumerate(schema.modes) if mode.time_part and mode.sources == sources]
+    return [
+        number
+        for number, mode in enumerate(schema.modes)
+        if (mode.time_part and mode.sources == sources) or mode.name in schema.same_dates
+    ]
 
 
 def day_starts_s(schema: Schema, options: InputOptions) -> int:
@@ -123,7 +127,8 @@ def masked_modes(schema: Schema, options: InputOptions) -> set[int]:
     if options.unknown is None:
         return set()
     rows = matched(schema, options)
-    return {*rows.codes, *(modes_of_time(schema) if rows.is_timed else ())}
+    timed = *modes_of_time(schema), *map(schema.modes.index, dating.other_times(schema))
+    return {*rows.codes, *(timed if rows.is_timed else ())}
 
 
 def local_times(rows: Rows, options: InputOptions) -> Array:

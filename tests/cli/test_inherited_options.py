@@ -1,4 +1,4 @@
-"""Open bugs in what a dataset or a result hands on. Each reason names its entry in the journal."""
+"""What a dataset or a result hands on."""
 
 import numpy as np
 import pytest
@@ -10,11 +10,6 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 COLUMNS = ["card", "station", "time", "fare"]
 
 
-def is_open(entry, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{entry}.md")
-
-
-@is_open("a-fits-own-filter-is-lost-on-another-dataset")
 def test_a_fits_own_filter_holds_though_its_dataset_had_the_same(cluster):
     later, where = week(1), {"station": ["Stop 00", "Stop 01"]}
     (filtered := cluster.dataset("filtered")).add(week(0), modes=COLUMNS, where=where)
@@ -24,7 +19,6 @@ def test_a_fits_own_filter_holds_though_its_dataset_had_the_same(cluster):
     assert total == later.station.isin(where["station"]).sum()
 
 
-@is_open("a-datasets-outage-is-spread-over-a-column-of-dates")
 def test_an_outage_stays_on_its_day_in_a_fit_by_the_column_of_dates(cluster):
     def tuesdays_share(mode):
         result = fit(dataset, 1, cluster=cluster, modes=["card", "station", mode], **period(0))
@@ -39,7 +33,6 @@ def test_an_outage_stays_on_its_day_in_a_fit_by_the_column_of_dates(cluster):
     assert tuesdays_share("day") == pytest.approx(tuesdays_share("time:date"), rel=0.05)
 
 
-@is_open("a-baseline-without-the-dark-mode-crashes-anomalies", ValueError)
 def test_a_baseline_may_lack_a_long_mode_with_a_dark_label(cluster, tmp_path):
     def taps(number):
         rows = week(number)
