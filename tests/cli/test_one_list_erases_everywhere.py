@@ -51,6 +51,16 @@ def test_a_result_that_records_no_types_asks_about_spaced_bytes(fitted):
         erase(path.parent, {"card": ["nobody", UIDS[7].hex("-")]})
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the list is read as text")
+def test_a_result_that_records_no_types_takes_padded_integers(fitted):
+    before = cards_in(result := fitted(range(700_000, 700_020)))
+    summary = json.loads((path := result / "result.json").read_text())
+    path.write_text(json.dumps(summary | {"typed_modes": None}))
+    erase(result, {"card": ["00700008"]}, exact_labels=True)
+    erase(result, {"card": ["00700007"]})
+    assert before - cards_in(result) == {700_007}
+
+
 def test_ids_that_differ_in_case_are_erased_apart_on_the_users_word(fitted, tmp_path):
     before = cards_in(result := fitted(["aB3xQz", "Ab3XqZ", *(f"kK{number}mN" for number in range(400))]))
     (listed := tmp_path / "cards.txt").write_text("aB3xQz\n")

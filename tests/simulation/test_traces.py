@@ -39,6 +39,28 @@ def test_an_erasure_waits_for_a_dead_clients_upload():
     play(story)
 
 
+@pytest.mark.xfail(strict=True, reason="the client enters its uploads regardless")
+def test_an_add_that_is_cancelled_during_its_upload_keeps_no_file():
+    async def story(world, taps):
+        send, names = Uploader.send_input, []
+
+        async def cancel_and_send(uploader, job, *arguments):
+            await world.control.cancel(job)
+            await asyncio.sleep(5)
+            names.append((upload := await send(uploader, job, *arguments)).name)
+            return upload
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Uploader, "send_input", cancel_and_send)
+            job = await taps.add(list(taps.feed.files), upload=True)
+        await asyncio.sleep(60)
+        assert (world.records[job].state, world.records[job].uploads) == ("cancelled", ())
+        assert names
+        assert not [name for name in names for node in world.nodes.values() if name in node.disk.files]
+
+    play(story)
+
+
 def test_an_unfinished_add_does_not_begin_a_deleted_dataset_again():
     async def story(world, taps):
         world.wires.delays.append(lambda flight: flight.kind == "Rewrite" and 20.0)
