@@ -39,7 +39,6 @@ def test_an_erasure_waits_for_a_dead_clients_upload():
     play(story)
 
 
-@pytest.mark.xfail(strict=True, reason="the client enters its uploads regardless")
 def test_an_add_that_is_cancelled_during_its_upload_keeps_no_file():
     async def story(world, taps):
         send, names = Uploader.send_input, []
@@ -56,7 +55,7 @@ def test_an_add_that_is_cancelled_during_its_upload_keeps_no_file():
         await asyncio.sleep(60)
         assert (world.records[job].state, world.records[job].uploads) == ("cancelled", ())
         assert names
-        assert not [name for name in names for node in world.nodes.values() if name in node.disk.files]
+        assert not [name for name in names for place in world.places if name in place.platter.files]
 
     play(story)
 

@@ -295,12 +295,17 @@ class Control:
         files: Sequence[InputFile],
         warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
     ) -> Callable[[JobRecord], JobRecord]:
-        """Returns the change that queues the job."""
+        """Returns the change that queues the job, unless that has been cancelled meanwhile."""
         await self.ask_leader(Nudge(job))  # A node that starts from now on may have lost some of the files.
         uploader = Uploader(job, self.network, self.nodes, self._stall_timeout_s, self._on_stall)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None
-        return lambda old: replace(old, uploading=False, uploads=uploads, warm_start=warm)
+
+        def complete(old: JobRecord) -> JobRecord:
+            new = replace(old, uploading=False, uploads=uploads, warm_start=warm)
+            return new.given_up(old.state, old.reason) if old.ended else new
+
+        return complete
 
     async def _show_life(self, job: str) -> Never:
         """The leader deletes an upload whose record stands still for HOLD_S."""

@@ -96,7 +96,7 @@ class Catalog:
         return f"{self._term}.{self._serial}"
 
     def sweep_again(self) -> None:
-        """For files that an upload may have brought after their job was deleted."""
+        """For files that an upload may have brought after their job was cancelled or deleted."""
         self._serial += 1
 
     def heard_from_ledger(self) -> None:
@@ -143,6 +143,8 @@ class Catalog:
             self.on_new(record.id, self._members.generation)
         if known and known.spec and known.spec.change and record.ended > known.ended:
             self.dataset_may_have_changed.notify()
+        if known and record.ended and known.uploading > record.uploading:
+            self.sweep_again()
         kept, self.records[record.id] = retention(record), record
         self._written_at[record.id] = self._members.clock
         seen = self._holds_seen.get(record.id, {})
