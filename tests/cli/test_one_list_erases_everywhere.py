@@ -51,7 +51,6 @@ def test_a_result_that_records_no_types_asks_about_spaced_bytes(fitted):
         erase(path.parent, {"card": ["nobody", UIDS[7].hex("-")]})
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the list is read as text")
 def test_a_result_that_records_no_types_takes_padded_integers(fitted):
     before = cards_in(result := fitted(range(700_000, 700_020)))
     summary = json.loads((path := result / "result.json").read_text())

@@ -6,7 +6,7 @@ import re
 import secrets
 import shutil
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -54,10 +54,10 @@ class Erasure:
         by_mode = defaultdict[str, list[str]](list)
         for name, labels in lists.items():
             by_mode[name.lower()] += labels
-        for name, kind in (result.summary.typed_modes or {}).items():
+        self._is_exact = exact_labels or self._options.exact_labels
+        for name, kind in self._typed_modes(by_mode).items():
             if own := by_mode.get(name.lower()):
                 own += as_stored(own, _TYPED[kind], self._options)
-        self._is_exact = exact_labels or self._options.exact_labels
         self._lists = {name: text_array(labels) for name, labels in by_mode.items()}
         self._loosest = {name: self._loose_forms(labels) for name, labels in self._lists.items()}
         self._rows: dict[Path, np.ndarray] = {}
@@ -99,6 +99,15 @@ class Erasure:
                 staging / DRAFT
             )
 
+    def _typed_modes(self, listed: Collection[str]) -> Mapping[str, str]:
+        """Before format 4 only the labels tell. A column with both `07` and `7` was exported as text."""
+        result = self._result
+        if result.summary.typed_modes is not None or self._is_exact:
+            return result.summary.typed_modes or {}
+        modes = (mode for mode in result.exported_modes if mode.lower() in listed)
+        firsts = ((mode, path) for mode in modes for path in result.files(mode)[:1])
+        return {mode: "integers" for mode, path in firsts if pa.types.is_integer(self._labels_in(path).type)}
+
     def _loose_forms(self, labels: pa.Array) -> pa.Array:
         """One or two rounds of them. Any column may have held bytes, unless the result says which did."""
         if self._result.summary.typed_modes is not None:
@@ -110,14 +119,16 @@ class Erasure:
         earlier = [previous_file(self._result.path, mode, kind) for kind in ("", FIRST)]
         return [*self._result.files(mode), *filter(Path.exists, earlier)]
 
-    def _rows_in(self, path: Path, mode: str) -> np.ndarray:
+    def _labels_in(self, path: Path) -> pa.Array:
         try:
             with damage_named(path):
-                labels = pq.ParquetFile(path).read([LABEL])[LABEL].combine_chunks()
+                return pq.ParquetFile(path).read([LABEL])[LABEL].combine_chunks()
         except InputError:
             self._result.check_unchanged()
             raise
-        rows = np.flatnonzero(self._are_listed(mode, labels))
+
+    def _rows_in(self, path: Path, mode: str) -> np.ndarray:
+        rows = np.flatnonzero(self._are_listed(mode, labels := self._labels_in(path)))
         near = labels.take(as_arrow(rows))
         doubtful = near.filter(as_arrow(~self._are_spelled_alike(mode, near)))
         for label, form in zip(doubtful.to_pylist(), loosest(doubtful).to_pylist(), strict=True):
