@@ -18,7 +18,6 @@ FILES = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a typed time shows no precision")
 @pytest.mark.parametrize("order", ["adbce", "badec", "eabdc", "abcde"])
 def test_corrections_on_the_minute_may_come_in_any_order(add, cluster, tmp_path, order):
     for name in sorted(FILES, key=lambda name: order.index(name[0])):

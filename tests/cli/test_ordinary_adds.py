@@ -53,10 +53,7 @@ def test_close_taps_with_seconds_are_distinct_though_another_file_had_none(add):
     assert add("platform.csv", later).rows == 8200
 
 
-TYPED = pytest.mark.xfail(strict=True, raises=InputError, reason="a typed time shows no precision")
-
-
-@pytest.mark.parametrize("is_typed", [False, pytest.param(True, marks=TYPED)])
+@pytest.mark.parametrize("is_typed", [False, True])
 def test_a_tap_on_the_minute_is_corrected_by_itself(add, dataset, cluster, tmp_path, is_typed):
     first, *others = taps(0)
     tap, close = (first | {"time": first["time"].replace(second=second)} for second in (0, 20))
@@ -71,7 +68,6 @@ def test_a_tap_on_the_minute_is_corrected_by_itself(add, dataset, cluster, tmp_p
     assert (summary.total, summary.superseded_rows) == (201, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the stored columns are those of a part of a copy")
 def test_regular_riders_without_dates_are_no_copy_of_a_file_that_is_gone(add, tmp_path):
     add("a.csv", taps(0)[:60], modes=["card", "station"])
     (tmp_path / "a.csv").unlink()

@@ -12,7 +12,6 @@ def at(number, *stations):
     return [row | {"station": stations[line % len(stations)]} for line, row in enumerate(taps(number))]
 
 
-@pytest.mark.xfail(strict=True, reason="one file with both spellings excuses all others")
 @pytest.mark.parametrize("step", [1, -1])
 def test_a_file_that_may_have_merged_two_stations_is_refused_as_in_a_fit(add, cluster, tmp_path, step):
     first, second = [at(0, "07", "7", "12"), at(1, "7", "12")][::step]

@@ -12,8 +12,8 @@ from elastic_cp.protocol.access import keys
 from elastic_cp.protocol.access.leaving import leave
 from elastic_cp.protocol.access.rendering import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
+from elastic_cp.protocol.changes import cut_times, lost_zeros, speller
 from elastic_cp.protocol.changes import messages as changes
-from elastic_cp.protocol.changes import speller
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
@@ -163,13 +163,21 @@ class Roles:
             changes.Rewrite: (rewriting.rewrite, ("block",)),
             changes.SaveCancelled: (rewriting.save_cancelled, ("path",)),
             speller.ShowSigns: (functools.partial(speller.show_signs, session, parts), ("block",)),
-            speller.ShowPrecision: (
-                functools.partial(speller.show_precision, session, parts),
+            cut_times.ShowPrecision: (
+                functools.partial(cut_times.show_precision, session, parts),
                 ("block", "doubt"),
             ),
             speller.SearchSpellings: (
                 functools.partial(speller.search_spellings, session, parts),
-                ("block", "step"),
+                ("block", "sought"),
+            ),
+            cut_times.FindCutKeys: (
+                functools.partial(cut_times.find_cut_keys, session, parts),
+                ("block", "sought"),
+            ),
+            lost_zeros.ShowZeros: (
+                functools.partial(lost_zeros.show_zeros, session, parts),
+                ("block", "mode"),
             ),
             changes.SaveNotes: (rewriting.save_notes, ("path",)),
             search.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),

@@ -2,7 +2,7 @@
 
 import copy
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from functools import partial, reduce
 from operator import or_
@@ -11,7 +11,7 @@ from elastic_cp import resources
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.input import reading
 from elastic_cp.tensor.input.reading import FirstBad, Piece
-from elastic_cp.tensor.labelling.pairs import Probes, Search, of_the_key, probed
+from elastic_cp.tensor.labelling.pairs import Probes, Search, of_the_key, probed, vouched_for
 from elastic_cp.tensor.repeats import superseded, verdict
 from elastic_cp.tensor.repeats.counts import CellSample, share_of
 from elastic_cp.tensor.repeats.superseded import Superseded
@@ -102,11 +102,14 @@ class LocalInput:
         def seen_in(piece: Piece) -> Seen:
             return reduce(or_, (own.batch.seen for own in self._all_rows(piece, self._schema)), Seen())
 
-        def step(search: Search, probes: Probes | None, piece: Piece) -> Probes:
-            return probed(search, (own.batch.keys for own in self._all_rows(piece, self._schema)), probes)
+        def run(step: Callable[..., Probes], search: Search, probes: Probes | None) -> Probes:
+            def on(piece: Piece) -> Probes:
+                return step(search, (own.batch.keys for own in self._all_rows(piece, self._schema)), probes)
+
+            return reduce(or_, self._pool.map(on, self.pieces))
 
         if of_the_key(self._schema, seen):  # Only the modes' signs tell whether `07` and `7` are two labels.
             seen = reduce(or_, self._pool.map(seen_in, self.pieces))
         for search in of_the_key(self._schema, seen):
-            probes = reduce(or_, self._pool.map(partial(step, search, None), self.pieces))
-            list(self._pool.map(partial(step, search, probes), self.pieces))
+            probes = run(probed, search, None)
+            run(probed, search, probes - run(vouched_for, search, probes) if search.tick else probes)

@@ -10,6 +10,7 @@ from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges
+from elastic_cp.tensor.repeats.sketches import Sketch
 from elastic_cp.tensor.source import InputFile
 from elastic_cp.tensor.stored import erasures
 
@@ -29,6 +30,8 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """Those in which its rows were stored. None in format 3."""
     plain_digest: str | None = None
     """That of the bytes that were added, if it has been compressed since."""
+    sketch: Sketch | None = None
+    """Only in a dataset without a key and without dates."""
 
     @property
     def is_table(self) -> bool:

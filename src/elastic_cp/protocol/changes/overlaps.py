@@ -1,10 +1,10 @@
 """Whether an add without a key brings rows that the dataset has.
 
 New files are held against the earlier ones that they share the most rows with, by the verdict of a fit. Those
-may be gone, so the stored columns are also judged by themselves.
+may be gone, so the stored columns are also judged by themselves, and without dates a sketch of the others.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 import numpy as np
@@ -19,7 +19,9 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.inputs import describe
 from elastic_cp.protocol.load import judging, shuffling
 from elastic_cp.tensor.repeats.counts import Equals
+from elastic_cp.tensor.repeats.sketches import Sketch, level_for, sketch_of
 from elastic_cp.tensor.repeats.verdict import DEVIATIONS, SUSPECT_SHARE
+from elastic_cp.tensor.repeats.whole_rows import Order, RowSample
 from elastic_cp.tensor.stored.overlaps import Overlap, largest
 from elastic_cp.tensor.stored.rewriting import Counts
 
@@ -46,11 +48,42 @@ async def refuse_stored_rows(
     pairs = {overlap: (pieces[overlap.piece][0], added[overlap.file]) for overlap in overlaps}
     judged = await _refuse_as_a_fit_would(view, inputs, pairs)
     for overlap, (source, earlier) in pairs.items():
-        if earlier.path not in judged and overlap.is_a_copy:
+        if earlier.path in judged or not overlap.is_a_copy:
+            continue
+        own = (await _sketches(view, inputs, [source])).get(source.file.path) if earlier.sketch else None
+        if not (own and earlier.sketch and own.rules_out_a_copy(earlier.sketch)):
             raise InputError(
                 f"{source.file.path} and {earlier.name(overlap.file)}, which dataset {name} has, share rows "
                 f"in every column that it keeps, which would count twice. {_ADVICE}"
             )
+
+
+async def sketched(view: View, inputs: Inputs, added: list[Added]) -> list[Added]:
+    schema = inputs.schema
+    if schema.key or schema.dated_mode or not schema.others:
+        return added
+    found = await _sketches(view, inputs, inputs.sources)
+    return [replace(own, sketch=found.get(own.file.path)) for own in added]
+
+
+async def _sketches(view: View, inputs: Inputs, sources: Sequence[Source]) -> dict[str, Sketch | None]:
+    """By path."""
+    levels = [level_for(own.file.rows) for own in sources]
+    orders = [
+        Order(at, piece, 0.5 ** levels[at])
+        for at, own in enumerate(sources)
+        for piece in range(own.file.pieces)
+    ]
+    samples = defaultdict(list)
+    for order, sample in await judging.sampled(view, sources, orders, inputs.schema):
+        samples[order.file].append(sample)
+    return await view.cluster.host.threads.compute(
+        lambda: {
+            sources[at].file.path: sketch_of(RowSample.union(own), inputs.schema, levels[at])
+            for at, own in samples.items()
+            if not any(sample.wanted for sample in own)
+        }
+    )
 
 
 async def _refuse_as_a_fit_would(

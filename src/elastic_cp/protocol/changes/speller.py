@@ -2,31 +2,48 @@
 
 from collections.abc import AsyncIterator, Collection, Sequence
 from functools import partial
+from typing import Protocol
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.ports import Epoch, Member, Request
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.handouts import Handout, received
 from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.labelling.numerals import of_key, signs_in
-from elastic_cp.tensor.labelling.pairs import Doubt, Probes, Search, probed
+from elastic_cp.tensor.labelling.pairs import Probes, Search, probed
 from elastic_cp.tensor.labelling.styles import of_precision
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import INSTANT, Numerals
 from elastic_cp.tensor.stored.columns import FILE, columns_of, each
 from elastic_cp.tensor.stored.keys import keys_of
 from elastic_cp.tensor.stored.matching import compared_columns
-from elastic_cp.tensor.stored.reading import Portion, steps
+from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion, steps
 from elastic_cp.tensor.stored.rewriting import STEP_ROWS
 from elastic_cp.tensor.stored.rows import bounds
 
 ROWS_READ_AT_ONCE = 1 << 21
+
+
+class OfRange(Protocol):
+    """A request about the stored rows of one range."""
+
+    @property
+    def block(self) -> int: ...
+    @property
+    def form(self) -> RowFormat: ...
+    @property
+    def files(self) -> tuple[LocatedTiles, ...]: ...
 
 
 class ShowSigns(Request[frozenset[Numerals]], frozen=True):
@@ -38,23 +55,10 @@ class ShowSigns(Request[frozenset[Numerals]], frozen=True):
     files: tuple[LocatedTiles, ...]
 
 
-class ShowPrecision(Request[np.ndarray], frozen=True):
-    """For each added file, a bit: whether some of its keys' times are finer than the doubt's tick."""
-
-    epoch: Epoch
-    block: int
-    form: RowFormat
-    files: tuple[LocatedTiles, ...]
-    doubt: Doubt
-    added: int
-
-
 class Sought(msgspec.Struct, frozen=True):
     searches: tuple[Search, ...]
     probes: tuple[Probes, ...]
     """What the first step gave."""
-    are_precise: dict[int, np.ndarray]
-    """What `ShowPrecision` gave, by the place of a search for times that were cut."""
 
 
 class SearchSpellings(Request[list[Probes]], frozen=True):
@@ -68,6 +72,13 @@ class SearchSpellings(Request[list[Probes]], frozen=True):
     sought: Handout
 
 
+async def shares(view: View, dataset: DatasetRecord) -> list[tuple[int, Member, tuple[LocatedTiles, ...]]]:
+    """For the coordinator: each range with its node and its files."""
+    await ranges.find(view, (file for own in dataset.tile_files for file in own.named()))
+    located = await ranges.located_by_range(view, dataset.tile_files, len(view.blocks))
+    return [(at, view.blocks[at], own) for at, own in enumerate(located)]
+
+
 async def show_signs(session: Session, parts: Parts, request: ShowSigns) -> frozenset[Numerals]:
     schema, signs = request.form.schema, set[Numerals]()
 
@@ -79,16 +90,9 @@ async def show_signs(session: Session, parts: Parts, request: ShowSigns) -> froz
                 signs.update(signs_in(of_key(column) if mode is None else column.name, own.cast(pa.string())))
 
     wanted = [*range(len(schema.modes)), *[None] * bool(schema.key)]
-    async for mode, cells in _cells(session, parts, request, wanted):
+    async for mode, cells in stored_cells(session, parts, request, wanted):
         await session.threads.compute(partial(note, mode, cells))
     return frozenset(replace(own, are_apart=False) for own in signs)  # Stored rows mix their writers.
-
-
-async def show_precision(session: Session, parts: Parts, request: ShowPrecision) -> np.ndarray:
-    is_precise, doubt = np.zeros(request.added, np.bool_), request.doubt
-    async for _, cells in _cells(session, parts, request, [None]):
-        is_precise[as_numpy(cells[-1])[as_numpy(cells[doubt.column]) % doubt.tick != 0]] = True
-    return np.packbits(is_precise)
 
 
 async def search_spellings(session: Session, parts: Parts, request: SearchSpellings) -> list[Probes]:
@@ -99,23 +103,20 @@ async def search_spellings(session: Session, parts: Parts, request: SearchSpelli
         if (search := sought.searches[at]).mode is not None:
             found[at] |= probed(search, [cells], sought.probes[at] if request.step else None)
             return
-        offered = keys = cells[:-1]
-        if at in sought.are_precise:
-            is_cut = as_arrow(np.unpackbits(sought.are_precise[at])[as_numpy(cells[-1])] == 0)
-            offered = [own.filter(is_cut) for own in keys]
-        if len(offered[0]):
-            search.refuse(replace(search, most=len(keys[0])).collect(offered), keys)
+        search.refuse(replace(search, most=len(cells[0])).collect(cells[:-1]), cells[:-1])
 
-    async for mode, cells in _cells(session, parts, request, {search.mode for search in sought.searches}):
+    async for mode, cells in stored_cells(
+        session, parts, request, {search.mode for search in sought.searches}
+    ):
         for at in (at for at, search in enumerate(sought.searches) if search.mode == mode):
             await session.threads.compute(partial(look, at, cells))
     return found
 
 
-async def _cells(
+async def stored_cells(
     session: Session,
     parts: Parts,
-    request: ShowSigns | ShowPrecision | SearchSpellings,
+    request: OfRange,
     wanted: Collection[int | None],
 ) -> AsyncIterator[tuple[int | None, list[pa.Array]]]:
     """Parts of the wanted modes' labels. Under None: all keys of some long labels, and last their files."""
@@ -140,12 +141,42 @@ async def _cells(
                     )
         return {at: list(map(pa.concat_arrays, zip(*own, strict=True))) for at, own in rows.items() if own}
 
-    ends, tiles = bounds(request.block, form.grid.blocks), [own.tiles for own in request.files]
-    if not (long_mode in wanted or None in wanted):
-        return
+    if long_mode in wanted or None in wanted:
+        async for step in _steps(parts, request, files, keyed):
+            for own in (await session.threads.compute(partial(unpacked, *step))).items():
+                yield own
+
+
+async def labels_by_row(
+    session: Session, parts: Parts, request: OfRange, mode: int
+) -> AsyncIterator[tuple[Labels, Array, Array]]:
+    """In parts: some of the mode's labels, and for each row its place among them, and its file."""
+    name, columns = request.form.schema.modes[mode].name, columns_of(request.form)
+    listed = [at for at, own in enumerate(columns) if own.role == "label" and own.name == name]
+    files = await every(parts.open(own, [*listed, FILE]) for own in request.files)
+
+    def of_cut(file: OpenFile, cut: Cut) -> tuple[Labels, Array, Array]:
+        owners = each(cut.numbers(FILE), cut.size)
+        if listed:
+            return file.lists[listed[0]], each(cut.numbers(listed[0]), cut.size), owners
+        return cut.labels, np.repeat(np.arange(len(cut.labels)), cut.lengths), owners
+
+    def unpacked(portions: Sequence[Portion], low: int, high: int) -> list[tuple[Labels, Array, Array]]:
+        pairs = zip(files, portions, strict=True)
+        return [of_cut(file, cut) for file, portion in pairs for cut in portion.cuts(low, high)]
+
+    async for step in _steps(parts, request, files, [*listed, FILE]):
+        for own in await session.threads.compute(partial(unpacked, *step)):
+            yield own
+
+
+async def _steps(
+    parts: Parts, request: OfRange, files: Sequence[OpenFile], columns: list[int]
+) -> AsyncIterator[tuple[Sequence[Portion], int, int]]:
+    """A portion of each file, with a range of hashes within them."""
+    ends, tiles = bounds(request.block, request.form.grid.blocks), [own.tiles for own in request.files]
     for span in steps(*ends, rows_between(tiles, *ends), ROWS_READ_AT_ONCE):
         located = zip(request.files, files, strict=True)
-        portions = await every(parts.portion(*own, keyed, *span) for own in located)
-        for step in steps(*span, rows_between(tiles, *span), STEP_ROWS):
-            for own in (await session.threads.compute(partial(unpacked, portions, *step))).items():
-                yield own
+        portions = await every(parts.portion(*own, columns, *span) for own in located)
+        for low, high in steps(*span, rows_between(tiles, *span), STEP_ROWS):
+            yield portions, low, high

@@ -6,7 +6,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.epochs.view import Recover, View, some
 from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.load import messages as m
@@ -16,7 +16,9 @@ from elastic_cp.protocol.load.spellings import refuse_respelled_keys
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.repeats.counts import Equals
+from elastic_cp.tensor.repeats.whole_rows import Order, RowSample
 from elastic_cp.tensor.scatter.receipts import Receipts, Unsent
+from elastic_cp.tensor.source import Schema
 
 
 def earlier_receipts(view: View, grid: Grid) -> list[Receipts]:
@@ -50,18 +52,25 @@ async def refuse_repeats(view: View, inputs: Inputs, equals: Equals, unsent: Uns
         await refuse_respelled_keys(view, inputs, unsent.seen)
     equals = replace(equals, dropped=unsent.dropped) if unsent else equals
     sources, schema, options = shuffling.in_order(inputs), inputs.schema, view.spec.options
-    files, nodes = [source.file for source in sources], {node.address: node for node in view.members}
+    files = [source.file for source in sources]
     # A job is asked only what the release that accepted it would have asked.
     orders = verdict.orders(files, equals, schema, options) if options.reader_edition >= 5 else []
     while orders:
-        found = await sample_rows(
-            SampleRows(tuple((sources[order.file], order) for order in orders), schema, options),
-            lambda source: [node.address for node in readers(view, source)],
-            lambda address, request: view.call(nodes[address], request),
-        )
+        found = await sampled(view, sources, orders, schema)
         orders = await view.cluster.host.threads.compute(
             partial(verdict.refuse_repeats, files, found, schema)
         )
+
+
+async def sampled(
+    view: View, sources: Sequence[Source], orders: Sequence[Order], schema: Schema
+) -> list[tuple[Order, RowSample]]:
+    nodes = {node.address: node for node in view.members}
+    return await sample_rows(
+        SampleRows(tuple((sources[order.file], order) for order in orders), schema, view.spec.options),
+        lambda source: [node.address for node in readers(view, source)],
+        lambda address, request: view.call(nodes[address], request),
+    )
 
 
 def no_entries(view: View, inputs: Inputs) -> InputError:

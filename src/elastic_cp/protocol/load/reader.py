@@ -33,7 +33,7 @@ from elastic_cp.protocol.windows.local import local_batches
 from elastic_cp.protocol.windows.parts import Cancelled
 from elastic_cp.tensor.input import access, files, manifests, reading, small_files
 from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, open_stored
-from elastic_cp.tensor.labelling.pairs import Probes, probed
+from elastic_cp.tensor.labelling.pairs import Probes, probed, vouched_for
 from elastic_cp.tensor.repeats.whole_rows import Order, RowSample, sample_of
 from elastic_cp.tensor.scatter.placed import Placed, of_piece
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
@@ -140,9 +140,8 @@ class Reader(WatchedReads):
         self.refuse_if_hung(sources)
         for source in sources:
             await self.check_upload(source)
-        return await self.watched(
-            "the input", lambda step: probed(request.search, keys(step), request.probes)
-        )
+        look = vouched_for if request.vouches else probed
+        return await self.watched("the input", lambda step: look(request.search, keys(step), request.probes))
 
     async def check_upload(self, source: Source) -> object:
         """The readers go to the disk directly, so a damaged upload has to be caught first.

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import defaultdict
-from functools import partial, reduce
+from functools import reduce
 from operator import or_
 
 from elastic_cp.protocol.core.ports import Request
@@ -20,20 +20,32 @@ class SearchKeys(Request[Probes], frozen=True):
     search: Search
     probes: Probes | None
     """None in the step that collects them."""
+    vouches: bool = False
 
 
 async def refuse_respelled_keys(view: View, inputs: Inputs, seen: Seen) -> None:
     for search in of_the_key(inputs.schema, seen):
-        await _run(view, inputs, search)
+        probes = await _step(view, inputs, search, None)
+        if search.tick:
+            probes = await not_vouched_for(view, inputs, search, probes)
+        await _step(view, inputs, search, probes)
 
 
-async def _run(view: View, inputs: Inputs, search: Search) -> None:
+async def not_vouched_for(view: View, inputs: Inputs, search: Search, probes: Probes) -> Probes:
+    """Those that no file with precise times has."""
+    return probes - await _step(view, inputs, search, probes, vouches=True)
+
+
+async def _step(
+    view: View, inputs: Inputs, search: Search, probes: Probes | None, *, vouches: bool = False
+) -> Probes:
+    if probes and not probes.hashes:
+        return probes
     shares, turns = defaultdict(list), itertools.count()
     for source in inputs.sources:
         able = readers(view, source)
         for piece in range(source.file.pieces):
             shares[able[next(turns) % len(able)]].append((source, piece))
-    request = partial(SearchKeys, schema=inputs.schema, options=view.spec.options, search=search)
-    found = await view.each(shares, lambda node: request(tuple(shares[node]), probes=None))
-    probes = await view.cluster.host.threads.compute(lambda: reduce(or_, found.values(), Probes()))
-    await view.each(shares, lambda node: request(tuple(shares[node]), probes=probes))
+    common = inputs.schema, view.spec.options, search, probes, vouches
+    found = await view.each(shares, lambda node: SearchKeys(tuple(shares[node]), *common))
+    return await view.cluster.host.threads.compute(lambda: reduce(or_, found.values(), Probes()))

@@ -6,6 +6,7 @@ Rules:
 - Probes are chosen by the hash of their loosest form, and apart for each length and case. So the choice does
   not depend on the order of the rows, and a few labels of another writer are all taken.
 - Keys are compared whole. `07` and `7` side by side in a mode are two labels, as their writer meant.
+- A key that some precise writer has too has not lost its seconds, so it is no probe.
 """
 
 from collections.abc import Iterable, Sequence
@@ -15,6 +16,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -64,7 +66,16 @@ class Probes(msgspec.Struct, frozen=True, eq=False):
         at = np.unique(spellings, return_index=True)[1]
         at = at[np.lexsort((forms[at], shapes[at]))]
         at = at[np.arange(len(at)) - np.searchsorted(shapes[at], shapes[at]) < self.most]
-        at = at[np.argsort(forms[at], kind="stable")]
+        return self.take(at[np.argsort(forms[at], kind="stable")])
+
+    def __sub__(self, other: "Probes") -> "Probes":
+        if not (self.hashes and other.hashes):
+            return self
+        return self.take(np.flatnonzero(~np.isin(self.hashes[1], other.hashes[1])))
+
+    def take(self, at: Array) -> "Probes":
+        if not len(at):
+            return Probes()
         return Probes(
             tuple(own[at] for own in self.hashes), tuple(own.take(at) for own in self.cells), self.most
         )
@@ -89,6 +100,14 @@ class Search(msgspec.Struct, frozen=True):
     doubts: tuple[Doubt, ...]
     most: int = PROBES_SENT
 
+    @property
+    def tick(self) -> int:
+        """Not 0 in a search for times that were cut."""
+        return self.doubts[0].tick
+
+    def cut_times(self) -> InputError:
+        return InputError(f"--key {self.doubts[0].source}: {_CUT_TIMES}")
+
     def collect(self, columns: Sequence[pa.Array]) -> Probes:
         forms, spellings, cells = self._hashed(columns, are_probes=True)
         if not len(forms):
@@ -96,18 +115,30 @@ class Search(msgspec.Struct, frozen=True):
         shapes = row_hashes([as_arrow(_shapes(own)) for own in cells])
         return Probes((forms, spellings, shapes), tuple(map(Labels.from_arrow, cells)), self.most).thinned()
 
+    def found(self, probes: Probes, columns: Sequence[pa.Array]) -> Probes:
+        """The probes that these rows have in the same spelling."""
+        if not (probes.hashes and len(columns[0])):
+            return Probes()
+        return probes.take(np.flatnonzero(np.isin(probes.hashes[1], self._hashed(columns)[1])))
+
+    def respelled(self, probes: Probes, columns: Sequence[pa.Array]) -> Probes:
+        """Those that they have in another."""
+        if not (probes.hashes and len(columns[0])):
+            return Probes()
+        at, rows = _meetings(probes, *self._hashed(columns)[:2])
+        return replace(probes, most=self.most).take(np.unique(at[rows])[: self.most])
+
     def refuse(self, probes: Probes, columns: Sequence[pa.Array]) -> None:
         if not probes.hashes:
             return
         forms, spellings, cells = self._hashed(columns)
-        at = np.searchsorted(probes.hashes[0][:-1], forms)
-        rows = np.flatnonzero((probes.hashes[0][at] == forms) & (probes.hashes[1][at] != spellings))
+        at, rows = _meetings(probes, forms, spellings)
         for doubt, known, own in zip(self.doubts, probes.cells, cells, strict=True) if len(rows) else ():
             ones, others = known.take(at[rows]).to_arrow(), own.take(as_arrow(rows))
             is_pair = as_numpy(pc.not_equal(ones, others))
             for row in np.flatnonzero(is_pair)[:1].tolist() if doubt.quarters or doubt.tick else ():
                 is_cut = abs(int(ones[row].as_py()) - int(others[row].as_py())) < doubt.tick
-                raise InputError(f"--key {doubt.source}: {_CUT_TIMES if is_cut else _REPEATED_HOUR}")
+                raise self.cut_times() if is_cut else InputError(f"--key {doubt.source}: {_REPEATED_HOUR}")
             for pattern in {_CELL, _DIGITS}.difference(doubt.patterns):
                 is_pair = is_pair & ~(_matching(ones, pattern) & _matching(others, pattern))
             for row in np.flatnonzero(is_pair)[:1].tolist():
@@ -178,15 +209,31 @@ def probed(search: Search, parts: Iterable[Sequence[pa.Array]], probes: Probes |
     return Probes()
 
 
+def vouched_for(search: Search, parts: Iterable[Sequence[pa.Array]], probes: Probes | None) -> Probes:
+    """The step between those two, for times that were cut: the probes that a precise part has too."""
+    precise = (own for own in parts if styles.tick_of(as_numpy(own[search.doubts[0].column])) < search.tick)
+    return reduce(Probes.__or__, (search.found(probes or Probes(), own) for own in precise), Probes())
+
+
+def keeps_zeros_apart(modes: Sequence[Mode], seen: Seen) -> bool:
+    """Whether some writer has `07` beside `7` in the column of these modes."""
+    names = {each.mode for each in seen.numerals if each.are_apart}
+    return any(mode.keeps_zeros_apart or mode.name in names for mode in modes)
+
+
+def _meetings(probes: Probes, forms: Array, spellings: Array) -> tuple[Array, Array]:
+    """Each row's nearest probe, and the rows that are another spelling of theirs."""
+    at = np.searchsorted(probes.hashes[0][:-1], forms)
+    return at, np.flatnonzero((probes.hashes[0][at] == forms) & (probes.hashes[1][at] != spellings))
+
+
 def _patterns(name: str, modes: Sequence[Mode], seen: Seen) -> tuple[str, ...]:
     """`modes` are those of the column."""
-    signs, names = [each for each in seen.numerals if each.mode == name], {mode.name for mode in modes}
+    signs = [each for each in seen.numerals if each.mode == name]
     shortest = min((each.shortest for each in signs if each.shortest), default=0)
     longest = max((each.longest_padded for each in signs), default=0)
-    are_apart = any(mode.keeps_zeros_apart for mode in modes)
-    are_apart |= any(each.are_apart for each in seen.numerals if each.mode in names)
     patterns = styles.in_conflict({each.style for each in signs})
-    patterns += [_DIGITS] * (shortest < longest and not are_apart)
+    patterns += [_DIGITS] * (shortest < longest and not keeps_zeros_apart(modes, seen))
     patterns += [styles.NUMBER] * any(each.idle_fractions for each in signs)
     return tuple(sorted(set(patterns)))
 

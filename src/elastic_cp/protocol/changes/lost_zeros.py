@@ -1,0 +1,117 @@
+"""Refuses a file that has `7` and no leading zero at all, in a dataset where `07` and `7` are two labels.
+
+A spreadsheet may have made one of the two, so a fit of the files refuses it too.
+"""
+
+import operator
+from collections.abc import Sequence
+from functools import partial, reduce
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.changes.speller import SearchSpellings, Sought, labels_by_row, shares
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.epochs.handouts import Handout, hand_out, received
+from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.load import shuffling
+from elastic_cp.protocol.windows.parts import LocatedTiles, Parts
+from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.pairs import Doubt, Probes, Search, keeps_zeros_apart
+from elastic_cp.tensor.labelling.spellings import without_idle_zeros
+from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.source import Mode, Seen
+from elastic_cp.tensor.stored.rewriting import Plan
+
+_PADDED = "^0[0-9]+$"
+_HAS_ZEROS = np.iinfo(np.uint16).max
+
+
+class ShowZeros(Request[np.ndarray], frozen=True):
+    """For each added file: `_HAS_ZEROS`, or the place from 1 of a padded label that it has bare, or 0."""
+
+    epoch: Epoch
+    block: int
+    form: RowFormat
+    files: tuple[LocatedTiles, ...]
+    mode: int
+    padded: Handout
+    added: tuple[int, int]
+    """The range of the files that are asked about."""
+
+
+async def refuse(
+    view: View,
+    versions: tuple[DatasetRecord, DatasetRecord],
+    plan: Plan,
+    inputs: Inputs,
+    earlier: Sequence[Added],
+) -> None:
+    """Earlier files are judged only by the add that first shows two such labels."""
+    (before, after), form = versions, plan.form
+    end = int(plan.file_of_piece.max()) + 1
+    for number, mode in enumerate(form.schema.modes):
+        if end <= len(earlier) or not _may_have_lost_zeros(mode, after.seen):
+            continue
+        were_apart = before.schema and keeps_zeros_apart([before.schema.modes[number]], before.seen)
+        first, ranges = len(earlier) if were_apart else 0, await shares(view, after)
+        sought = Handout.enclosing(Sought((Search(number, (Doubt(0, mode.source, (_PADDED,)),)),), ()))
+        found = await view.calls(
+            [(node, SearchSpellings(view.epoch, at, form, own, 0, sought)) for at, node, own in ranges]
+        )
+        probes = await view.cluster.host.threads.compute(partial(_joined, found))
+        for padded in probes.cells:
+            asked = number, await hand_out(view, view.blocks, padded), (first, end)
+            files = tuple(own for own in after.tile_files if own.inputs[1] > first)
+            ranges = await shares(view, replace(after, tile_files=files))
+            calls = [(node, ShowZeros(view.epoch, at, form, own, *asked)) for at, node, own in ranges]
+            places = np.max(await view.calls(calls), axis=0) % _HAS_ZEROS
+            for at in np.flatnonzero(places)[:1].tolist():
+                label = str(padded.to_list()[places[at] - 1])
+                raise InputError(
+                    f"column {mode.source!r}: dataset {after.name} would have {label!r} and "
+                    f"{label.lstrip('0') or '0'!r}, but {_name(first + at, plan, inputs, earlier)} has no "
+                    "leading zeros at all, so it may have lost them. Write them as the other files do, or "
+                    "say --allow-overlap if its labels are right"
+                )
+
+
+async def show_zeros(session: Session, parts: Parts, request: ShowZeros) -> np.ndarray:
+    bare = without_idle_zeros((await received(session, request.padded, Labels)).to_arrow().cast(pa.string()))
+    places = np.zeros(request.added[1], np.uint16)
+
+    def note(labels: Labels, codes: np.ndarray, files: np.ndarray) -> None:
+        texts = labels.to_arrow().cast(pa.string())
+        own = as_numpy(pc.index_in(texts, bare).fill_null(-1)) + 1
+        own[as_numpy(pc.match_substring_regex(texts, _PADDED))] = _HAS_ZEROS
+        np.maximum.at(places, files, own.astype(np.uint16)[codes])
+
+    async for rows in labels_by_row(session, parts, request, request.mode):
+        await session.threads.compute(partial(note, *rows))
+    return places[request.added[0] :]
+
+
+def _may_have_lost_zeros(mode: Mode, seen: Seen) -> bool:
+    signs = [own for own in seen.numerals if own.mode == mode.name and own.shortest]
+    longest = max((own.longest_padded for own in signs), default=0)
+    is_bare = any(own.shortest < longest and not own.longest_padded for own in signs)
+    return is_bare and keeps_zeros_apart([mode], seen)
+
+
+def _joined(found: Sequence[list[Probes]]) -> Probes:
+    return reduce(operator.or_, (probes for (probes,) in found))
+
+
+def _name(number: int, plan: Plan, inputs: Inputs, earlier: Sequence[Added]) -> str:
+    if number < len(earlier):
+        return earlier[number].name(number)
+    source, _ = shuffling.pieces_of(inputs)[int(np.argmax(plan.file_of_piece == number))]
+    return source.file.path
