@@ -176,6 +176,7 @@ class Changing:
         contests = await self._compute(lambda: {pair for own in counts for pair in own.contests})
         if inputs:
             await self._judge(inputs, new, plan, replies)
+            added = await overlaps.sketched(view, inputs, added)
             if columns.key and not view.spec.options.allow_overlap:
                 await moves.refuse_doubts(view, inputs, [*notes.added, *added], len(notes.added), contests)
             new, notes = rereading.without_refilled(new), replace(notes, has_all_facts=True)
@@ -238,9 +239,7 @@ class Changing:
         )
         if verdict.is_needed(inputs.schema, options):  # Files that are merged meet the new rows in any case.
             await overlaps.refuse_stored_rows(view, new.name, inputs, self._notes.added, counts)
-        await spellings.refuse_two_spellings(
-            view, new, plan.form, len(self._notes.added) + len(inputs.sources)
-        )
+        await spellings.refuse_two_spellings(view, self._dataset, new, plan, inputs, self._notes.added)
 
     async def _gather(self, inputs: Inputs) -> tuple[Grid, list[Added]]:
         """Brings the new rows to the nodes of their ranges, with all their seconds."""
