@@ -72,7 +72,22 @@ def test_regular_riders_without_dates_are_no_copy_of_a_file_that_is_gone(add, tm
     add("a.csv", taps(0)[:60], modes=["card", "station"])
     (tmp_path / "a.csv").unlink()
     pairs = zip(taps(0)[:55], taps(1), strict=False)
-    assert (
-        add("b.csv", [new | {"card": old["card"], "station": old["station"]} for old, new in pairs]).rows
-        == 115
-    )
+    rows = [new | {"card": old["card"], "station": old["station"]} for old, new in pairs]
+    assert add("b.csv", rows, modes=["card", "station"]).rows == 115
+
+
+def exported(rows, stamp):
+    return [row | {"line": number, "export": stamp} for number, row in enumerate(rows)]
+
+
+@pytest.mark.parametrize("count", [60, 5000])
+def test_a_copy_of_a_file_that_is_gone_is_refused_in_any_order_and_format(add, tmp_path, count):
+    rows = [row | {"card": f"C{number}"} for number, row in enumerate(taps(0, count))]
+    add("a.csv", exported(rows, "first"), modes=["card", "station"])
+    (tmp_path / "a.csv").unlink()
+    narrower = [{name: row[name] for name in ("card", "station", "time")} for row in rows]
+    for name, copy in [("b.parquet", rows[::-1]), ("c.csv", rows[: count // 2]), ("d.csv", narrower)]:
+        with pytest.raises(InputError, match="count twice"):
+            add(name, exported(copy, "second"), modes=["card", "station"])
+    next_day = [row | {"time": row["time"] + timedelta(1)} for row in rows]
+    assert add("e.csv", exported(next_day, "second"), modes=["card", "station"]).rows == 2 * count

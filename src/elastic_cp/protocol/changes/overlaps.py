@@ -50,8 +50,8 @@ async def refuse_stored_rows(
     for overlap, (source, earlier) in pairs.items():
         if earlier.path in judged or not overlap.is_a_copy:
             continue
-        own = (await _sketches(view, inputs, [source])).get(source.file.path) if earlier.sketch else None
-        if not (own and earlier.sketch and own.rules_out_a_copy(earlier.sketch)):
+        new = (await _sketches(view, inputs, [source])).get(source.file.path) if earlier.sketch else None
+        if not (new and earlier.sketch and new.rules_out_a_copy(earlier.sketch)):
             raise InputError(
                 f"{source.file.path} and {earlier.name(overlap.file)}, which dataset {name} has, share rows "
                 f"in every column that it keeps, which would count twice. {_ADVICE}"
