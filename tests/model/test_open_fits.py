@@ -7,7 +7,6 @@ from benchmarks import suite
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.prediction.estimate import Estimate
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.scoring import anchors, zeros
 from elastic_cp.model.search.stability import matched, stability
 from elastic_cp.model.search.tournament import KEPT
 from tests.model import test_figure, test_hubs_in_two_modes, test_ranking
@@ -15,7 +14,6 @@ from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import fitted, full
 from tests.model.test_huber_sizes import readings
 from tests.model.test_open_optima import audited
-from tests.model.test_scores import by_workers
 
 
 def is_open(entry):
@@ -81,19 +79,6 @@ def test_uneven_hubs_in_a_small_table_are_fitted_or_end_as_stopped():
             means += 1e9 * full(columns)
         job, planted = test_hubs_in_two_modes.fitted(random, means, 5, (2, 1, 1))
         assert job.verdict is Verdict.STOPPED or 1 - job.fit() < 2 * (1 - planted)
-
-
-@is_open("a-log-links-sample-misses-clusters")
-def test_a_log_link_with_more_clusters_than_anchors_gets_its_true_fit(monkeypatch):
-    """Each of 200 groups fills 16 cells of its own, and the model is all but zero elsewhere."""
-    monkeypatch.setattr(anchors, "ANCHORS", (32, 32))
-    monkeypatch.setattr(zeros, "TENSOR_SAMPLE", 0)
-    cells = (2 * np.arange(200)[:, None, None] + np.indices((2,) * 4).reshape(4, -1).T).reshape(-1, 4)
-    rows = np.column_stack([np.eye(200).repeat(2, axis=0), np.ones(400)]).astype(np.float32)
-    factors = [rows * np.float32([*[40] * 200, -40]), rows, rows, rows]
-    tensor = Partitioned(cells, np.ones(len(cells)), (400,) * 4, (1,) * 4)
-    loss, _, null, saturated = by_workers(tensor, Settings(rank=201, loss="poisson-log"), factors)
-    assert abs(loss - len(cells)) < 0.01 * (null - saturated)
 
 
 @is_open("the-wrong-rank-can-be-kept")

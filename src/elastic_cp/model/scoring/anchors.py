@@ -6,6 +6,7 @@ hash of its place in its block. So a worker, `verify` and the parts of a verific
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,7 +16,24 @@ ANCHORS = (32, 512)
 """The least and the most that the mean block has."""
 MOST_CHANCES = 1 << 23
 """Between those, so many that their guides have this many chances, one for each row of the block."""
+MULTIPLES = (1, 4, 16)
+"""A model with many peaks takes so many times as many (`coverage.py`). The steps are few, so that an export's
+rounding hardly ever changes the choice."""
 CHUNK = 1 << 16
+
+
+class Witnesses(NamedTuple):
+    """The nonzeros of one block that are anchors, or may have to be."""
+
+    cells: Array
+    """A row of indices for each, in the order in which they become anchors."""
+    counts: dict[int, int]
+    """Of the anchors, for each of `MULTIPLES`."""
+    stands_for: float
+    """So many nonzeros, each."""
+
+    def anchors(self, multiple: int) -> Array:
+        return self.cells[: self.counts[multiple]]
 
 
 def chance(shape: Sequence[int], grid: Sequence[int], nnz: int) -> float:
@@ -24,22 +42,24 @@ def chance(shape: Sequence[int], grid: Sequence[int], nnz: int) -> float:
     return min(max(MOST_CHANCES // rows, ANCHORS[0]), ANCHORS[1]) * math.prod(grid) / max(nnz, 1)
 
 
-def of_block(block: Block, chance: float) -> Array:
-    """A row of indices for each."""
+def of_block(block: Block, chance: float) -> Witnesses:
     found = [np.zeros((0, len(block.sizes)), np.int64)]
     for start in range(0, len(block.values), CHUNK):
         cells = list(block.indices[start : start + CHUNK].T)
         slices = np.searchsorted(block.starts, np.arange(start, start + len(cells[0])), "right") - 1
         cells.insert(block.slice_mode, slices)
-        chosen = _lots(cells) < chance
+        chosen = _lots(cells) < MULTIPLES[-1] * chance
         found.append(np.column_stack([rows[chosen] for rows in cells]))
-    return np.concatenate(found)
+    return _witnesses(np.concatenate(found), chance)
 
 
-def ordered(anchors: Array) -> Array:
+def _witnesses(cells: Array, chance: float) -> Witnesses:
     """One block's, however they were gathered. A block with far more than its share keeps only some."""
-    anchors = np.unique(anchors, axis=0)
-    return np.asarray(anchors[np.argsort(_lots(list(anchors.T)), kind="stable")[: 2 * ANCHORS[1]]])
+    cells = np.unique(cells, axis=0)
+    lots = _lots(list(cells.T))
+    counts = {n: min(int(np.count_nonzero(lots < n * chance)), n * 2 * ANCHORS[1]) for n in MULTIPLES}
+    kept = cells[np.argsort(lots, kind="stable")[: counts[MULTIPLES[-1]]]]
+    return Witnesses(kept, counts, len(cells) / max(len(kept), 1) / min(MULTIPLES[-1] * chance, 1))
 
 
 class Anchors:
@@ -57,7 +77,7 @@ class Anchors:
             cells = [places[rows] for places, rows in zip(self._places, cells, strict=True)]
         pairs = zip(cells, self._firsts, strict=True)
         local = [rows - firsts[np.searchsorted(firsts, rows, "right") - 1] for rows, firsts in pairs]
-        chosen = _lots(local) < self._chance
+        chosen = _lots(local) < MULTIPLES[-1] * self._chance
         self._found.append(np.column_stack([rows[chosen] for rows in cells]))
 
     def add(self, found: Sequence[Sequence[int]]) -> None:
@@ -66,12 +86,12 @@ class Anchors:
     def found(self) -> Array:
         return np.concatenate(self._found)
 
-    def within(self, layers: Sequence[slice]) -> Array:
+    def within(self, layers: Sequence[slice]) -> Witnesses:
         """Those of a block, by their indices in it."""
-        local = self.found() - [layer.start for layer in layers]
-        return np.asarray(
-            local[((local >= 0) & (local < [each.stop - each.start for each in layers])).all(axis=1)]
-        )
+        cells = self.found()
+        for mode, layer in enumerate(layers):
+            cells = cells[(cells[:, mode] >= layer.start) & (cells[:, mode] < layer.stop)]
+        return _witnesses(cells - [layer.start for layer in layers], self._chance)
 
 
 def _lots(cells: Sequence[Array]) -> Array:

@@ -57,13 +57,11 @@ def sample(
     def guides() -> Iterator[Guides]:
         """Made twice rather than kept."""
         if loss.log_link:
-            return _around(loss, factors, weights, anchors)
+            return around(loss, factors, weights, anchors)
         return _components(factors, used, loss.absent_powers)
 
     guided = len(anchors) if loss.log_link else len(used) * len(loss.absent_powers)
-    unguided = guided // GUIDED_PER_PLAIN + 1
-    each_round = guided + unguided * (2 if light else 1)
-    rounds = max(2, draws // each_round)
+    unguided, rounds = rounds_of(guided, draws, bool(light))
     parts = [_drawn(plain, unguided * rounds, [*entropy, 0])]
     for chances, streams in guides():
         for guide, stream in enumerate(streams):
@@ -80,7 +78,13 @@ def sample(
     by_row = Cells(starts, np.column_stack([rows[order] for rows in cells[1:]]))
     for chances, _ in guides():
         total[order] += by_row.predict(chances[0], chances[1:], exactly=True)
-    return cells, (each_round / total).reshape(-1, rounds)
+    return cells, (len(total) // rounds / total).reshape(-1, rounds)
+
+
+def rounds_of(guided: int, draws: int, has_light: bool) -> tuple[int, int]:
+    """How many of a round's draws follow the margins, and how many rounds there are."""
+    unguided = guided // GUIDED_PER_PLAIN + 1
+    return unguided, max(2, draws // (guided + unguided * (1 + has_light)))
 
 
 def _drawn(chances: Sequence[Array], count: int, entropy: Sequence[int]) -> list[Array]:
@@ -102,7 +106,7 @@ def _components(factors: Sequence[Array], used: Array, powers: Sequence[float]) 
             )
 
 
-def _around(loss: Loss, factors: Sequence[Array], weights: Array, anchors: Array) -> Iterator[Guides]:
+def around(loss: Loss, factors: Sequence[Array], weights: Array, anchors: Array) -> Iterator[Guides]:
     """The exponential of a CP model has no components. A guide follows it along an anchor's fibres."""
     for first in range(0, len(anchors), AT_ONCE):
         some = anchors[first : first + AT_ONCE]

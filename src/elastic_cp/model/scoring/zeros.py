@@ -20,6 +20,7 @@ from elastic_cp.model.mask import Mask
 from elastic_cp.model.null_model import full_margins, full_total
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring import anchors, guides
+from elastic_cp.model.scoring.coverage import Coverage, coverage
 from elastic_cp.model.scoring.heavy import HeavyCells, LightCells
 from elastic_cp.model.solvers.arithmetic import row_chances
 
@@ -57,7 +58,7 @@ class Guidance(NamedTuple):
 
     fullness: float
     """The whole tensor's share of nonzeros."""
-    anchors: Callable[[], Array]
+    witnesses: Callable[[], anchors.Witnesses]
     """The block's. Only a log link asks for them."""
     deviance: float | None = None
 
@@ -119,20 +120,28 @@ class AllCells:
         self, loss: Loss, factors: Sequence[Array], weights: Array, model: Callable[[Cells], Array]
     ) -> Score:
         """Of the CP model with these rows and weights, which `model` evaluates in float64."""
+        guidance, cost = self._guidance, functools.partial(loss.of_entries, ZERO)
+        deviance, covered = guidance.deviance if guidance else None, Coverage(1, self._draws)
+        if guidance and deviance and loss.log_link and self._heavy_count is not None and not self._small:
+            witnesses, plain = guidance.witnesses(), list(map(row_chances, self._margins))
+            cells, allowed = list(witnesses.cells.T), PRECISION * deviance / self._blocks
+            if len(witnesses.cells):
+                costs = cost(model(cells), self._observed(cells))
+                covered = coverage(
+                    loss, factors, weights, plain, witnesses, costs, self._draws, self._blocks, allowed
+                )
 
         def sample(number: int) -> tuple[Cells, Array]:
-            if self._guidance is None:
+            if guidance is None:
                 return self._sample
             chances = list(map(row_chances, self._margins))
-            near = anchors.ordered(self._guidance.anchors()) if loss.log_link else np.zeros(0)
+            near = guidance.witnesses().anchors(covered.multiple) if loss.log_link else np.zeros(0)
             entropy = [*self._entropy, 3, number] if number else self._entropy
             return guides.sample(
-                loss, factors, weights, chances, near, self._draws, entropy, self._light(loss)
+                loss, factors, weights, chances, near, covered.draws, entropy, self._light(loss)
             )
 
-        cost = functools.partial(loss.of_entries, ZERO)
-        deviance = self._guidance.deviance if self._guidance else None
-        return self._estimate(cost, loss.near_zero, factors, weights, model, sample, deviance)
+        return self._estimate(cost, loss.near_zero, factors, weights, model, sample, deviance, covered)
 
     def null_cost(self, loss: Loss, total: float) -> float:
         """Of the product of the margins, for a tensor whose values add up to `total`."""
@@ -163,6 +172,7 @@ class AllCells:
         model: Callable[[Cells], Array],
         sample: Callable[[int], tuple[Cells, Array]],
         deviance: float | None = None,
+        covered: Coverage | None = None,
     ) -> Score:
         """A sample's weights have a column for each of its independent rounds."""
         if self._count == 0:
@@ -175,7 +185,8 @@ class AllCells:
                 math.fsum(cost(model(cells), self._observed(cells)).sum() for cells in self._every_cell())
             )
 
-        if self._small:
+        multiple, _, missed = covered or Coverage(1, self._draws)
+        if self._small or (multiple > 1 and self._count <= multiple * self._draws * EXACT_CELLS_PER_DRAW):
             return exactly()
         if near_zero is not None and not typical_size(factors, weights, near_zero.power) < near_zero.reach:
             near_zero = None
@@ -199,7 +210,7 @@ class AllCells:
 
         heavy = self._heavy
         scores = [of_light_cells(0)]
-        if (count := self._samples_needed(scores[0], deviance)) > 1:
+        if (count := min(self._samples_needed(scores[0], deviance), SAMPLES[-1] // multiple)) > 1:
             if self._count <= count * self._draws * EXACT_CELLS_PER_DRAW:
                 return exactly()
             # Without the first, which was chosen for its large error.
@@ -207,8 +218,8 @@ class AllCells:
         summed = math.fsum(beyond_closed_form(cells).sum() for cells in heavy.chunks(CHUNK))
         summed += self._closed_form(near_zero, factors, weights) if near_zero else 0.0
         return Score(
-            summed + sum(each.loss for each in scores) / count,
-            sum(each.variance for each in scores) / count**2,
+            missed.loss + summed + sum(each.loss for each in scores) / count,
+            missed.variance + sum(each.variance for each in scores) / count**2,
         )
 
     def _samples_needed(self, first: Score, deviance: float | None) -> int:
