@@ -38,7 +38,7 @@ def test_more_clusters_than_anchors_get_their_true_fit(loss, groups, level, is_f
     tensor = Partitioned(cells, x, (2 * groups,) * 4, (blocks, 1, 1, 1))
     settings = Settings(rank=groups + 1, loss=loss)
     deviance = np.subtract(*by_workers(tensor, settings, factors)[2:])
-    found, variance, *_ = by_workers(tensor, settings, factors, deviance)
+    found, variance, _, saturated = by_workers(tensor, settings, factors, deviance)
     assert abs(found - true) < (allowed * deviance if allowed else min(3 * variance**0.5, 0.025 * deviance))
 
     orders = [np.concatenate(layers) for layers in tensor.rows]
@@ -48,4 +48,4 @@ def test_more_clusters_than_anchors_get_their_true_fit(loss, groups, level, is_f
         settings, exported, np.ones(groups + 1), tensor.grid, 0, sizes, len(x), deviance=deviance
     )
     check.add([np.argsort(order)[at] for order, at in zip(orders, cells.T, strict=True)], x)
-    assert check.result()[0].loss == pytest.approx(found, rel=1e-6)
+    assert check.result()[0].loss == pytest.approx(max(found, saturated), rel=1e-6)
