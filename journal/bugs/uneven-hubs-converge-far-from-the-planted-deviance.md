@@ -1,11 +1,20 @@
-# Beside very uneven hubs in two modes, a small table converges far from the planted deviance
+# Beside very uneven hubs in two modes, a small table converged far from the planted deviance
 
-Status: open.
+Status: fixed. Such a fit ends as `stopped`, as those beside even hubs do. It is no better a fit.
 
-**How it shows.** In 60 x 12 x 8, with two hubs of a billion counts, 5 of 14 seeds say `converged` at 71 to 140 times the planted model's deviance. The other nine end as far off, but as `stopped`. The first seed's fit is 0.99992, for 0.999999.
+**How it showed.** In 60 x 12 x 8, with two hubs of a billion counts, 17 of 60 seeds said `converged`, at about 60 to 140 times the planted model's deviance. The first seed's fit is 0.99992, for 0.999999.
 
-**Cause.** [The rule for drowned patterns](hubs-in-two-modes.md) gives way to steep patterns, which look much the same. Why the fit rests there was not traced.
+**Cause.** All five components are copies of the two hubs, and the patterns, with a hundred-thousandth of the counts, have none. It is a true rest: 200 passes of EM in float64 take off 1 to 3% of what is left. [The rule for drowned patterns](hubs-in-two-modes.md) looked at the data alone, where uneven hubs look like steep patterns.
 
-**Tried.** Pearson's statistic under the fitted model is millions of deviations high in all 14, so it would find them. But it is high for any overdispersed counts, and [for a right fit of steep patterns](a-right-fit-of-steep-patterns-ends-stopped.md).
+**Fix.** The last refit judges the fitted model (`misses_light_counts` in `training/several_hubs.py`). A fit is in doubt if most of the deviance of a block's leading entries lies in counts that are over ten times the model, those are under 0.03% of all counts and more than noise, and [a component could have been spared](a-right-fit-of-steep-patterns-ends-stopped.md) for them.
 
-**Test.** `test_uneven_hubs_in_a_small_table_are_fitted_or_end_as_stopped` in tests/model/test_open_fits.py is expected to fail.
+| | Before | Hubs from the data, and the model judged beside them | Now |
+|---|---|---|---|
+| Uneven hubs that say `converged`, of 60 | 17 | 7 | 0 |
+| Steep tables in doubt, at their rank or two more | 0 of 300 | 0 of 150 | 0 of 300 |
+
+The middle design failed where one hub lay nearly all on one label of the other's mode, so that the data showed hubs of one mode only. Pearson's statistic alone would find them all, but is high for any overdispersed counts.
+
+**Cost.** The last refit evaluates the model at about 65,536 more entries a block. It was not timed.
+
+**Test.** `test_uneven_hubs_in_a_small_table_are_fitted_or_end_as_stopped` in tests/model/test_open_fits.py.

@@ -75,7 +75,6 @@ def test_patterns_that_are_steep_in_every_mode_drown_nothing(shape, evenness, ra
     assert job.verdict is Verdict.CONVERGED and job.fit() > 0.999 * planted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tail lies below the hubs' median entry")
 def test_nor_do_those_with_billions_of_counts_in_a_small_table():
     random = np.random.default_rng(28)
     means = 1e9 * full([random.dirichlet([0.2] * size, 2).T for size in (300, 8, 6, 4)])

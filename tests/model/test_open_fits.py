@@ -68,9 +68,8 @@ def test_a_figure_is_given_only_if_it_cannot_be_off_by_chance():
     assert all(value is None or abs(value - 0.3) <= 0.02 for value in given)
 
 
-@is_open("uneven-hubs-converge-far-from-the-planted-deviance")
 def test_uneven_hubs_in_a_small_table_are_fitted_or_end_as_stopped():
-    for seed in (0, 3, 6, 7, 9):
+    for seed in (0, 3, 6, 7, 9, 15, 33):
         random, shape = np.random.default_rng(seed), (60, 12, 8)
         means = 7000 * full([random.dirichlet([0.2] * size, 3).T for size in shape])
         for mode in (1, 2):

@@ -170,7 +170,7 @@ class Controller:
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
         if tally.drowned:
-            self._doubt = DROWNED
+            self._doubt, self._memory.converged = DROWNED, False
         is_out_of_time = self._is_out_of_time(tally, now)
         self._stopping |= is_out_of_time
         if done.final and done.gauge:

@@ -41,7 +41,7 @@ from elastic_cp.model.training.filling import filled
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
 from elastic_cp.model.training.scoring import kernel_can_score, poisson_null_losses, poisson_score
-from elastic_cp.model.training.several_hubs import is_drowned_by_several_modes
+from elastic_cp.model.training.several_hubs import is_drowned_by_several_modes, misses_light_counts
 
 INNER = Inner(30, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
@@ -170,9 +170,15 @@ class PoissonReplica:
                 )
             self._complete_replicated(center, own)
             finite = bool(np.isfinite(column_sums(own)).all())
+            drowned = plan.final and self._is_drowned(factors)
             refitted = [Proposal(own) if each == mode else None for each in range(len(factors))]
             return refitted, Report(
-                seconds=budget.seconds, entries=budget.done, stride=0.0, finite=finite, gauge=gauge
+                seconds=budget.seconds,
+                entries=budget.done,
+                stride=0.0,
+                drowned=drowned,
+                finite=finite,
+                gauge=gauge,
             )
 
         moved = _distance(self._started, _sampled(center.shared), center.own_sums)
@@ -213,7 +219,6 @@ class PoissonReplica:
             passes=budget.passes,
             stride=self.momentum.stride * weight * (WORTH if anchor else 1),
             precise=looseness <= PRECISE,
-            drowned=self._is_drowned,
             finite=bool(np.isfinite(mass).all()),
             gauge=gauge,
             mass=mass,
@@ -341,12 +346,15 @@ class PoissonReplica:
         groups = self._groups.sums(self._nulls - losses, rows)
         return Gauge(float(losses.sum()), float(self._nulls.sum()), groups.astype(np.float32))
 
-    @functools.cached_property
-    def _is_drowned(self) -> bool:
+    def _is_drowned(self, factors: list[Array]) -> bool:
         if self._settings.rank == 1 or not self._total:
             return False
         block, margins = self._block, self._margins
-        return is_drowned(self._problem, block, margins) or is_drowned_by_several_modes(block, margins)
+        return (
+            is_drowned(self._problem, block, margins)
+            or is_drowned_by_several_modes(block, margins, factors)
+            or misses_light_counts(block, factors)
+        )
 
     @functools.cached_property
     def _rough_nulls(self) -> Array:

@@ -5,6 +5,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array, Block, run_of_slices
+from elastic_cp.model.kernel import column_sums
+from elastic_cp.model.paging.paged import pieces_of
+from elastic_cp.model.solvers.arithmetic import all_but_each
+from elastic_cp.model.solvers.chunks import slices_holding
 from elastic_cp.model.solvers.drowning import (
     LEAST_GAP,
     LEAST_REST,
@@ -16,6 +20,8 @@ from elastic_cp.model.solvers.drowning import (
     rest_beside,
     rest_beside_hubs,
 )
+from elastic_cp.model.solvers.faint import TINY
+from elastic_cp.model.training.scoring import predictions
 from elastic_cp.model.training.slice_rows import margins_of, selected
 
 LEAST_STEP = 200
@@ -24,12 +30,16 @@ LEAST_ENTRIES = 128
 """Of the rest. Fewer are stray counts, and no patterns to lose."""
 UNEVEN = 10
 """The mean of the hubs' entries over their median."""
+LEAST_OWN_PART = 0.05
+"""Of a component's square: what no mix of the others gives. With less it is a copy."""
+FAR = 10
+"""The model misses a count that is so many times as large."""
 JUDGED_ENTRIES = 1 << 21
 """The leading ones, so that no copy of a large block is made."""
 
 
-def is_drowned_by_several_modes(block: Block, margins: Sequence[Array]) -> bool:
-    """Whether giant slices and hubs leave next to no counts, and those are more than noise."""
+def is_drowned_by_several_modes(block: Block, margins: Sequence[Array], factors: Sequence[Array]) -> bool:
+    """Whether giant slices and hubs leave next to no counts, with patterns that this model had room for."""
     own = margins[block.slice_mode]
     giants = own > max(own.sum() / MOST_HUBS, MOST_HUBS * np.median(own[own > 0][:PEELED]))
     held = np.cumsum(np.diff(block.starts) * ~giants)
@@ -53,8 +63,42 @@ def is_drowned_by_several_modes(block: Block, margins: Sequence[Array]) -> bool:
     rest = selected(others, is_rest)
     if len(rest.values) < LEAST_ENTRIES or _is_tail(rest.values, others.values[~is_rest]):
         return False
+    return _could_be_fitted(rest, factors)
+
+
+def misses_light_counts(block: Block, factors: Sequence[Array]) -> bool:
+    """Whether most of what the model leaves lies in next to no counts, which it had room for.
+
+    Uneven hubs look like steep patterns, and only the fitted model tells the two apart.
+    """
+    leading = run_of_slices(block, 0, slices_holding(block, 0, PEELED))
+    if not LEAST_ENTRIES <= len(leading.values) <= JUDGED_ENTRIES:
+        return False
+    x, m = map(np.concatenate, zip(*(run[2:] for run in predictions(leading, factors)), strict=True))
+    is_missed, deviances = x > FAR * m, m - x + x * (np.log(x + TINY) - np.log(m + TINY))
+    if is_missed.sum() < LEAST_ENTRIES or x[is_missed].sum() >= LEAST_REST * x.sum():
+        return False
+    is_most = deviances[is_missed].sum() > deviances[~is_missed].sum()
+    return bool(is_most) and _could_be_fitted(selected(leading, is_missed), factors)
+
+
+def _could_be_fitted(rest: Block, factors: Sequence[Array]) -> bool:
     margins = margins_of(rest)
-    return not is_noise(rest, margins, float(margins[0].sum()), 0, np.ones(len(margins[0]), bool))
+    total, every = float(margins[0].sum()), np.ones(len(margins[0]), bool)
+    return not (is_noise(rest, margins, total, 0, every) or _is_taken_by_giants(factors, total))
+
+
+def _is_taken_by_giants(factors: Sequence[Array], rest: float) -> bool:
+    """Whether each component is a giant, and the others could not do its work with other rows of one mode."""
+    sums = [column_sums(rows) for rows in factors]
+    if (masses := np.prod(sums, axis=0)).min() < LEAST_STEP * rest:
+        return False
+    cosines = []
+    for rows, own in zip(factors, sums, strict=True):
+        shares = (piece / own for piece in pieces_of(rows))
+        gram = np.asarray(sum((each.T / (each @ masses + TINY)) @ each for each in shares))
+        cosines.append(gram / np.sqrt(np.outer(np.diag(gram), np.diag(gram))))
+    return all(np.linalg.eigvalsh(each)[0] > LEAST_OWN_PART for each in all_but_each(cosines))
 
 
 def _is_tail(rest: Array, hubs: Array) -> bool:
