@@ -7,7 +7,7 @@ Cases: losses-6
 
 **Cause.** [The rule for drowned patterns](hubs-in-two-modes.md) looked at the data alone, and took the patterns' tail for other patterns beside hubs.
 
-**Fix.** The doubt is that the hubs took components which other patterns needed. So the last refit now asks whether the model has one to spare: a component that is no giant, or one whose work the others could do (`_is_taken_by_giants` in `training/several_hubs.py`). Here both components are different giants, and no fit of rank 2 could serve the rest. Two real hubs at rank 2 now converge too, in 20 of 20 seeds.
+**Fix.** The doubt is that the hubs took components which other patterns needed. So the last refit now asks whether the model has one to spare: a component that is no giant, or one whose work the others could do (`training/several_hubs.py`). Here both components are different giants, and no fit of rank 2 could serve the rest. Two real hubs at rank 2 now converge too, in 20 of 20 seeds.
 
 A fit of such a table at more than its own rank has a component to spare, and can still be doubted. None of 300 new steep tables was, about half of them with two components too many.
 

@@ -63,11 +63,12 @@ def is_drowned_by_several_modes(block: Block, margins: Sequence[Array], factors:
     rest = selected(others, is_rest)
     if len(rest.values) < LEAST_ENTRIES or _is_tail(rest.values, others.values[~is_rest]):
         return False
-    return _could_be_fitted(rest, factors)
+    are_giants = _giant_components(factors, rest)
+    return (not are_giants.all() or _include_a_copy(factors, are_giants)) and _is_patterned(rest)
 
 
 def misses_light_counts(block: Block, factors: Sequence[Array]) -> bool:
-    """Whether most of what the model leaves lies in next to no counts, which it had room for.
+    """Whether most of what the model leaves lies in next to no counts, while it wastes a component.
 
     Uneven hubs look like steep patterns, and only the fitted model tells the two apart.
     """
@@ -78,27 +79,33 @@ def misses_light_counts(block: Block, factors: Sequence[Array]) -> bool:
     is_missed, deviances = x > FAR * m, m - x + x * (np.log(x + TINY) - np.log(m + TINY))
     if is_missed.sum() < LEAST_ENTRIES or x[is_missed].sum() >= LEAST_REST * x.sum():
         return False
-    is_most = deviances[is_missed].sum() > deviances[~is_missed].sum()
-    return bool(is_most) and _could_be_fitted(selected(leading, is_missed), factors)
-
-
-def _could_be_fitted(rest: Block, factors: Sequence[Array]) -> bool:
-    margins = margins_of(rest)
-    total, every = float(margins[0].sum()), np.ones(len(margins[0]), bool)
-    return not (is_noise(rest, margins, total, 0, every) or _is_taken_by_giants(factors, total))
-
-
-def _is_taken_by_giants(factors: Sequence[Array], rest: float) -> bool:
-    """Whether each component is a giant, and the others could not do its work with other rows of one mode."""
-    sums = [column_sums(rows) for rows in factors]
-    if (masses := np.prod(sums, axis=0)).min() < LEAST_STEP * rest:
+    is_clear = x > FAR * m + x.min()  # A single count may fall anywhere.
+    if deviances[is_clear].sum() <= deviances[~is_clear].sum():
         return False
-    cosines = []
+    rest = selected(leading, is_missed)
+    return _include_a_copy(factors, _giant_components(factors, rest)) and _is_patterned(rest)
+
+
+def _is_patterned(rest: Block) -> bool:
+    margins = margins_of(rest)
+    return not is_noise(rest, margins, float(margins[0].sum()), 0, np.ones(len(margins[0]), bool))
+
+
+def _giant_components(factors: Sequence[Array], rest: Block) -> Array:
+    masses = np.prod([column_sums(rows) for rows in factors], axis=0)
+    return np.asarray(masses >= LEAST_STEP * rest.values.sum(dtype=np.float64))
+
+
+def _include_a_copy(factors: Sequence[Array], components: Array) -> bool:
+    """Whether the others of these could do the work of one, with other rows of a single mode."""
+    if components.sum() < 2:
+        return False
+    sums, cosines = [column_sums(rows)[components] for rows in factors], []
     for rows, own in zip(factors, sums, strict=True):
-        shares = (piece / own for piece in pieces_of(rows))
-        gram = np.asarray(sum((each.T / (each @ masses + TINY)) @ each for each in shares))
+        shares = (piece[:, components] / own for piece in pieces_of(rows))
+        gram = np.asarray(sum((each.T / (each.sum(axis=1) + TINY)) @ each for each in shares))
         cosines.append(gram / np.sqrt(np.outer(np.diag(gram), np.diag(gram))))
-    return all(np.linalg.eigvalsh(each)[0] > LEAST_OWN_PART for each in all_but_each(cosines))
+    return any(np.linalg.eigvalsh(each)[0] < LEAST_OWN_PART for each in all_but_each(cosines))
 
 
 def _is_tail(rest: Array, hubs: Array) -> bool:
