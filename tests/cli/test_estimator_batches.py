@@ -6,24 +6,49 @@ import numpy as np
 import pytest
 
 from elastic_cp import ElasticCP
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.training.lone_slices import LoneSlices
+from tests.model.planted import full
 
 IS_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job takes the batch's own prior")
 
 
-@pytest.mark.parametrize(
-    ("loss", "is_large"),
-    [("poisson-log", False), ("bernoulli-logit", False), pytest.param("poisson-log", True, marks=IS_OPEN)],
-)
-def test_under_a_log_link(cluster, monkeypatch, loss, is_large):
-    if is_large:
-        monkeypatch.setattr("elastic_cp.client.api.estimator.MOST_NUMBERS", 0)
+def trips_of(loss, stations=12, hours=8, rate=0.25):
     random, kinds = np.random.default_rng(0), np.arange(120) % 3
-    stations = np.where(np.arange(12) // 4 == np.arange(3)[:, None], 1.0, 0.1)
-    trips = random.poisson(0.25 * stations[kinds, :, None] * random.uniform(0.2, 2, (3, 8))[kinds, None])
-    trips = np.minimum(trips, 1) if loss == "bernoulli-logit" else trips
+    homes = np.where(3 * np.arange(stations) // stations == np.arange(3)[:, None], 1.0, 0.1)
+    trips = random.poisson(rate * homes[kinds, :, None] * random.uniform(0.2, 2, (3, hours))[kinds, None])
+    return np.minimum(trips, 1) if loss == "bernoulli-logit" else trips
+
+
+@pytest.mark.parametrize(
+    ("loss", "kind"),
+    [
+        ("poisson-log", "small"),
+        ("bernoulli-logit", "small"),
+        pytest.param("poisson-log", "large", marks=IS_OPEN),
+        pytest.param("poisson-log", "of an earlier release", marks=IS_OPEN),
+    ],
+)
+def test_under_a_log_link(cluster, monkeypatch, loss, kind):
+    trips = trips_of(loss, 120, 80, 0.0025) if kind == "large" else trips_of(loss)
+    if kind == "large":
+        monkeypatch.setattr("elastic_cp.client.api.estimator.MOST_NUMBERS", 3 * 4000)
     model = pickle.loads(pickle.dumps(ElasticCP(3, loss=loss, cluster=cluster.config.path).fit(trips)))
+    if kind == "of an earlier release":
+        del model._alone
     together = model.transform(trips)
     np.testing.assert_allclose(model.transform(trips[:1]), together[:1], rtol=1e-4)
     fitted = model.result_.matrix("mode1") * model.result_.weights
     assert np.linalg.norm(together - fitted) < 0.02 * np.linalg.norm(fitted)
     assert np.exp(model.inverse_transform(model.transform(0 * trips[:1]))).sum() < 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its level has no optimum")
+def test_an_empty_sample_beside_large_counts_is_not_taken_to_extremes():
+    random = np.random.default_rng(0)
+    factors = [np.c_[random.normal(0, 0.7, (size, 2)), np.ones(size)] for size in (120, 12, 8)]
+    counts = random.poisson(1e6 * np.exp(full(factors))).astype(float)
+    settings = Settings(rank=3, loss="poisson-log")
+    alone = LoneSlices(settings, 120, np.argwhere(counts), counts[counts > 0], factors[1:])
+    weights = alone.rows(1, np.zeros((0, 3), int), np.zeros(0))
+    assert 0.1 < np.exp(full([weights, *factors[1:]])).sum() < 1
