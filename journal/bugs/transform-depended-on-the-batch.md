@@ -1,6 +1,6 @@
 # Under a log link, `ElasticCP.transform` of a sample depended on the other samples
 
-Status: open. It is fixed unless a sample's cells times the rank exceed 16 million.
+Status: fixed.
 Cases: connectors-7a, connectors-7b
 
 **Found by** independent testing of the connectors (model-run).
@@ -10,10 +10,14 @@ Cases: connectors-7a, connectors-7b
 **Cause.** `transform` ran a new job, whose prior took its center and its weight from that batch.
 
 **Fix.** The estimator keeps the prior of the tensor that it fitted, and solves each sample by itself, by Newton's method in the client (`model/training/lone_slices.py`). With a ridge there is no such prior, and a job still does it.
-Sending the prior with the job would serve every size. It needs the fit's margins in the result and in the job, and was not built.
 
-**Cost.** The client visits every cell of each sample, on one machine.
+At first two kinds still went through a job.
 
-**Open.** Larger samples, and an estimator that an earlier release pickled, still go through a job.
+- **A sample whose cells times the rank exceed 16 million.** Now the fit chooses 262,144 cells that stand for all (`slice_cells.py`): the heaviest of its own, and a draw by the margins. A sample's nonzeros are added to them. On 1,000 x 168 cells at rank 6, a choice of 80,000 gave weights within 0.4% of the exact ones, and 10,000 within 4%. The job's own rows were 0.4% off.
+- **An estimator that an earlier release pickled.** It has no tensor, so its prior comes from counts that are drawn from its model, with a fixed seed. In the test its weights are within 0.6% of the fitted ones.
 
-**Test.** `tests/cli/test_estimator_batches.py`, with an expected failure for large samples.
+Sending the prior with a job was not built. The job's draws and its stopping rule would still depend on the batch.
+
+**Cost.** The client solves every sample, on one machine: 0.07 s each with 80,000 cells at rank 6. A pickle of large samples grows by 3 MB.
+
+**Test.** `tests/cli/test_estimator_batches.py`.

@@ -1,6 +1,5 @@
 """A scikit-learn transformer. Its jobs run on the given cluster or on one that it starts."""
 
-import math
 from typing import Any, Self
 
 import numpy as np
@@ -17,7 +16,7 @@ from elastic_cp.client.tables import Coordinates
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.training.lone_slices import MOST_NUMBERS, LoneSlices
+from elastic_cp.model.training.lone_slices import LoneSlices
 from elastic_cp.resources import work_folder
 
 try:
@@ -62,8 +61,8 @@ class ElasticCP(ClassNamePrefixFeaturesOutMixin, TransformerMixin, BaseEstimator
         result = self._job(entries, rank=self.n_components, loss=self.loss, seed=seed)
         self.result_, self._n_features_out = result, result.rank
         self.factors_ = [result.matrix(mode).astype(np.float64) for mode in result.modes[1:]]
-        self._alone, numbers = None, math.prod(result.shape[1:]) * result.rank
-        if loss_named(self.loss).log_link and not self.ridge and numbers <= MOST_NUMBERS:
+        self._alone = None
+        if loss_named(self.loss).log_link and not self.ridge:
             self._alone = LoneSlices(
                 Settings(rank=result.rank, loss=self.loss), *_parts(entries), self.factors_
             )
@@ -81,8 +80,13 @@ class ElasticCP(ClassNamePrefixFeaturesOutMixin, TransformerMixin, BaseEstimator
                 assign(self.result_, entries, out=out, mode=_SAMPLES, cluster=self.cluster, nodes=self.nodes)
                 table = pq.read_table(out).sort_by("label")
             return np.column_stack([table[name] for name in self.result_.components]).astype(np.float64)
-        if alone := getattr(self, "_alone", None):  # An earlier release's pickle has none.
-            return np.asarray(alone.rows(*_parts(entries)))
+        if not hasattr(self, "_alone"):  # An earlier release pickled it.
+            self._alone, result = None, self.result_
+            if loss_named(self.loss).log_link and not self.ridge:
+                settings, rows = Settings(rank=result.rank, loss=self.loss), result.matrix(_SAMPLES)
+                self._alone = LoneSlices.of_model(settings, rows * result.weights, self.factors_)
+        if self._alone:
+            return np.asarray(self._alone.rows(*_parts(entries)))
         fitted = self._job(entries, warm_start=self.result_, fix=self.result_.modes[1:])
         return np.asarray(fitted.matrix(_SAMPLES) * fitted.weights)
 

@@ -9,14 +9,20 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.losses import FreeLoss, loss_of
+from elastic_cp.model.losses import FreeLoss, loss_named, loss_of
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.solvers.cells import products_at
 from elastic_cp.model.solvers.prior import Prior
 from elastic_cp.model.solvers.units import values_unit
+from elastic_cp.model.training.slice_cells import cells_for, every_cell, keys_of
 
 MOST_NUMBERS = 1 << 24
 """Cells times the rank, of the slices that are fitted at once."""
+MOST_CHOSEN = 1 << 18
+"""The cells that stand for all those of a larger slice."""
+EMPTY_EVENTS = 1 / 2
+"""What an empty slice is taken to hold, as under Jeffreys' prior. With none, its level has no optimum."""
+MODELLED_SLICES, MODELLED_CELLS = 256, 1 << 14
 MOST_STEPS, HALVINGS, SETTLED, DAMPING = 100, 30, 1e-10, 1e-9
 
 
@@ -34,32 +40,66 @@ class LoneSlices:
         self._prior.begin(others)
         loss = loss_of(problem).in_units(self._unit)
         assert isinstance(loss, FreeLoss)
-        self._loss = loss
+        self._loss, self._empty = loss, EMPTY_EVENTS * min(float(values.min()), 1.0) / self._unit
+        self._chosen = None
+        if math.prod(shape[1:]) > (most := MOST_NUMBERS // settings.rank):
+            self._chosen = cells_for(margins, cells[:, 1:], values, min(most, MOST_CHOSEN))
+
+    @classmethod
+    def of_model(cls, settings: Settings, rows: Array, others: Sequence[Array]) -> "LoneSlices":
+        """Where the tensor is gone, counts that are drawn from some of its fitted `rows` take its place."""
+        random, loss = np.random.default_rng(0), loss_named(settings.loss)
+        assert isinstance(loss, FreeLoss)
+        even, rows = [np.ones(len(each)) for each in others], rows[:: -(-len(rows) // MODELLED_SLICES)]
+        cells, stands_for = cells_for(
+            even, np.zeros((0, len(others)), np.uint32), np.zeros(0), MODELLED_CELLS
+        )
+        means = stands_for * loss.derivative(np.zeros(1), rows @ products_at(cells, others).T)
+        unit = min(means.sum() / len(rows), 1.0)
+        counts = random.poisson(np.minimum(means / unit, 1e18))
+        owners, places = np.nonzero(counts)
+        return cls(settings, len(rows), np.c_[owners, cells[places]], unit * counts[owners, places], others)
 
     def rows(self, slices: int, cells: Array, values: Array) -> Array:
-        sizes, order = tuple(map(len, self._others)), np.argsort(cells[:, 0])
-        products = products_at(np.indices(sizes).reshape(len(sizes), -1).T, self._others)
-        owners, places = cells[order, 0], np.ravel_multi_index(tuple(cells[order, 1:].T), sizes)
-        found, at_once = [], max(1, MOST_NUMBERS // (products.size + products.shape[1] ** 2))
+        listed, weights = self._chosen or every_cell(list(map(len, self._others)))
+        order, keys = np.argsort(cells[:, 0]), keys_of(listed)
+        owners, cells, values = cells[order, 0], cells[order, 1:], values[order] / self._unit
+        places = np.searchsorted(keys, keys_of(cells)) % len(keys)
+        places[keys[places] != keys_of(cells)] = -1
+        products, found = products_at(listed, self._others), []
+        is_whole = self._chosen is None
+        at_once = max(1, MOST_NUMBERS // (products.size + products.shape[1] ** 2)) if is_whole else 1
+        mean = math.prod(q @ each for q, each in zip(self._prior.chances, self._others, strict=True))
         for first in range(0, slices, at_once):
             run = slice(*np.searchsorted(owners, [first, first + at_once]))
-            x = np.zeros((min(at_once, slices - first), math.prod(sizes)))
-            np.add.at(x, (owners[run] - first, places[run]), values[order[run]] / self._unit)
-            found.append(self._solved(x, products))
+            sums = np.tile(self._empty * mean, (min(at_once, slices - first), 1))
+            sums[owners[run] - first] = 0
+            np.add.at(sums, owners[run] - first, values[run, None] * products_at(cells[run], self._others))
+            if is_whole:
+                found.append(self._solved(sums, products, weights))
+                continue
+            # The slice's nonzeros stand for themselves, or the model could grow there at no cost.
+            own = products_at(np.unique(cells[run], axis=0), self._others)
+            stands_for = np.r_[weights, np.ones(len(own))]
+            stands_for[places[run][places[run] >= 0]] = 0
+            found.append(self._solved(sums, np.concatenate([products, own]), stands_for))
         return np.concatenate(found)
 
-    def _solved(self, x: Array, products: Array) -> Array:
-        """By Newton's method. Each slice ends by its own gain."""
+    def _solved(self, sums: Array, products: Array, stands_for: Array) -> Array:
+        """By Newton's method. Each slice ends by its own gain.
+
+        The losses are linear in the values, so they need only the `sums` of those times their `products`.
+        """
 
         def cost(at: Array, rows: Array) -> Array:
-            return np.asarray(
-                self._loss.value(x[at], rows @ products.T).sum(axis=1) + self._prior.costs(rows)
-            )
+            if_absent = self._loss.value(np.zeros(1), rows @ products.T) @ stands_for
+            return np.asarray(if_absent - (sums[at] * rows).sum(axis=1) + self._prior.costs(rows))
 
-        rows, moving = np.zeros((len(x), products.shape[1])), np.arange(len(x))
+        rows, moving = np.zeros(sums.shape), np.arange(len(sums))
         costs = cost(moving, rows)
         for _ in range(MOST_STEPS):
-            at, moves, before = moving, self._moves(x[moving], rows[moving], products), costs[moving]
+            at, before = moving, costs[moving]
+            moves = self._moves(sums[moving], rows[moving], products, stands_for)
             for _ in range(HALVINGS):
                 gains = (new := cost(at, rows[at] + moves)) < costs[at]
                 rows[at[gains]] += moves[gains]
@@ -69,11 +109,11 @@ class LoneSlices:
                 break
         return rows
 
-    def _moves(self, x: Array, rows: Array, products: Array) -> Array:
-        m, eye = rows @ products.T, np.eye(rows.shape[1])
+    def _moves(self, sums: Array, rows: Array, products: Array, stands_for: Array) -> Array:
+        m, eye, none = rows @ products.T, np.eye(rows.shape[1]), np.zeros(1)
         of_prior, holds = self._prior.slice_gradient(rows)
-        gradients = self._loss.derivative(x, m) @ products + of_prior
-        hessians = (self._loss.curvature(x, m)[:, None] * products.T) @ products
+        gradients = (stands_for * self._loss.derivative(none, m)) @ products - sums + of_prior
+        hessians = ((stands_for * self._loss.curvature(none, m))[:, None] * products.T) @ products
         hessians += self._prior.times_hessian(eye, holds[:, None])
         hessians += eye * (DAMPING * hessians + 1e-300)
         return np.asarray(-np.linalg.solve(hessians, gradients[..., None])[..., 0])
