@@ -37,11 +37,6 @@ def test_under_a_log_link(cluster, monkeypatch, loss, kind):
     together = model.transform(trips)
     np.testing.assert_allclose(model.transform(trips[:1]), together[:1], rtol=1e-4)
     fitted = model.result_.matrix("mode1") * model.result_.weights
-    print(
-        "ERR",
-        np.linalg.norm(together - fitted) / np.linalg.norm(fitted),
-        np.exp(model.inverse_transform(model.transform(0 * trips[:1]))).sum(),
-    )
     assert np.linalg.norm(together - fitted) < 0.02 * np.linalg.norm(fitted)
     assert np.exp(model.inverse_transform(model.transform(0 * trips[:1]))).mean() < 1 / 96
 
