@@ -32,7 +32,7 @@ def cells_for(margins: Sequence[Array], used: Array, values: Array, most: int) -
     random, draws, chances = np.random.default_rng(0), most - len(heavy), list(map(row_chances, margins))
     points = (np.arange(draws) + 1 / 2) / draws
     drawn = np.column_stack([random.permutation(np.searchsorted(np.cumsum(q)[:-1], points)) for q in chances])
-    stands_for = 1 / draws / math.prod(q[at] for q, at in zip(chances, drawn.T, strict=True))
+    stands_for = 1 / draws / np.prod([q[at] for q, at in zip(chances, drawn.T, strict=True)], axis=0)
     stands_for *= ~np.isin(keys_of(drawn), keys_of(heavy))
     cells = np.concatenate([heavy, drawn]).astype(np.uint32)
     _, firsts, places = np.unique(keys_of(cells), return_index=True, return_inverse=True)
