@@ -77,7 +77,6 @@ def test_a_member_whose_database_is_damaged_as_it_runs_gives_no_wrong_answer(tmp
             assert asking(cluster, first, lambda ledger: ledger.revisions("r")) == {"record": REVISION}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lone member has nobody to agree with")
 def test_a_lone_member_with_a_damaged_key_gives_no_wrong_answer(tmp_path):
     with damaged(tmp_path, "key", hosts=1) as cluster, contextlib.suppress(LedgerUnavailable):
         assert asking(cluster, 0, lambda ledger: ledger.read("record")) == Entry(VALUE, REVISION)

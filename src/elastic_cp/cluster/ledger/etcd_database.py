@@ -25,6 +25,8 @@ _BUCKET_HEAD_BYTES = 16
 
 Writes = dict[int, tuple[bytes, int]]
 """By revision, the key that was written and its value's CRC-32."""
+Creations = set[tuple[int, bytes]]
+"""Each key, after the revision that created it."""
 
 
 class Damaged(Exception):
@@ -79,6 +81,17 @@ def writes(folder: Path) -> Writes:
 
 def records(folder: Path) -> Iterator[tuple[int, bytes, bytes]]:
     """Each write's revision, key and value. For a database that `read` accepts."""
+    for integers, strings in _fields(folder):
+        yield integers[3], strings.get(1, b""), strings.get(5, b"")
+
+
+def creations(folder: Path) -> tuple[Creations, int]:
+    """And the last revision."""
+    found = [(integers[3], integers.get(2, 0), strings.get(1, b"")) for integers, strings in _fields(folder)]
+    return {(created, key) for _, created, key in found}, max(found, default=(0,))[0]
+
+
+def _fields(folder: Path) -> Iterator[tuple[dict[int, int], dict[int, bytes]]]:
     path = folder / "member/snap/db"
     if path.exists() and path.stat().st_size:
         with open(path, "rb") as file:
@@ -90,7 +103,7 @@ def records(folder: Path) -> Iterator[tuple[int, bytes, bytes]]:
                     raise Damaged("a record has no end") from error
                 if integers.get(3) != int.from_bytes(revision[:8], "big"):
                     raise Damaged("a record lies under another's revision")
-                yield integers[3], strings.get(1, b""), strings.get(5, b"")
+                yield integers, strings
 
 
 class _Tree:

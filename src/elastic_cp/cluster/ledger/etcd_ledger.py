@@ -23,7 +23,7 @@ class EtcdLedger:
         self._agreement = Agreement(self.gateway)
 
     async def read(self, key: str) -> Entry | None:
-        return _entries(await self._agreement.read({"key": _stored(key)})).get(key)
+        return _entries(await self._agreement.read({"key": _stored(key)}), key).get(key)
 
     async def peek(self, key: str) -> Entry | None:
         """etcd confirms such reads in batches with its leader, and writes nothing."""
@@ -80,7 +80,7 @@ class EtcdLedger:
                     raise
                 limit //= 2
                 continue
-            found |= _entries(page)
+            found |= _entries(page, prefix)
             if not page.has_more:
                 return found
             start = max(page.entries) + b"\0"
@@ -95,7 +95,10 @@ async def serves(ledger: Ledger) -> bool:
     return True
 
 
-def _entries(page: Page) -> dict[str, Entry]:
+def _entries(page: Page, prefix: str) -> dict[str, Entry]:
+    """A running member finds a record by the key in its memory, and returns the key on its disk."""
+    if not all(key.startswith(_stored(prefix)) for key in page.entries):
+        raise LedgerUnavailable(f"the ledger's database is damaged at {prefix!r}")
     return {key[1:].decode(): entry for key, entry in page.entries.items()}
 
 

@@ -88,6 +88,22 @@ def has_write(folder: Path, key: bytes, value: bytes) -> bool:
     return any(request in path.read_bytes() for path in reversed(_files(folder)))
 
 
+def recent_file(folder: Path) -> str:
+    """The last but one, since an entry is logged before it is applied."""
+    return min((path.name for path in _files(folder)[-2:]), default="")
+
+
+def lacks_a_key(folder: Path, first_file: str, keys: list[bytes]) -> bool:
+    """In the entries from that file on. False if etcd has removed it."""
+    paths = [path for path in _files(folder) if path.name >= first_file]
+    with contextlib.suppress(FileNotFoundError):
+        for path in reversed(paths):
+            data = path.read_bytes() if keys else b""
+            keys = [key for key in keys if protobuf.message(key) not in data]
+        return bool(keys) and any(path.name == first_file for path in paths)
+    return False
+
+
 def commit_all(folder: Path, *, up_to: int, promotes: bool) -> int:
     """Marks every entry as committed, as a leader with this log would, and returns the last.
 

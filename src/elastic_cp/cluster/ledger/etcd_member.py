@@ -26,6 +26,7 @@ from elastic_cp.cluster.ledger import (
     comparing,
     etcd_log,
     founding,
+    key_checksum,
     lines,
     replacements,
     resuming,
@@ -230,7 +231,8 @@ class EtcdMember:
     async def _run(self, members: Sequence[LedgerHost], token: str | None) -> int:
         running = asyncio.create_task(self._etcd.run(members, token))
         try:
-            await first(asyncio.shield(running), self._watch(), self._settle_in(), self._compare())
+            checking = self._compare() if self._count > 1 else self._check_keys()
+            await first(asyncio.shield(running), self._watch(), self._settle_in(), checking)
         finally:
             running.cancel()
             await asyncio.wait([running])
@@ -279,6 +281,17 @@ class EtcdMember:
                 return
             agreed += is_outvoted is not None
             wait_s = min(1.2 * wait_s, COMPARE_EVERY_S) if is_outvoted is None else COMPARE_EVERY_S
+
+    async def _check_keys(self) -> None:
+        """Returns if one is damaged, which the inspection before the next start then finds too."""
+        while True:
+            wait_s = RETRY_S
+            with contextlib.suppress(LedgerUnavailable, OSError):
+                async with self._fellows.ledger_at([self._own_address]) as ledger:
+                    if not await key_checksum.check_and_extend(self._etcd.folder, ledger):
+                        return
+                wait_s = COMPARE_EVERY_S
+            await asyncio.sleep(wait_s)
 
     def _voting_with_me(self, reports: Reports) -> dict[str, Report]:
         mine = reports[self._me]

@@ -16,7 +16,7 @@ from typing import Any
 
 import msgspec
 
-from elastic_cp.cluster.ledger import etcd_database, etcd_log, founding
+from elastic_cp.cluster.ledger import etcd_database, etcd_log, founding, key_checksum
 from elastic_cp.cluster.ledger.etcd_process import LedgerHost
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.cluster.storage import disk_ids, files
@@ -89,10 +89,13 @@ class MemberFolder:
             return None, 0
         try:
             database = etcd_database.read(self.path, checks_every_page=True)
+            found = etcd_log.read(self.path)
+            if found and database.applied <= found.end.entry:  # Or the log rightly lacks some keys.
+                key_checksum.check_at_rest(self.path)
         except (etcd_database.Damaged, OSError) as error:
             log.warning("the ledger's database cannot be read: %s", error)
             return Flaw.DAMAGED, 0
-        if (found := etcd_log.read(self.path)) is None:
+        if found is None:
             return Flaw.DAMAGED, 0
         if any(seat.id == found.member and self._peer_url not in seat.peer_urls for seat in database.seats):
             return Flaw.COPIED, database.applied
@@ -171,6 +174,7 @@ class MemberFolder:
         shutil.rmtree(self.next, ignore_errors=True)
         files.make_folder(self.next)
         shutil.copytree(self.path / "member", self.next / "member", ignore=shutil.ignore_patterns("*.tmp"))
+        (self.next / key_checksum.PATH).unlink(missing_ok=True)
         database, found = etcd_database.read(self.next, checks_every_page=False), etcd_log.read(self.next)
         if found is None:
             raise etcd_database.Damaged("its log cannot be read")

@@ -1,0 +1,84 @@
+"""Finds a damaged key in the database of a lone member, which has no fellow to compare with.
+
+Values have checksums of their own, but a damaged key just reads as absent. No key is ever removed, so the
+keys that were created up to a revision never change. Their checksum lies beside the database, and each later
+key must be in the log.
+"""
+
+import asyncio
+import base64
+import contextlib
+import hashlib
+import shlex
+from pathlib import Path
+
+import msgspec
+
+from elastic_cp.cluster.ledger import comparing, etcd_database, etcd_log
+from elastic_cp.cluster.ledger.etcd_database import Creations
+from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.storage import files, json_files
+
+FORMAT = 1
+PATH = "member/keys.json"
+
+
+class KeyChecksum(msgspec.Struct, frozen=True):
+    format: int
+    revision: int
+    checksum: str
+    log_file: str
+    """Later keys were created in this file of the log, or in a later one."""
+
+
+def check_at_rest(folder: Path) -> None:
+    """Raises Damaged or OSError."""
+    if (known := _read(folder)) is None:
+        return
+    keys, revision = etcd_database.creations(folder)
+    lags = revision < known.revision  # As after a crash. It is checked once it has caught up with its log.
+    if not (lags or _are_sound(folder, known, keys)):
+        raise etcd_database.Damaged(
+            "the name of a record is damaged. Restore a backup; or, to go on without that job or dataset,"
+            f" run `{shlex.join(['rm', str(folder / PATH)])}`, and restart this machine"
+        )
+
+
+async def check_and_extend(folder: Path, member: EtcdLedger) -> bool:
+    """Whether a running member's keys are sound. Raises LedgerUnavailable."""
+    known, log_file = await asyncio.to_thread(lambda: (_read(folder), etcd_log.recent_file(folder)))
+    revision = int(
+        (await member.gateway.post_patiently("kv/range", {"key": b"unused"}))["header"]["revision"]
+    )
+    keys = {
+        (int(item.get("create_revision", 0)), base64.b64decode(item.get("key", "")))
+        async for item in comparing.own_items(member, revision, with_values=False)
+    }
+
+    def judge() -> bool:
+        if known and not _are_sound(folder, known, keys):
+            return False
+        extended = KeyChecksum(FORMAT, max(keys, default=(0,))[0], _checksum(keys, revision), log_file)
+        if extended != known:
+            with contextlib.suppress(OSError):
+                files.write_durably(folder / PATH, json_files.encode(extended))
+        return True
+
+    return await asyncio.to_thread(judge)
+
+
+def _are_sound(folder: Path, known: KeyChecksum, keys: Creations) -> bool:
+    later = [key for created, key in keys if created > known.revision]
+    is_as_known = _checksum(keys, known.revision) == known.checksum
+    return is_as_known and not etcd_log.lacks_a_key(folder, known.log_file, later)
+
+
+def _checksum(keys: Creations, revision: int) -> str:
+    return hashlib.sha256(b"\0".join(key for created, key in sorted(keys) if created <= revision)).hexdigest()
+
+
+def _read(folder: Path) -> KeyChecksum | None:
+    try:
+        return json_files.read(folder / PATH, KeyChecksum, FORMAT)
+    except (OSError, json_files.Damaged):
+        return None
