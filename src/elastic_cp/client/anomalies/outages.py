@@ -19,7 +19,7 @@ from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.unknown.folding import Folding
 from elastic_cp.tensor.input.unknown.matching import matched, modes_of_time
 from elastic_cp.tensor.margins import Clock, Margin
-from elastic_cp.tensor.source import InputOptions, Mode, Schema
+from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema
 
 _WEEK = "(the week's hours)"
 
@@ -146,4 +146,13 @@ def _schema(result: ResultFolder, options: InputOptions) -> Schema:
     idle, dated = set(timed) - rows.codes.keys(), schema.dated_mode or schema.modes[timed[0]]
     week = replace(dated, name=_WEEK, column=dated.source, time_part="hour-of-week")
     others = (own for number, own in enumerate(schema.modes) if number not in idle)
-    return replace(schema, modes=(*others, week), dated_by=_WEEK)
+
+    def filtered(own: Filter) -> Mode:
+        """Only those of the dated column change how much time a cell has."""
+        is_dated = own.name.rpartition(":")[0].partition("+")[0].lower() == dated.source.lower()
+        if own.time_part and is_dated:
+            return replace(week, name=own.name, time_part=own.time_part)
+        return Mode(name=own.name, kind="text", label_type="auto", column=_WEEK)
+
+    filters = tuple(map(filtered, options.where))
+    return replace(schema, modes=(*others, week), filters=filters, dated_by=_WEEK)
