@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.__main__ import run_seed
-from tests.simulation.seeds import UNEVEN
+from tests.simulation.seeds import CROWDED_FROM, UNEVEN, ZONED_FROM
 
 SEEDS = 400
 SEEDS_A_TEST = 20
@@ -15,6 +15,13 @@ SEEDS_A_TEST = 20
 @pytest.mark.parametrize("first", [*range(0, SEEDS, SEEDS_A_TEST), *UNEVEN[:40:SEEDS_A_TEST]])
 def test_random_faults_break_no_promise(first):
     results = map(run_seed, range(first, first + SEEDS_A_TEST))
+    assert {seed: failure for seed, _, _, failure in results if failure} == {}
+
+
+@pytest.mark.parametrize("datasets", [False, True])
+@pytest.mark.parametrize("kind", [0, ZONED_FROM, CROWDED_FROM, CROWDED_FROM + ZONED_FROM])
+def test_nor_do_they_with_all_that_production_runs(kind, datasets):
+    results = (run_seed(kind + seed, datasets=datasets) for seed in UNEVEN[40:55])
     assert {seed: failure for seed, _, _, failure in results if failure} == {}
 
 
