@@ -2,19 +2,23 @@
 
 import contextlib
 import random
+import tempfile
 import time
 from collections import Counter
 from datetime import date, timedelta
+from pathlib import Path
 
 import pytest
 
 from elastic_cp import Cluster, InputError, erase
+from tests.cli.buckets import loopback_bucket
 from tests.cli.searching import places_of
 from tests.tensor.reading_support import save
 
 COLUMNS = ("card", "account", "station", "time", "fare", "trip")
 MODES = ["card", "account", "station", "time:hour-of-week"]
 REGULARS, STAFF = [f"CARD-{number:03}-X" for number in range(40)], "STAFF-CARD-X"
+LATEST = "s3://lake/results/latest"
 
 
 def day(number):
@@ -22,11 +26,11 @@ def day(number):
 
 
 class History:
-    def __init__(self, seed, folder, cluster):
-        self.draw, self.folder, self.cluster = random.Random(seed), folder, cluster
+    def __init__(self, seed, folder, cluster, bucket):
+        self.draw, self.folder, self.cluster, self.bucket = random.Random(seed), folder, cluster, bucket
         self.dataset, self.key = cluster.dataset("taps"), ["card", "trip"] if seed % 2 else None
         self.sent, self.erased, self.first_day, self.weeks = [], set(), 0, 0
-        self.results, self.fits = [], []
+        self.results, self.fits, self.urls = [], [], set()
 
     def rows(self):
         kept = (row for row in self.sent if row[4] != "staff" and row[0] != STAFF)
@@ -65,23 +69,37 @@ class History:
             self.dataset.add(path)
 
     def fit(self):
-        start = {"warm_start": self.results[-1]} if self.results else {}
+        """Its result also goes to the bucket, by itself and over the last. A keyed one starts there."""
+        start = {"warm_start": LATEST if self.key else self.results[-1]} if self.results else {}
         job = self.cluster.submit(self.dataset, 1, modes=MODES, **start)
         job.wait()
         self.results.append(self.folder / "results" / str(len(self.results)))
         self.fits.append(job.id)
+        self.fitted = {label.encode() for row in self.rows() for label in row[:2]}
         assert job.export(self.results[-1]).summary.total == len(self.rows())
         assert not places_of([label.encode() for label in self.erased], self.results[-1])
+        for url in (f"s3://lake/results/{job.id}", LATEST):
+            job.export(url, overwrite=True)
+            self.urls.add(url)
+
+    def objects(self):
+        """A folder with all that the bucket holds."""
+        assert not self.bucket.unfinished("")
+        folder = Path(tempfile.mkdtemp(dir=self.folder))
+        for number, (key, content) in enumerate(self.bucket.versions("")):
+            (folder / f"{number} {key.replace('/', ' ')}").write_bytes(content)
+        return folder
 
     def erase(self):
         """A fit comes before the earlier results are seen to."""
         cards = [REGULARS[0], STAFF, *self.draw.sample(REGULARS[:16], 3)]
         labels, earlier = (
             {"card": cards, "account": [f"ACCOUNT-{self.draw.randrange(10, 20)}-X"]},
-            [*self.results],
+            [*self.results, *self.urls - {LATEST}],
         )
         new = [label.encode() for own in labels.values() for label in own if label not in self.erased]
         assert places_of(new, self.folder / "cluster").keys() == set(new)
+        assert places_of(new, self.objects()).keys() >= set(new) & self.fitted != set()
         self.dataset.erase(labels)
         self.erased.update(*labels.values())
         self.fit()
@@ -90,7 +108,7 @@ class History:
         for job in self.dataset.show().jobs_before_erasure:
             self.cluster.delete(job)
         assert self.fits[-1] in {each.job for each in self.cluster.jobs()}
-        self.require_gone([label.encode() for label in self.erased], self.folder / "results")
+        self.require_gone([label.encode() for label in self.erased], self.folder / "results", self.objects())
 
     def drop(self):
         """Fits keep what they have read, so they go too."""
@@ -114,9 +132,13 @@ class History:
 
 @pytest.mark.parametrize("seed", range(2))
 def test_what_must_be_gone_is_nowhere(tmp_path, seed):
-    with Cluster.up(tmp_path / "cluster", 2) as cluster, contextlib.ExitStack() as stack:
+    with (
+        loopback_bucket(tmp_path) as bucket,
+        Cluster.up(tmp_path / "cluster", 2) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
         stack.callback(cluster.down)
-        history = History(seed, tmp_path, cluster)
+        history = History(seed, tmp_path, cluster, bucket)
         steps = history.draw.sample(["add", "add", "fit", "erase", "erase", "drop"], 6)
         for step in ("add", "add_in_vain", "fit", *steps, "add"):
             getattr(history, step)()
