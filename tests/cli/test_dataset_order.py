@@ -75,6 +75,30 @@ def test_an_unseen_move_of_deleted_files_must_be_declared(add, tmp_path, new):
     assert add(late, moved={str(tmp_path / "v1"): tmp_path / new}) == 50
 
 
+UNSEEN = pytest.mark.xfail(strict=True, reason="next month's corrections look the same")
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param("2025-03-0{}.csv", marks=UNSEEN), pytest.param("part-{}.csv", marks=UNSEEN)]
+)
+def test_an_unseen_move_between_dated_folders_must_be_declared(add, tmp_path, name):
+    old, new = tmp_path / "export-2025-03", tmp_path / "export-2025-04"
+    add(write(old / name.format(5), CORRECTIONS + taps(1)))
+    shutil.rmtree(old)
+    with pytest.raises(InputError, match="may have moved"):
+        add(late := write(new / name.format(3), taps(0)))
+    assert add(late, moved={str(old): new}) == 50
+
+
+def test_dated_files_in_dated_folders_need_no_word(add, tmp_path):
+    voids = []
+    for number, name, rows in [(0, 0, taps(0)), (1, 0, CORRECTIONS), (9, 9, voided(taps(0)[:70]))]:
+        path = write(tmp_path / str(day(number)) / f"{9 - number}-{day(name)}-{9 - number}.csv", rows)
+        voids.append(add(path))
+        path.unlink()
+    assert voids == [0, 50, 70]
+
+
 def test_a_move_can_be_declared_after_files_were_added_at_the_new_place(add, tmp_path):
     old, new = tmp_path / "m", tmp_path / "a"
     add(write(old / "1.csv", taps(0)))
