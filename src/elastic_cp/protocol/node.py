@@ -225,7 +225,7 @@ class Node:
         self._following = Following(host.me, self._peers)
         self._retentions = Retentions(self._peers, self._following)
         self._peers.on_gone = self._following.hurry
-        self._election = Election(host.me, self._registry, self._following, self._make_leader)
+        self._election = Election(host.me, self._registry, self._following, self._make_leader, host.bookmark)
         self._roles: dict[str, Roles] = {}
         self._open_from: dict[str, int] = {}
         self._swept: dict[str, storage.Retention] = {}
