@@ -4,6 +4,8 @@ import asyncio
 import cProfile
 from datetime import date
 
+import pytest
+
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.datasets import delete_dataset
 from elastic_cp.protocol.changes import identity, ordering
@@ -33,6 +35,19 @@ def test_erasures_and_drops_go_on_without_the_notes_and_hold_when_those_are_back
         copies[0].damaged = False  # As from a backup.
         await finished(world, job, 300)
         assert taps.record.addendum is None
+
+    play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the notes tell who was erased")
+def test_an_add_goes_on_without_the_notes():
+    async def story(world, taps):
+        await asyncio.sleep(10)
+        for file in world.written[taps.record.notes.name]:
+            file.damaged = True
+        job = await taps.add(list(taps.feed.files))
+        await asyncio.sleep(120)
+        assert world.records[job].state == "converged"
 
     play(story)
 
