@@ -170,11 +170,16 @@ class Reader(WatchedReads):
             yield from reading.read_piece(file, piece, schema, options, loss_named(loss).first_bad)
 
     def placed(
-        self, orders: Sequence[ReadOrder], schema: Schema, options: InputOptions, on_step: OnStep
+        self,
+        orders: Sequence[ReadOrder],
+        schema: Schema,
+        options: InputOptions,
+        on_step: OnStep,
+        loss: str = "poisson",
     ) -> Iterator[Placed]:
-        """All the rows of some pieces of counts. Blocks on the disk."""
+        """All the rows of some pieces. Blocks on the disk."""
         for order in orders:
-            batches = self.batches(order.source, order.piece, schema, options, "poisson")
+            batches = self.batches(order.source, order.piece, schema, options, loss)
             yield from of_piece(_in_steps(batches, order.source, on_step), order.number, order.piece)
 
     def joined_batch(
