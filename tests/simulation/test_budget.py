@@ -90,6 +90,15 @@ def test_a_queue_that_another_program_keeps_does_not_starve_a_process():
     run(story)
 
 
+@pytest.mark.xfail(strict=True, reason="only 250 ms of it count as the path's")
+@pytest.mark.parametrize("queue_s", [0.5, 0.8, 1.2])
+def test_nor_does_a_long_one(queue_s):
+    async def story():
+        assert await Queued(Link(125e6, round_trip_s=queue_s)).send(Budget(), 4 * 10**6) < 25 * queue_s
+
+    run(story)
+
+
 @pytest.mark.parametrize("clock_rate", [1 - 1e-4, 1 + 1e-4])
 @pytest.mark.parametrize("inbound_s", [0.0, 0.05, 0.15])
 def test_a_queue_into_its_machine_neither_starves_a_process_nor_lengthens_its_own(inbound_s, clock_rate):

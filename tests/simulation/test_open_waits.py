@@ -6,6 +6,7 @@ import pytest
 
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play
+from tests.simulation.test_full_disks import small_jobs
 from tests.simulation.world import World
 
 
@@ -20,7 +21,7 @@ def test_a_silent_node_holds_up_no_small_job_that_does_not_need_it():
         waits_s.append(world.now - began)
         resume()
 
-    play(story, World(0, 8))
+    play(story, small_jobs(8))
     assert waits_s[0] < 3
 
 
