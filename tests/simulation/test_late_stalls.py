@@ -10,14 +10,11 @@ from tests.simulation.scenarios import finished, play, request, stalled, trainin
 from tests.simulation.test_full_links import others_machine
 from tests.simulation.world import World
 
-LATE = pytest.mark.xfail(strict=True, reason="only a repeated call is reported, with the next heartbeat")
-
 
 def lose_large_packets_from(world, faulty):
     return world.wires.cut(faulty, [each for each in world.places if each not in faulty], urgent_pass=True)
 
 
-@LATE
 def test_a_copy_does_not_try_every_keeper_first():
     async def story(world):
         job, faulty, mends = await users.submit(world, grid=(3, 2, 1)), others_machine(world), []
@@ -32,7 +29,6 @@ def test_a_copy_does_not_try_every_keeper_first():
     play(story, World(0, 6))
 
 
-@LATE
 def test_a_call_down_the_tree_is_not_waited_for_twice():
     async def story(world):
         await asyncio.sleep(2)
@@ -45,7 +41,6 @@ def test_a_call_down_the_tree_is_not_waited_for_twice():
     play(story, World(0, 3, 2, width=2))
 
 
-@LATE
 @pytest.mark.parametrize("width", [None, 2])
 def test_a_complaint_and_its_end_do_not_wait_for_the_next_heartbeat(width):
     """On full links, the queues need that time."""
@@ -67,7 +62,6 @@ def test_a_complaint_and_its_end_do_not_wait_for_the_next_heartbeat(width):
     play(story, World(0, 3, 2, width=width))
 
 
-@pytest.mark.xfail(strict=True, reason="the leader judges the ledger by its renewals alone")
 def test_a_leader_of_whose_writes_only_the_small_renewals_arrive_shows_it_and_gives_way():
     async def story(world):
         job, faulty, ledger = await training(world, exchanges=40), world.leader, world.ledger

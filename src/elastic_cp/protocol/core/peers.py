@@ -1,6 +1,6 @@
 """Calls to other nodes, and the record of which cannot be reached, which heartbeats report as cuts.
 
-A peer counts as unreachable while a call to it is being repeated and no greeting has got through since.
+A peer counts as unreachable from a call that fails until a greeting gets through, or the tries end.
 A first attempt that was starved on a sound path does not count.
 """
 
@@ -74,6 +74,8 @@ class Peers:
         self._avoided: dict[str, asyncio.Task[None]] = {}
         self.on_gone: Callable[[], None] = lambda: None
         """Called when a peer that `insist` is trying to reach turns out to have ended."""
+        self.on_change: Callable[[], None] = lambda: None
+        """Called when `unreachable` changes."""
 
     @property
     def silence_s(self) -> float:
@@ -97,11 +99,15 @@ class Peers:
         """One attempt, for a caller that has another way. After a silence, fails at once for a while."""
         if address in self._avoided:
             raise Unreachable(f"{address} did not answer lately")
+        return await self.call_or_report(address, request)
+
+    async def call_or_report(self, address: str, request: Request[T]) -> T:
+        """One attempt. A silence is reported at once, since each other way may be as long in failing."""
         try:
             return await self.call(address, request)
         except Unreachable as error:
             if not error.gone and address not in self._avoided:
-                self._avoided[address] = asyncio.create_task(self._avoid(address))
+                self._avoided[address] = asyncio.create_task(self._avoid(address, error))
             raise
 
     async def press(self, address: str, request: Request[T]) -> T:
@@ -122,7 +128,7 @@ class Peers:
                     if key not in self._failing and address not in self.unreachable():
                         log.info("repeating %s: %s", type(request).__name__, error)
                     if greeting is not None or not error.was_starved:
-                        self._failing[key] = address
+                        self._report(key, address)
                     if error.gone and not was_gone:
                         was_gone = True
                         self.on_gone()
@@ -131,14 +137,26 @@ class Peers:
                 if greeting is None or greeting.done():
                     greeting = asyncio.create_task(self._greet(key, address, delay_s, urgent=request.urgent))
         finally:
-            self._failing.pop(key, None)
+            self._take_back(key)
             if greeting is not None:
                 abandon(greeting)
 
-    async def _avoid(self, address: str) -> None:
+    async def _avoid(self, address: str, error: Unreachable) -> None:
+        if not error.was_starved:
+            self._report(error, address)
         with contextlib.suppress(Unreachable, Refused):
             await self.press(address, TryPath())
+        self._take_back(error)
         del self._avoided[address]
+
+    def _report(self, key: object, address: str) -> None:
+        is_news, self._failing[key] = address not in self._failing.values(), address
+        if is_news:
+            self.on_change()
+
+    def _take_back(self, key: object) -> None:
+        if (address := self._failing.pop(key, None)) and address not in self._failing.values():
+            self.on_change()
 
     async def _greet(self, key: object, address: str, delay_s: float, *, urgent: bool) -> None:
         """A repeat may rightly wait long for its answer. A greeting after it shows that it got through.
@@ -150,7 +168,7 @@ class Peers:
             while key in self._failing:
                 try:
                     await self.call(address, greeting)
-                    self._failing.pop(key, None)
+                    self._take_back(key)
                 except Unreachable:
                     await asyncio.sleep(delay_s)
                     delay_s = min(2 * delay_s, LONGEST_RETRY_S)

@@ -121,6 +121,7 @@ class Registry:
         """By job, the long lists of the latest few."""
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
+        self._writes_began: list[float] = []
         self._may_write = False
         """Whether the lease has been seen not to be an earlier release's."""
 
@@ -131,6 +132,11 @@ class Registry:
     def slowness_s(self) -> float:
         """The longest that the ledger has lately taken to give an answer. Outages do not count."""
         return self._slowest_s if now() < self._slowest_until else 0.0
+
+    @property
+    def writing_s(self) -> float:
+        """For how long the oldest write that is under way has been tried."""
+        return now() - min(self._writes_began, default=now())
 
     async def why_silent(self) -> list[str]:
         """For a caller that gives up before a call does."""
@@ -395,8 +401,12 @@ class Registry:
             new = change(old)
             return new if new is old else await write(entry.revision if entry else 0, new)
 
-        while (written := await self._retry(attempt)) is None:
-            pass
+        self._writes_began.append(began := now())
+        try:
+            while (written := await self._retry(attempt)) is None:
+                pass
+        finally:
+            self._writes_began.remove(began)
         return written
 
     async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:

@@ -21,7 +21,7 @@ from collections.abc import Callable
 from elastic_cp.protocol.core.pings import Vanished
 from elastic_cp.protocol.core.ports import Bookmark, LedgerUnavailable, Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Lease
-from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Registry
 from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.jobs.witness import A_RENEWAL, Witness
@@ -43,6 +43,10 @@ NEWCOMERS_LEASE = 2.0
 """In patiences. A leader that is silent to a newcomer may be shaking hands with hundreds of others."""
 SLOW_ANSWERS_ALLOWED = 4
 """A slow ledger delays any leader, so one that can be reached gets this many of its answers' time on top."""
+MOST_OVERTAKING_RENEWALS = 40
+"""Of an overdue write. A renewal fits a small packet, so it also gets over a path that loses large ones."""
+OUTLIVED_WAIT = 4.0
+"""In patiences. By then a newcomer of another machine has taken the lease."""
 TERMS_TO_FIND_A_MAJORITY = 4
 FIRST_HOLD_S, MOST_HOLD_DOUBLINGS = 30.0, 5
 
@@ -71,10 +75,13 @@ class Election:
         self._led_until = -math.inf
         self._led_in = 0
         """The last term in which it led."""
+        self._outlived: Lease | None = None
+        """One that was still renewed when its holder had long been silent to this node."""
 
     async def run(self) -> None:
         while True:
             while (calm_s := self._calm_for_s()) > 0:
+                self._outlived = None
                 if self._following.pulse.successor and self._witness.is_due():
                     await first(self._following.trouble.wait(calm_s), self._witness.look())
                 else:
@@ -113,6 +120,8 @@ class Election:
                     continue
                 following.follow(lease)
                 if revision != watched:
+                    if watched >= 0 and following.silent_s > following.pulse.patience_s:
+                        self._outlived = lease
                     watched, watched_since = revision, now()
                     # Whoever has had to wait was not alone in that.
                     stagger_s = (
@@ -179,8 +188,10 @@ class Election:
         other would pass the lease between them for ever. A patience covers others that a slow ledger delays.
         """
         me, pulse, lease = self._me, self._following.pulse, self._following.lease
+        is_neighbour = lease is not None and lease.leader.machine == me.machine
         waits = (
-            (lease is not None and lease.leader.machine == me.machine, LEASE_IF_GONE_S),
+            (is_neighbour, LEASE_IF_GONE_S),
+            (is_neighbour and lease == self._outlived, OUTLIVED_WAIT * pulse.patience_s),
             (lease is not None and lease.leader.id == me.id, pulse.patience_s),
             (now() - self._led_until < DEPOSED_S, pulse.patience_s),
         )
@@ -221,9 +232,13 @@ class Election:
 
     async def _renew(self, leader: Leader, lease: Lease, revision: int) -> str | None:
         """Returns when another node leads, or should; or what the ledger lacks, if it has gone back."""
-        is_counted = False
+        is_counted, overtaking = False, 0
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
+            overtaking = overtaking + 1 if self._registry.writing_s > STALLED_AFTER_S + self._slack_s() else 0
+            if overtaking > MOST_OVERTAKING_RENEWALS:
+                log.info("giving up the lead, since only its renewals reach the ledger")
+                return None
             if not is_counted and leader.root.is_in_a_minority():
                 hold_s, is_counted = _hold_s(await self._registry.count_minority(lease.term)), True
                 leader.root.holds_until = now() + hold_s

@@ -57,7 +57,7 @@ class Following:
         self.trouble = Signal()
         self.branch = Branch(me.address, peers, self._pulse_for, self.hurry)
         self._me = me
-        self._peers = peers
+        self._peers, peers.on_change = peers, self._hurry_soon
         self._new_lease = asyncio.Event()
         self._hurry = asyncio.Event()
         self._pause: asyncio.Timeout | None = None
@@ -118,6 +118,10 @@ class Following:
     def hurry(self) -> None:
         """Sends the next heartbeat at once."""
         self._hurry.set()
+
+    def _hurry_soon(self) -> None:
+        """Failures come in groups, and one epoch can mend all that the leader hears of together."""
+        asyncio.get_running_loop().call_later(GATHER_S, self.hurry)
 
     async def hear(self, heartbeat: Heartbeat) -> Pulse:
         """From below."""

@@ -75,7 +75,7 @@ class Fetch:
                 await asyncio.wait_for(doubted.wait(), SLOW_S)
             return await self._in_turn(addresses[1:]) if addresses[1:] else None
 
-        return await first_found([self._ask(addresses[0], self._peers.call, doubted), others()])
+        return await first_found([self._ask(addresses[0], self._peers.call_or_report, doubted), others()])
 
     async def _ask(
         self, address: str, call: Callable[[str, Request[Array]], Awaitable[Array]], doubted: asyncio.Event
