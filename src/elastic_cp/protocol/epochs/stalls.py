@@ -73,7 +73,7 @@ class Stalls:
         members = view.cluster.members
         causes: list[Awaitable[None]] = [members.changed.until(lambda: members.generation != view.generation)]
         if view.opened:  # Otherwise there were too few nodes, and no file would help.
-            causes.append(_until_a_copy_appears(view))
+            causes.append(self._until_a_disk_is_back(view))
         if isinstance(stall, AwaitingHolders):
             causes.append(asyncio.sleep(stall.left_s))
         if not isinstance(stall, Hindrance):
@@ -88,6 +88,10 @@ class Stalls:
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
         await first(*causes)
         self._tried_at = self._tried_for_s()
+
+    async def _until_a_disk_is_back(self, view: View) -> None:
+        await _until_a_copy_appears(view)
+        self._doubted_for_s = 0.0
 
 
 def _has_any_grown(room: refuges.Room, before: refuges.Room) -> bool:
