@@ -19,7 +19,6 @@ def nearly_fill(places):
         place.platter.put, place.platter.free_bytes = put, lambda: 100
 
 
-@pytest.mark.xfail(strict=True, reason="copies are tried again on the same keepers")
 @pytest.mark.parametrize("with_room", [0, 1, 2])
 def test_a_small_jobs_blocks_are_copied_to_other_machines(with_room):
     async def story(world):

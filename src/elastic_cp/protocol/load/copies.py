@@ -16,7 +16,7 @@ from elastic_cp.protocol.core.ports import Member, Refused, Request
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import UNSAVED, Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, both, every, first
-from elastic_cp.protocol.epochs import durability, thin_links
+from elastic_cp.protocol.epochs import durability, refuges, thin_links
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, some
 from elastic_cp.protocol.listing.readers import is_at_hand, note_blind
 from elastic_cp.protocol.load import gridding, loading, room, shuffling
@@ -262,7 +262,15 @@ async def _save_block(view: View, call: Callable[[int], _Call]) -> dict[int, Sto
         except Refused as refusal:
             if refusal.code != "disk":
                 raise
+        await _leave_for_room(view, await refuges.measure(view.down, view.cluster.members))
         await asyncio.sleep(COPY_AGAIN_S)
+
+
+async def _leave_for_room(view: View, free: refuges.Room) -> None:
+    """Ends the epoch if the next would have other disks to try. That is no stall, since versions fit."""
+    if view.turn_to(free):
+        await view.writer.write(lambda record: view.writer.noted(record, "copying blocks to other disks"))
+        raise Recover
 
 
 def _with_copies(empty: Folder, made: dict[int, Stored], record: JobRecord) -> JobRecord:
@@ -298,6 +306,11 @@ async def _say_loaded(view: View) -> None:
         )
         if complete:
             break
+        free, size = await refuges.measure(peers, members), max(file.size for file in files.values())
+        if len({node.machine for node in keepers if free.get(node, 0) >= size}) < placement.copy_count(
+            keepers
+        ):
+            await _leave_for_room(view, free)
         await asyncio.sleep(COPY_AGAIN_S)
     await members.changed.until(lambda: not durability.can_be_raised(view))  # Or the next epoch says it.
     text = f"loaded: every block is on {placement.copy_count(keepers)} machines"
