@@ -1,7 +1,5 @@
 """`verify` of a large dataset takes minutes, in other processes, and must not seem to hang meanwhile."""
 
-import pytest
-
 from elastic_cp import fit, verify
 from elastic_cp.client import workers
 from elastic_cp.client.api import verifying
@@ -10,7 +8,6 @@ from elastic_cp.model.scoring import baseline
 from tests.cli.test_worker_processes import MODES, week  # noqa: F401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker reports only its whole share")
 def test_it_tells_of_each_part_of_a_workers_share(cluster, week, monkeypatch):  # noqa: F811
     (dataset := cluster.dataset("progress")).add(week, modes=["card", "station", "time", "fare"])
     result, steps = fit(dataset, 1, cluster=cluster, modes=MODES, grid=(4, 1, 1, 1)), []

@@ -39,6 +39,9 @@ from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import Batch, Mode
 from elastic_cp.tensor.stored.batches import ALL_HASHES
 
+ROWS_A_ROUND = 50_000_000
+"""For each worker. Progress shows only as a round ends."""
+
 
 class StoredInput(Rows):
     def __init__(
@@ -130,9 +133,13 @@ def recompute(
         _Check(summary, connect, long, short, mask, budget(memory_bytes) // len(shares) + 1),
         list[_Sums](),
     )
-    for own in mapped(check, [[(group, range(*cuts[group : group + 2])) for group in own] for own in shares]):
-        found += own
-        tell("recomputing", len(found) / long.group_count)
+    tell("recomputing", 0.0)
+    rounds = min(len(shares[-1]), 1 + summary.nnz // (ROWS_A_ROUND * len(shares)))
+    for turn in range(rounds):
+        parts = [[(group, range(*cuts[group : group + 2])) for group in own[turn::rounds]] for own in shares]
+        for own in mapped(check, list(filter(None, parts))):
+            found += own
+            tell("recomputing", len(found) / long.group_count)
     if not (nnz := sum(own.nnz for own in found)):
         raise InputError("the input has no entries")
 
