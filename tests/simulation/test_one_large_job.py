@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from elastic_cp.protocol.changes import adding, claims
 from elastic_cp.protocol.changes.changing import Changing
 from elastic_cp.protocol.epochs.view import Recover
@@ -12,10 +10,7 @@ from tests.simulation import users
 from tests.simulation.scenarios import finished
 from tests.simulation.test_datasets import play
 
-TWO_AT_ONCE = pytest.mark.xfail(strict=True, reason="two large jobs run at once")
 
-
-@TWO_AT_ONCE
 def test_an_add_keeps_its_turn_when_the_lead_is_handed_over(plant):
     @plant(Coordinator, "_is_handed_over")
     def always(_, coordinator, record):
@@ -40,7 +35,6 @@ def test_an_add_keeps_its_turn_when_the_lead_is_handed_over(plant):
     play(story)
 
 
-@TWO_AT_ONCE
 def test_an_add_that_finds_new_files_only_in_its_second_epoch_waits_for_its_turn(plant):
     async def story(world, taps):
         fit = await users.submit(world, exchanges=40)

@@ -14,10 +14,8 @@ from tests.simulation import users
 from tests.simulation.scenarios import training
 from tests.simulation.world import World
 
-IN_ROUNDS = pytest.mark.xfail(strict=True, reason="each round of probes waits out its silent nodes")
 
-
-@pytest.mark.parametrize("count", [4, pytest.param(4096, marks=IN_ROUNDS)])
+@pytest.mark.parametrize("count", [4, 4096])
 def test_its_questions_fit_its_patience(count):
     async def story(world):
         await users.assembled(world)

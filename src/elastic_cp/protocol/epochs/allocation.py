@@ -22,7 +22,7 @@ from elastic_cp.protocol.core.records import JobRecord, Source
 from elastic_cp.protocol.core.tasks import Signal, first, now
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs.fairness import PLACES_A_NODE, Ticket, Turns, are_alike, has_place
-from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.protocol.nodes.membership import SPARE_AFTER_S, Membership
 from elastic_cp.tensor.layout.needs import Memory
 
 SMALLEST_TEAM = ENOUGH[1] // ENOUGH[0]
@@ -146,13 +146,18 @@ class Claim:
     @property
     def order(self) -> tuple[object, ...]:
         record = self.record
-        return record.layout is None, self.ticket.order, record.submitted_at, record.id
+        return not self.is_under_way, record.layout is None, self.ticket.order, record.submitted_at, record.id
 
     @property
     def only_removes(self) -> bool:
         """A drop, an erasure, or an add of nothing new. It works where the files lie, and takes no place."""
         spec = self.record.spec
         return bool(spec and spec.change and not self.sources and (self.has_asked or not spec.inputs))
+
+    @property
+    def is_under_way(self) -> bool:
+        """It is so without a share when the lead has just been handed over."""
+        return self.record.state in ("loading", "running")
 
     @property
     def is_stalled(self) -> bool:
@@ -288,9 +293,19 @@ class Allocation:
         others = [node.machine for node in workers if node not in slow]
         return slow if len(set(others)) >= 2 and len(others) > pace * len(workers) else set()
 
+    def silent(self, claim: Claim) -> set[Member]:
+        """Nodes that are not given up yet, and that a new job is not to wait for, if enough others work."""
+        silent = set(self._members.silent_for(SPARE_AFTER_S))
+        if not silent or claim.wants_all or claim.record.state != "queued":
+            return set()
+        left_out = silent | self.passed_over(claim.record.id)
+        others = {node.machine for node in self._members.usable() if node.works and node not in left_out}
+        return silent if len(others) >= 2 else set()
+
     def everyone(self, claim: Claim) -> Share:
         """For a job that has no share yet."""
-        usable, passed_over = self._members.usable(), self.passed_over(claim.record.id)
+        silent, passed_over = self.silent(claim), self.passed_over(claim.record.id)
+        usable = [node for node in self._members.usable() if node not in silent]
         quick = Share.of_all([node for node in usable if node not in passed_over])
         return Share(usable, quick.workers, usable) if claim.reads_on_slow else quick
 
@@ -326,6 +341,7 @@ class Allocation:
         full = {node for node, jobs in _jobs_by_node(alike).items() if not has_place(own[node], jobs)}
         ranked = _ranked(claim, in_order, small_jobs, taken, serving, full)
         ranked.sort(key=passed_over.__contains__)
+        ranked.sort(key=self.silent(claim).__contains__)
         workers = [node for node in ranked if node.works][: min(most, max(len(claim.workers), wanted))]
         if claim.share is None:
             why = _why_not_yet(claim, others, most, full & {node.id for node in workers})

@@ -301,7 +301,7 @@ class View:
         listing = ListFolders(tuple(folders_of(files)), readable_only=True)
         elsewhere = {holder for file in files.values() for holder in file.holders}.difference(self.by_id)
         members = self.cluster.members
-        others = [node for node in members.alive() if node.id in elsewhere and not members.is_slow(node)]
+        others = [node for node in members.prompt() if node.id in elsewhere]
         ended = {rank for rank, found in record.searches.items() if found.standings.done}
         searches = tuple(rank for rank in record.ranks if rank not in ended)
 

@@ -148,6 +148,8 @@ class Coordinator:
         reason = self._failure
         while True:
             self._failure = reason
+            if self._claim.is_under_way:  # Or another job could take its turn while the ledger is read.
+                self._cluster.allocation.join(self._claim)
             if await claims.change_ahead(self._cluster.registry, writer.record):
                 self._cluster.allocation.leave(self._claim)
                 await claims.await_turn(self._cluster.registry, writer)
@@ -236,12 +238,23 @@ class Coordinator:
         self._began_at = now()
         view = View(self._cluster, self._writer, self._blind, self._with_readers(share))
         self._attempt = attempt = Attempt(view)
-        await self._watch.over(attempt, attempt.look())
+        await self._watch.over(attempt, attempt.look(), self._leave_the_silent(view))
         if attempt.inputs:
-            self._claim.sources = attempt.inputs.sources
+            had_no_turn, self._claim.sources = self._claim.only_removes, attempt.inputs.sources
             self._claim.wants_all |= attempt.changes_a_large_dataset
             self._cluster.allocation.join(self._claim)
+            if had_no_turn and not self._claim.only_removes:  # An add that had found nothing new at first.
+                self._claim.share = None
+                raise Recover
         return attempt
+
+    async def _leave_the_silent(self, view: View) -> None:
+        """A new job begins again without them, until it knows whether it needs them. Never returns."""
+        while not (view.opened or self._claim.share or self._has_extra_readers):
+            if self._cluster.allocation.silent(self._claim).intersection(view.members):
+                raise Recover
+            await asyncio.sleep(TICK_S)
+        await asyncio.Future()
 
     def _with_readers(self, share: Share) -> Share:
         if not (readers := self._extra_readers() if self._has_extra_readers else []):

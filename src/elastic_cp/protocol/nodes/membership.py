@@ -370,6 +370,11 @@ class Membership:
     def alive(self) -> list[Member]:
         return [self.nodes[node].member for node in sorted(self.nodes) if self.nodes[node].alive]
 
+    def prompt(self) -> list[Member]:
+        """The live nodes that are neither slow nor silent. Others are asked only if these cannot tell."""
+        silent = set(self.silent_for(SPARE_AFTER_S))
+        return [member for member in self.alive() if not (member in silent or self.is_slow(member))]
+
     def known(self) -> list[Member]:
         return [presence.member for presence in self.nodes.values()]
 

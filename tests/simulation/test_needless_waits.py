@@ -1,8 +1,6 @@
-"""Jobs that wait longer than they need. See journal/bugs/jobs-that-still-wait-too-long.md."""
+"""A job waits for no silent or deaf machine that it can do without."""
 
 import asyncio
-
-import pytest
 
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play
@@ -10,7 +8,6 @@ from tests.simulation.test_full_disks import small_jobs
 from tests.simulation.world import World
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job's first epoch is on all nodes")
 def test_a_silent_node_holds_up_no_small_job_that_does_not_need_it():
     waits_s = []
 
@@ -25,7 +22,6 @@ def test_a_silent_node_holds_up_no_small_job_that_does_not_need_it():
     assert waits_s[0] < 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its nodes may get the lease in turn")
 def test_a_job_ends_within_a_minute_although_nobody_can_call_the_leaders_machine():
     waits_s = []
 
