@@ -27,7 +27,7 @@ from elastic_cp.protocol.core.records import (
     Spec,
 )
 from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Explain, OnStall, Registry, encode
-from elastic_cp.protocol.core.tasks import every, first, first_found, now
+from elastic_cp.protocol.core.tasks import abandon, every, first, first_found, now
 from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
 from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.protocol.nodes.twins import are_twins
@@ -48,6 +48,8 @@ LEASE_KEPT_S = 0.5
 """Each reading of the ledger is a commit, on machines that may be training."""
 FEW_PROBES, PROBES_AT_ONCE = 3, 64
 """Hundreds of TLS handshakes at once would all time out, as if no node were running."""
+SILENT_TURN_S, ALL_SILENT_S = 0.25, 2.5
+"""While no node has answered, the next probes begin so soon, for so long. That reaches 640 machines."""
 LARGEST_UPLOAD_BYTES = 1 << 30
 UPLOAD_ENTRY_BYTES = 24
 
@@ -204,11 +206,7 @@ class Control:
         probe_s = min(ASK_TIMEOUT_S, PROGRESS_TIMEOUT_S - min(now() - began, ASK_TIMEOUT_S))
         roster = await self.registry.roster()
         members = [roster.members[node] for node in sorted(roster.members)]
-        turns = asyncio.Semaphore(PROBES_AT_ONCE)
-
-        async def probe(member: Member) -> Member | None:
-            async with turns:
-                return await ask(self.network, member.address, Probe(), probe_s)
+        answers = await self._probe(placement.spread(members), probe_s)
 
         def status(member: Member, answer: Member | None) -> NodeStatus:
             """The node may have started again since a leader last heard it."""
@@ -216,7 +214,31 @@ class Control:
                 return NodeStatus(member, False, drained=roster.is_drained(member))
             return NodeStatus(answer, True, drained=roster.is_drained(member))
 
-        return list(map(status, members, await every(map(probe, members))))
+        return [status(member, answers.get(member)) for member in members]
+
+    async def _probe(self, members: Sequence[Member], timeout_s: float) -> dict[Member, Member]:
+        """Who listens at the address of each that answers."""
+        turns, answers, until = (
+            asyncio.Semaphore(PROBES_AT_ONCE),
+            dict[Member, Member](),
+            now() + ALL_SILENT_S,
+        )
+
+        async def hear(member: Member) -> None:
+            if answer := await ask(self.network, member.address, Probe(), timeout_s):
+                answers[member] = answer
+
+        async def probe(member: Member) -> None:
+            with contextlib.ExitStack() as cleanup:
+                async with turns:
+                    if not answers and now() > until:
+                        return
+                    cleanup.callback(abandon, hearing := asyncio.ensure_future(hear(member)))
+                    await asyncio.wait([hearing], timeout=None if answers else SILENT_TURN_S)
+                await hearing
+
+        await every(map(probe, members))
+        return answers
 
     async def any_node_runs(self) -> bool:
         """Asks a few first, since a handshake with every node would slow a takeover."""
