@@ -145,7 +145,7 @@ async def _are_folders_in_order(view: View) -> bool:
 
 
 async def _find(view: View, request: m.ListInputs) -> Found:
-    """A slow machine is not asked if the listing would be whole with that machine down."""
+    """A slow or silent machine is not asked if the listing would be whole with that machine down."""
     memory, members = await recall(view), view.cluster.members
 
     async def find_on(asked: list[Member]) -> Found:
@@ -153,7 +153,8 @@ async def _find(view: View, request: m.ListInputs) -> Found:
         machines = {presence.member.machine for presence in members.nodes.values()}
         return await memory.conclude(view.cluster.registry, request.patterns, answers, machines)
 
-    if (quick := [node for node in _listers(view) if not members.is_slow(node)]) != _listers(view):
+    prompt = set(members.prompt())
+    if (quick := [node for node in _listers(view) if node in prompt]) != _listers(view):
         found = await find_on(quick)
         if not (found.is_open or found.unmatched or found.verdict.refusals or found.verdict.troubles):
             return found
