@@ -11,7 +11,7 @@ Cases: fits-5 (its last remark)
 
 **What failed.** The smaller unit alone gave 0.966 and then eight setbacks. A drawn cell stands for 1e24 others, and its rise for a small entry overflowed float32.
 
-**What is left.** On random cells the fit drifts down from its best, from 0.616 to 0.594 in 60 exchanges. It does so on five modes too (0.443 to 0.431), and did before. A step divides by a sampled rise, so its noise is probably a bias. At a beta of 0.2 the planted tensor reaches 0.999, but with eight setbacks.
+**What is left.** On random cells the fit [drifted down](beta-drifts-down-on-sparse-noise.md) from its best, also on five modes (0.443 to 0.431). We guessed that dividing by a sampled rise was a bias. At a beta of 0.2 the planted tensor reaches 0.999, but with eight setbacks.
 
 **Test.** The two tests of `beta` in tests/model/test_extreme_weights.py.
 

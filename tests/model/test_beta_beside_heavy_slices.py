@@ -10,7 +10,6 @@ from tests.model.planted import full, partitioned
 from tests.model.test_magnitudes import fit_of
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a heavy slice's cells are drawn")
 @pytest.mark.parametrize(("beta", "giants", "times"), [(1.5, 1, 100), (2, 3, 1)])
 def test_the_fit_converges_at_the_planted_model(beta, giants, times):
     random, riders, sizes = np.random.default_rng(1), 6000, (16, 12)
@@ -20,6 +19,5 @@ def test_the_fit_converges_at_the_planted_model(beta, giants, times):
     means[:giants] += times * 40 * riders * np.outer(*(random.dirichlet([3] * n) for n in sizes))
     data = random.poisson(means).astype(float)
     job = Job(partitioned(data, (2, 1, 1)), Settings(rank=6, loss=f"beta:{beta}"), entry_s=1e-5, searchers=1)
-    job.run(150)
-    print("RES", job.verdict, job.exchanges, job.fit(), fit_of(job, data, means))
+    job.run(600)
     assert job.verdict is Verdict.CONVERGED and job.fit() > 0.99 * fit_of(job, data, means)

@@ -35,7 +35,6 @@ def test_a_small_threshold_converges():
     assert job.verdict is Verdict.CONVERGED and job.fit() > 0.68
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sampled steps drift where cells are unknown")
 def test_a_tensor_too_sparse_to_visit_every_cell_gets_as_far(monkeypatch):
     monkeypatch.setattr(MaskedHuberSteps, "listing", 1)
     assert districts(200).fit() > 0.68

@@ -7,14 +7,8 @@ from elastic_cp.model.solvers import faint
 from tests.model.inprocess import Job
 from tests.model.planted import partitioned
 
-IS_OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a pass of training is always finished"
-)
 
-
-@pytest.mark.parametrize(
-    ("refit", "seconds"), [(True, None), (True, 0.0), (False, None), pytest.param(False, 0.0, marks=IS_OPEN)]
-)
+@pytest.mark.parametrize(("refit", "seconds"), [(True, None), (True, 0.0), (False, None), (False, 0.0)])
 def test_newtons_steps_under_gamma_end_when_the_time_is_up(monkeypatch, refit, seconds):
     def counted(gram, rows, *others, stepped=faint.stepped):
         solved.append(len(rows))

@@ -95,7 +95,6 @@ def test_the_rank_that_is_kept_predicts_a_second_draw_as_well():
         assert fits[kept] >= max(fits.values()) - 0.02
 
 
-@is_open("beta-drifts-down-on-sparse-noise")
 def test_beta_does_not_drift_down_on_sparse_noise():
     cells = np.unique(np.random.default_rng(0).integers(2000, size=(20_000, 8)), axis=0)
     tensor = Partitioned(cells, np.ones(len(cells)), (2000,) * 8, (2, *(1,) * 7))

@@ -58,6 +58,9 @@ PLATEAU = 1e-3
 """A round that gains or loses less of what is explained. That may be the gauge's sample, not the tensor."""
 RISE = {True: 2e-5, False: 0.02}
 """A round that loses more has overshot: by whether the zeros' term is exact, or sampled and so noisy."""
+DRIFT = 3e-3
+"""Of what is explained. Where zeros are sampled, the momentum piles up their noise, and the center may lose
+ground too slowly for any one round to show it. So the momentum is halved whenever so much more is lost."""
 LEAST_CAUTION, CAUTION_RECOVERY = 1 / 16, 1.2
 MOMENTUM = (0.85, 0.95)
 """The least and the most. Between them it grows as Nesterov's does, and it restarts when the loss rises, as
@@ -109,6 +112,8 @@ class Memory(msgspec.Struct):
     """Steps in a row that took every slice."""
     accelerated: int = 0
     """Steps since the momentum was dropped."""
+    inertia: float = 1.0
+    """The part of the momentum that drifts have left."""
     trend: Trend = Trend()
     guessed: bool = False
     """Whether a last refit was begun before the fit was known to rest, and has not ended."""
@@ -136,7 +141,7 @@ class Controller:
         self._caution = self._most_caution = 0.5**setbacks
         self._ungauged = math.inf
         """Passes."""
-        self._spread = 0.0
+        self._spread = self._heeded_drift = 0.0
         self._estimates = 0
         """The passes that may still be estimated from the first."""
         self._estimated = 0
@@ -292,6 +297,7 @@ class Controller:
             memory.accelerated = 0
         elif gauges.gain < -PLATEAU:
             self._caution, memory.accelerated = max(self._caution / 2, LEAST_CAUTION * self._most_caution), 0
+        self._heed_drift()
 
         if len(gauges.rounds) > 1:
             self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1), self._periods.cost))
@@ -308,6 +314,13 @@ class Controller:
                 gauges.start_afresh()
         elif math.isfinite(gauges.residual):
             self._status["residual"] = gauges.residual
+
+    def _heed_drift(self) -> None:
+        """Only multiplicative steps have enough momentum for that."""
+        if self._loss.nonnegative and samples_zeros(self._problem):
+            self._heeded_drift = min(self._heeded_drift, lost := self._gauges.lost)
+            if lost > self._heeded_drift + DRIFT:
+                self._heeded_drift, self._memory.inertia = lost, self._memory.inertia / 2
 
     def _shows_rest(self) -> bool:
         """A cold fit moves far in its first whole pass, so the next estimate's noise could hide a gain."""
@@ -444,7 +457,8 @@ class Controller:
         is_early = self._memory.passes <= steps <= 3 and not self._problem.warm
         if self._is_em and is_early and self._gauges.gain > PLATEAU:
             return LEAP * self._caution
-        return min(max((steps - 1) / (steps + 2), MOMENTUM[0]), MOMENTUM[1]) * self._most_caution
+        part = min(max((steps - 1) / (steps + 2), MOMENTUM[0]), MOMENTUM[1])
+        return part * self._most_caution * self._memory.inertia
 
     def _onward(self) -> float:
         """With the momentum this is Kim and Fessler's optimized gradient method (2016), which goes nearly

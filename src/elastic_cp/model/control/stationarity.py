@@ -128,6 +128,11 @@ class Stationarity:
         return (self.rounds[-2].loss - self.rounds[-1].loss) / self.explained
 
     @property
+    def lost(self) -> float:
+        """Since the best round, as a part of what is explained."""
+        return float(self.rounds[-1].loss - self._least_loss) / self.explained
+
+    @property
     def window(self) -> int:
         return min(max(self._least_window, (self._count - SHORT_FIT) // 3), LONGEST_WINDOW)
 

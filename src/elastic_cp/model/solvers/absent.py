@@ -28,6 +28,16 @@ class EveryCell:
         kind = WholeSlices if slices >= LEAST_WHOLE_SLICES else Cells
         return kind(np.arange(slices + 1) * len(self._slice), np.tile(self._slice, (slices, 1)))
 
+    def in_place_of(self, drawn: Cells, stands_for: Array, is_listed: Array) -> tuple[Cells, Array]:
+        """The drawn cells and how many each stands for, but with every cell of some slices."""
+        before = np.diff(drawn.starts)
+        counts = np.where(is_listed, len(self._slice), before)
+        is_new, is_kept = np.repeat(is_listed, counts), np.repeat(~is_listed, before)
+        indices, weights = np.empty((len(is_new), self._slice.shape[1]), np.uint32), is_new.astype(np.float32)
+        indices[is_new] = self.cells(int(is_listed.sum())).indices
+        indices[~is_new], weights[~is_new] = drawn.indices[is_kept], stands_for[is_kept]
+        return Cells(np.concatenate([[0], np.cumsum(counts)]), indices), weights
+
 
 class Sampler:
     """Draws cells in proportion to a guide: a CP model with no negative entries."""

@@ -58,9 +58,10 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
     if loss.robust:
         assert isinstance(loss, Huber)
         is_far = problem.totals.largest / unit > NEAR**2 * loss.parameter or NEAR * loss.parameter <= 1
-        huber = MaskedHuberSteps if block.mask and is_far else ListedHuberSteps
-        if lists_its_cells(block, problem.blocks, huber.listing):
-            return huber(loss, *common, unit)
+        if block.mask and is_far:
+            return MaskedHuberSteps(loss, *common, unit)
+        if lists_its_cells(block, problem.blocks):
+            return ListedHuberSteps(loss, *common, unit)
         robust = SparseHuberSteps(loss, *common, unit)
         robust.may_list = robust.knows_losses = private and takes_whole_passes(problem) and not block.mask
         return robust

@@ -20,6 +20,9 @@ class FaintSteps(MultiplicativeSteps):
         return super().refit(chunk, rows if self._replicated else self._solved(chunk, rows), step)
 
     def refit_hurriedly(self, chunk: Chunk, rows: Array, step: float, effort: int) -> Array:
+        return self.refit_late(chunk, rows, step)
+
+    def refit_late(self, chunk: Chunk, rows: Array, step: float) -> Array:
         return super().refit(chunk, rows, step)
 
     def start_replicated(self, chunk: Chunk, rows: Array, step: float) -> Array:

@@ -6,6 +6,7 @@ the rise is Poisson's closed form times a discount, and only the discount is sam
 it is likewise what the component would have alone, times a sampled surcharge for the others.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -13,12 +14,12 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import NonnegativeLoss
 from elastic_cp.model.solvers import giant_rows
-from elastic_cp.model.solvers.absent import drop_nonzeros
+from elastic_cp.model.solvers.absent import EveryCell, drop_nonzeros
 from elastic_cp.model.solvers.arithmetic import all_but_each, blend, column_sums, row_dots
 from elastic_cp.model.solvers.cells import Cells
-from elastic_cp.model.solvers.chunks import Chunk
+from elastic_cp.model.solvers.chunks import Chunk, other_sizes
 from elastic_cp.model.solvers.exposure import observed_shares
-from elastic_cp.model.solvers.steps import JOINT_PACE, Steps
+from elastic_cp.model.solvers.steps import JOINT_PACE, LISTED_CELLS_PER_ENTRY, Steps
 
 LEAST_MODEL = np.float32(1e-25)
 TINY = np.float32(1e-30)
@@ -212,6 +213,14 @@ class MultiplicativeSteps(Steps):
 
     def _guide(self, rows: Array) -> Array:
         return rows if self._power == 1 else rows**self._power
+
+    def _all_cells(self, chunk: Chunk, rows: Array, draws_per_entry: float) -> tuple[Cells, Array]:
+        """Under a beta above 1 a full slice's cells are listed. Its noise could outweigh all other slices."""
+        drawn, sizes = super()._all_cells(chunk, rows, draws_per_entry), other_sizes(self._block)
+        if self.listed or self._power <= 1:
+            return drawn
+        is_full = np.diff(chunk.nonzeros.starts) >= math.prod(sizes) / LISTED_CELLS_PER_ENTRY
+        return EveryCell(sizes).in_place_of(*drawn, is_full) if is_full.any() else drawn
 
     def _limited(self, ratio: Array, rise: Array) -> tuple[Array, Array]:
         """The ratio and its weight. A step that is cut short weighs as much more, which keeps its pull."""

@@ -14,7 +14,7 @@ from elastic_cp.model.solvers.chunks import Chunk
 from elastic_cp.model.solvers.large_cells import WatchedCells
 from elastic_cp.model.solvers.newton import NewtonSteps, System, Term
 from elastic_cp.model.solvers.squares import GaussianSteps
-from elastic_cp.model.solvers.steps import NO_VALUE
+from elastic_cp.model.solvers.steps import NO_VALUE, lists_its_cells
 from elastic_cp.model.solvers.thresholds import Thresholds
 
 LENGTHS = np.array([1, 4, 16, 64], np.float32)
@@ -64,7 +64,7 @@ class ListedHuberSteps(_Smoothed):
         residuals = chunk.nonzeros.predict(rows, self.others) - x
         curvature = self._curvature(observed * self._weights(chunk, chunk.nonzeros), residuals)
         terms = [Term(chunk.nonzeros, curvature * residuals, curvature)]
-        if absent := self.absent_cells(chunk, rows):
+        if absent := self.absent_cells(chunk, rows, self.draws_per_entry):
             m = absent[0].predict(rows, self.others)
             curvature = absent[1] * self._curvature(
                 self.observed(chunk, absent[0], self._weights(chunk, absent[0])), m
@@ -74,9 +74,23 @@ class ListedHuberSteps(_Smoothed):
 
 
 class MaskedHuberSteps(ListedHuberSteps):
-    """The same, on sparser blocks too. With unknown cells and values far above the threshold, draws drift."""
+    """The same, where cells are unknown and values lie far above the threshold. A sparse block draws cells.
+
+    The model may grow freely where nothing was observed, so the noise of correcting a closed form would too.
+    """
 
     listing = 8
+    draws_per_entry = 8.0
+
+    def __init__(
+        self, loss: Huber, ridge: float, block: Block, blocks: int, random: np.random.Generator, unit: float
+    ) -> None:
+        if not lists_its_cells(block, blocks, self.listing):
+            self.noisy, self.least_curvature = True, NewtonSteps.least_curvature
+        super().__init__(loss, ridge, block, blocks, random, unit)
+
+    def _guide(self, rows: Array) -> Array:
+        return np.asarray(np.abs(rows))
 
 
 class SparseHuberSteps(_Smoothed, GaussianSteps):

@@ -88,6 +88,10 @@ class Steps:
         """The chunk's rows after one step toward their optimum."""
         raise NotImplementedError
 
+    def refit_late(self, chunk: Chunk, rows: Array, step: float) -> Array:
+        """The same, for what is left of a period when its time is up."""
+        return self.refit(chunk, rows, step)
+
     def refit_efforts(self, final: bool) -> Sequence[int]:
         """For private rows, in a period that does nothing else: each round's cost, in ordinary refits."""
         return [1] * self.full_refits

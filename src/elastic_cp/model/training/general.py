@@ -305,7 +305,8 @@ class GeneralReplica:
         for run, chunk in self._chunker.chunks(len(rows), self._next_slice, entries):
             steps.check()
             if self._private:
-                rows[run] = steps.refit(chunk, rows[run].copy(), plan.step)
+                refit = steps.refit_late if budget.is_overdue else steps.refit
+                rows[run] = refit(chunk, rows[run].copy(), plan.step)
                 steps.add(chunk, rows[run])
                 if self._is_gauging:
                     self._gauger.note(chunk, rows[run])
