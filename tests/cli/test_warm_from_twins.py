@@ -7,7 +7,6 @@ from elastic_cp import fit
 from tests.cli.test_warm_against_fresh import RANK, table
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step parts them")
 @pytest.mark.parametrize(("loss", "absent"), [("gamma", None), ("poisson", "unknown")])
 def test_where_there_is_no_search(cluster, tmp_path, loss, absent):
     data = table(loss, 0, 0, 26)
@@ -23,5 +22,4 @@ def test_where_there_is_no_search(cluster, tmp_path, loss, absent):
         rows = pq.read_table(path)
         pq.write_table(rows.select([0, *[1] * RANK]).rename_columns(rows.column_names), path)
     warm = fit(data, RANK, warm_start=tmp_path / "earlier", **options).summary
-    print("RES", warm.fit, fresh.fit)
     assert warm.fit > 0.97 * fresh.fit

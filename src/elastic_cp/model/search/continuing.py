@@ -1,6 +1,5 @@
 """What an earlier result's patterns, held fixed, make of new data, and whether that has changed."""
 
-import math
 from collections.abc import Sequence
 from itertools import zip_longest
 from typing import Any
@@ -12,9 +11,9 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.kernel import Kernel
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.scoring.zeros import in_float64
 from elastic_cp.model.search.new_patterns import with_new_patterns
 from elastic_cp.model.search.samples import COUNTED, Sample
+from elastic_cp.model.search.stability import twins
 from elastic_cp.model.search.tournament import RENAMING_GAIN
 from elastic_cp.model.solvers import faint
 from elastic_cp.model.training.assigning import UNKNOWN
@@ -27,8 +26,6 @@ ROUNDED = 1e-5
 """A column that lacks less of its sum has lost no label. Its rounding may exceed a faint table's gain."""
 SAME_MARGINS = 0.02
 """Hellinger's distance. A quiet week of a million riders has 0.013, and a closed station 0.046 or more."""
-TWINS = 1 - 1e-8
-"""The cosine of components that differ only by rounding."""
 CUT_SHORT = "the time limit cut the search short"
 """The end of the note by which a result tells that."""
 
@@ -113,13 +110,7 @@ def counted(
         gain = min(gain, count([each / each.sum(axis=0) for each in shared])[2])
     counts, variances = (np.pad(each, (0, rank + 1 - len(each))) for each in sums)
     unobserved = float(counts.sum()) - observed if block.mask else 0.0
-    return Counted(counts, variances, gain, distance, unobserved, _has_twins(shared))
-
-
-def _has_twins(shared: list[Array]) -> bool:
-    grams = np.asarray(math.prod(sum(part.T @ part for part in in_float64(rows)) for rows in shared))
-    cosines = grams / np.sqrt(np.outer(np.diag(grams), np.diag(grams)))
-    return bool(np.triu(cosines, 1).max() > TWINS)
+    return Counted(counts, variances, gain, distance, unobserved, bool(twins(shared).any()))
 
 
 def _divided(

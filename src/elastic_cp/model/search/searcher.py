@@ -17,6 +17,7 @@ from elastic_cp.model.search.newcomers import has_newcomers
 from elastic_cp.model.search.overgrowing import OvergrowingSearcher
 from elastic_cp.model.search.restarting import RestartingSearcher
 from elastic_cp.model.search.samples import Sample, searches_as_poisson
+from elastic_cp.model.search.stability import twins
 from elastic_cp.model.search.tournament import DECLINED, RENAMING_GAIN, Trial
 from elastic_cp.model.solvers import faint
 from elastic_cp.model.training import masked_samples
@@ -93,7 +94,7 @@ class _Declining:
     """Its rows are a random start, for a caller that needs some.
 
     A warm start's new labels get theirs too, and such a model beats the earlier one. Rows that are alike in
-    every component would make the components one, and no step parts those.
+    every component would make the components one, and no step parts those. So twins start afresh too.
     """
 
     def __init__(self, rank: int, shares: list[Array]) -> None:
@@ -104,10 +105,13 @@ class _Declining:
     ) -> tuple[float, list[Array]]:
         random = np.random.default_rng(trial.seed)
         drawn = [around(each, random.random((len(each), self._rank))) for each in self._shares]
-        if parent is None or not any(np.isnan(rows).any() for rows in parent):
+        if parent is None:
             return DECLINED, drawn
-        pairs = zip(parent, drawn, strict=True)
-        return float(trial.heat > 0), [np.where(np.isnan(rows), new, rows) for rows, new in pairs]
+        are_twins = twins(list(map(np.nan_to_num, parent)))
+        are_new = [np.isnan(rows) | are_twins for rows in parent]
+        if not any(each.any() for each in are_new):
+            return DECLINED, drawn
+        return float(trial.heat > 0), list(map(np.where, are_new, drawn, parent))
 
 
 class _BothWays:

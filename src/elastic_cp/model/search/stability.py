@@ -4,11 +4,16 @@ Likeness is the cosine of two rank-one tensors: the factor match score of Acar, 
 "Scalable tensor factorizations for incomplete data" (2011), without the weights and the slice mode.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.scoring.zeros import in_float64
+
+TWINS = 1 - 1e-8
+"""The cosine of components that differ only by rounding."""
 
 
 def matched(model: Sequence[Array], other: Sequence[Array]) -> tuple[Array, Array]:
@@ -26,6 +31,14 @@ def paired(likeness: Array) -> tuple[Array, Array]:
         partners[component], found[component] = partner, likeness[component, partner]
         likeness[component] = likeness[:, partner] = -1
     return partners, found
+
+
+def twins(model: Sequence[Array]) -> Array:
+    """True for each component that is the same as an earlier one."""
+    grams = np.asarray(math.prod(sum(part.T @ part for part in in_float64(rows)) for rows in model))
+    return np.asarray(
+        np.triu(grams > TWINS * np.sqrt(np.outer(np.diag(grams), np.diag(grams))), 1).any(axis=0)
+    )
 
 
 def stability(likenesses: Sequence[Array]) -> tuple[float, ...]:
