@@ -114,7 +114,11 @@ def test_another_delta_table_of_the_same_version_is_not_the_earlier_input(cluste
         anomalies(result, tmp_path / "1", ["station"], earlier=tmp_path / "1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="strip drops the doubts of withheld labels")
 def test_a_stripped_copy_takes_no_dark_station_for_an_anomaly(cluster, tmp_path):
     copy = after_an_outage(cluster, 7).strip(tmp_path / "copy")
     assert not anomalies(copy, week(1), ["station"], **period(7))
+    assert not anomalies(copy, week(1), ["fare"], **period(7))
+    closed = Outage("Stop 01", at(8), at(12)).taken_from(week(1))
+    assert {each.labels["station"] for each in anomalies(copy, closed, ["station"], **period(7))} == {
+        "Stop 01"
+    }

@@ -31,7 +31,6 @@ def test_new_cards_with_no_habits_are_not_growth_of_the_old_patterns(cluster, fi
     assert max(each.after / each.expected for each in later.summary.changes) < 1.05
 
 
-@still("numbers are not known to be days")
 def test_numbered_days_that_overlap_in_part_are_no_drift(tmp_path):
     results = []
     for start in (0, 5):
@@ -40,7 +39,6 @@ def test_numbered_days_that_overlap_in_part_are_no_drift(tmp_path):
     assert not any(track(results)["drifted"].to_pylist())
 
 
-@still("only the kinds of two values are compared", pytest.fail.Exception)
 def test_a_baseline_in_dollars_is_refused_beside_cents(cluster):
     taps = week(0).assign(cents=250, dollars=2.5)
     cents, dollars = (
@@ -51,7 +49,6 @@ def test_a_baseline_in_dollars_is_refused_beside_cents(cluster):
         anomalies(cents, taps, ["station"], baselines=[dollars])
 
 
-@still("a date is thin only beside another of its weekday")
 def test_late_rows_before_five_days_are_no_whole_day(cluster):
     late = week(0).query("time >= '2025-03-09'")[::4]
     taps = pd.concat([late, week(1).query("time < '2025-03-15'")], ignore_index=True)
@@ -87,7 +84,6 @@ def test_negative_values_are_laid_beside_a_result_by_the_nodes_too(cluster):
     assert observed.sum() == pytest.approx(values.sum())
 
 
-@still("inspect does not pair a rider's rows")
 def test_inspect_shows_no_dates_of_a_time_that_each_rider_has_once():
     taps = week(0).assign(
         signed_up=lambda own: at(-900) + pd.to_timedelta(own.card.str[1:].astype(int), unit="h")

@@ -17,7 +17,7 @@ from elastic_cp.client.anomalies.other_modes import ModelWithout, spread
 from elastic_cp.client.anomalies.periods import Axis, Period, calendar_scales, counted, modelled
 from elastic_cp.client.anomalies.question import WEEKDAY, Question
 from elastic_cp.client.anomalies.scores import CLOSED, LEAST_DAY_SCORE
-from elastic_cp.client.anomalies.units import common_unit, label_units, require_like_value
+from elastic_cp.client.anomalies.units import common_unit, label_units, require_like_unit, require_like_value
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.modes import has_the_dates
@@ -59,6 +59,8 @@ def findings(
         raise InputError("the input has no entries")
     for baseline in results[1:]:
         require_like_value(baseline, options)
+        if options.value_is == "amount":
+            require_like_unit(baseline, results[0])
     if left_out:
         dark = ", ".join(gaps(results[0], left_out, ()))
         note = f"an earlier period observed too little of {dark}, so that is left out of all periods"

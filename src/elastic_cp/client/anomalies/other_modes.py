@@ -15,6 +15,7 @@ from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.observed import UNOBSERVED, Doubts, doubts_of
+from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.margins import MOST_CELLS
 from elastic_cp.tensor.source import Filter, InputOptions
@@ -28,12 +29,18 @@ def to_be_summed(asked: Question, results: Sequence[ResultFolder]) -> tuple[Ques
     for mode in first.exported_modes:
         listed = (each for own in doubts for each in own.get(mode, {}).items())
         dark = {label: doubt for label, doubt in listed if doubt >= UNOBSERVED}
-        if not dark or mode in told or is_of_dates(first, mode):
+        is_withheld = any(mode in each.summary.withheld_gaps for each in results)
+        if not (dark or is_withheld) or mode in told or is_of_dates(first, mode):
             continue
         sizes[mode] += len(dark)
         cells = math.prod(sizes[each] for each in (*asked.modes, mode)) * (clock.slots if clock else 1)
         if 2 * cells <= MOST_CELLS:  # With room for new labels.
             asked = asked.with_modes([mode])
+        elif is_withheld:
+            raise InputError(
+                f"a stripped result does not say which labels of {mode} it did not observe, and --by makes "
+                f"too many cells to leave out all that it lacks; use the whole result, or say --by {mode}"
+            )
         else:
             left_out[mode] = dark
     return asked, left_out

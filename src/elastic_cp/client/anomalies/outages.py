@@ -142,7 +142,8 @@ def _schema(result: ResultFolder, options: InputOptions) -> Schema:
 
     schema = result.summary.unknown_in or Schema(modes=tuple(map(described, result.modes)), value=None)
     if not ((timed := modes_of_time(schema)) and (rows := matched(schema, options)).is_timed):
-        return schema
+        names = [own.name for own in options.where[: len(schema.filters)]]
+        return schema if names == [own.name for own in schema.filters] else replace(schema, filters=())
     idle, dated = set(timed) - rows.codes.keys(), schema.dated_mode or schema.modes[timed[0]]
     week = replace(dated, name=_WEEK, column=dated.source, time_part="hour-of-week")
     others = (own for number, own in enumerate(schema.modes) if number not in idle)

@@ -20,6 +20,7 @@ STEADY = 0.5
 """Cells with under this part of the variance that their rows would give have rows that are sums already."""
 LEAST_UNIT = 1e-4
 """Of a row, for an input that repeats the earlier one exactly."""
+OTHER_UNIT = 10
 
 
 def require_kind_of_value(options: InputOptions) -> None:
@@ -41,6 +42,21 @@ def require_like_value(baseline: ResultFolder, options: InputOptions) -> None:
         raise InputError(
             f"{baseline.location} has {kind}s, and the input has {wanted}s; "
             "give a --baseline that was fitted to the same value"
+        )
+
+
+def require_like_unit(baseline: ResultFolder, result: ResultFolder) -> None:
+    """Of amounts. Nothing names their unit, but no ordinary period has ten times another's."""
+    own, theirs = baseline.summary, result.summary
+    if not (own.total and theirs.total):
+        return
+    ratio = (
+        own.total / theirs.total * (len(theirs.dates) / len(own.dates) if own.dates and theirs.dates else 1)
+    )
+    if not 1 / OTHER_UNIT < ratio < OTHER_UNIT:
+        raise InputError(
+            f"the amounts of {baseline.location} are {ratio:.3g} times those of {result.location}, as if in "
+            "another unit; give a --baseline that was fitted to the same value"
         )
 
 

@@ -76,7 +76,7 @@ def _without_private_labels(
     shows_dates = any(
         mode.gives_dates
         and not mode.is_private
-        and privacy.shows_dates(names, mode.name, dates, named, False)
+        and privacy.shows_dates(names, mode.name, dates, named, found.has_personal_times)
         for mode in modes
     )
     return replace(found, modes=tuple(modes), rows_by_day=found.rows_by_day if shows_dates else {})

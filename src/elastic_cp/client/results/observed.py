@@ -6,6 +6,7 @@ Rules:
   tell its level. Without a mode of hours, an outage within a day may have taken several times its share.
 - A label with a doubt of a half or more is *unobserved*. No comparison includes it, on either side.
 - So are the labels of a weekday of which the period has no date, because it was closed or is absent.
+- Where `strip` withheld an unobserved label, so is every label of that mode that the copy lacks.
 """
 
 from collections.abc import Mapping, Sequence
@@ -16,6 +17,7 @@ import pyarrow as pa
 
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days, time_of
 from elastic_cp.client.results.privacy import is_public_by_name
 from elastic_cp.client.results.summary import Summary
@@ -104,7 +106,10 @@ def doubts_at(
 
 
 def own_doubts_at(result: ResultFolder, mode: str, labels: pa.Array) -> Array:
-    return doubts_at(result, mode, labels, doubts_of(result), result.summary.weekdays)
+    found = doubts_at(result, mode, labels, doubts_of(result), result.summary.weekdays)
+    if mode in result.summary.withheld_gaps:
+        found[rows_among(labels, result.labels(mode)) == ABSENT] = WHOLE
+    return found
 
 
 def weekdays_at(result: ResultFolder, mode: str, labels: pa.Array) -> Array | None:

@@ -2,17 +2,20 @@
 
 import os
 import shutil
+from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
+from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.changes import with_own_calendar
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.hidden import are_shown, hidden_modes
 from elastic_cp.client.results.modes import is_of_dates
+from elastic_cp.client.results.observed import UNOBSERVED
 from elastic_cp.client.results.people import earlier_handfuls, handfuls, makers_of
 from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.spread import spread_of
@@ -63,7 +66,12 @@ def _shared(
     partly = [mode for mode in summary.common_labels if mode not in hidden]
     sizes = {mode: int(are_shown(result, mode, result.labels(mode)).sum()) for mode in partly}
     summary = replace(summary, shape=list(map(sizes.get, result.modes, result.shape)))
+    whole = _unobserved(summary) + Counter(summary.withheld_gaps)
     summary = summary.with_labels(lambda mode, labels: are_shown(result, mode, text_array(labels)).tolist())
+    withheld = whole - _unobserved(summary)
+    summary = replace(
+        summary, withheld_gaps={mode: withheld[mode] for mode in withheld if mode not in hidden}
+    )
     if all_components:
         return summary, ()
     _check_components_add(result)
@@ -79,6 +87,11 @@ def _shared(
         # The earlier factors would show a handful's pattern, and without it they give wrong sums.
         summary = summary.without_origin()
     return summary.without_components(few), few
+
+
+def _unobserved(summary: Summary) -> Counter[str]:
+    doubts = label_tables.unpacked(summary.doubts or {})
+    return Counter(mode for mode, own in doubts.items() for doubt in own.values() if doubt >= UNOBSERVED)
 
 
 def _check_components_add(result: ResultFolder) -> None:

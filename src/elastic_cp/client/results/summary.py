@@ -238,6 +238,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     weekday_bounds: WeekdayBounds = ()
     day_shares: list[tuple[datetime.date, float]] = []
     doubts: LabelTables | None = None
+    withheld_gaps: dict[str, int] = {}
+    """By mode, how many unobserved labels `strip` took out of `doubts`."""
     unused_labels: dict[str, list[int]] = {}
     spread: dict[str, Spread] = {}
     similarities: list[float] = []

@@ -4,6 +4,7 @@ Rules:
 - Patterns are compared by the mean of their modes' cosines. The riders and dates, which are new in every
   period, do not count. Nor does a mode in which a result has none of the first's labels, as numbered days.
 - Labels that either of two results did not observe do not count in their cosine.
+- Numbers that have moved on, as those of days do, are compared where they overlap.
 - A result that was warm-started from one in the series keeps that one's numbers, however far a component has
   moved. Any other is matched with the first, one to one, the most alike pair first.
 """
@@ -67,6 +68,9 @@ def followed(results: Sequence[ResultFolder]) -> list[Stage]:
         cosines = {}
         for mode, (labels, before) in patterns.items():
             rows, now = rows_among(result.labels(mode), labels), of_length_one(result.matrix(mode))
+            if _has_moved_on(labels, result.labels(mode)):
+                before = before * np.isin(np.arange(len(labels)), rows)[:, None]
+                now = now * (rows != ABSENT)[:, None]
             before, now = (
                 of_length_one(own * _are_observed((first, result), mode, names)[:, None])
                 for own, names in ((before, labels), (now, result.labels(mode)))
@@ -78,6 +82,18 @@ def followed(results: Sequence[ResultFolder]) -> list[Stage]:
         own = {mode: each[np.arange(first.rank), numbers] for mode, each in cosines.items()}
         stages.append(Stage(result, numbers, own, np.ones(first.rank)))
     return [replace(stage, observed=_observed_parts(stage, stages, modes)) for stage in stages]
+
+
+def _has_moved_on(first: pa.Array, later: pa.Array) -> bool:
+    """Whether both are runs of numbers, whose two ends have moved the same way."""
+    if not all(pa.types.is_integer(own.type) for own in (first, later)):
+        return False
+    old, new = (set(own.to_pylist()) for own in (first, later))
+    both, gone, come = old & new, old - new, new - old
+    if not (both and gone and come):
+        return False
+    low, high = sorted((gone, come), key=min)
+    return bool(max(low) < min(both) and max(both) < min(high))
 
 
 def _are_observed(results: Sequence[ResultFolder], mode: str, labels: pa.Array) -> Array:

@@ -4,6 +4,7 @@ Rules:
 - `--since` and `--until` name the period's ends, and every date with rows between them is a day.
 - At an end that is not named, a thin date may be a holiday or stray rows, and a date that lacks its first or
   last hours may be cut. Nothing in the rows tells, so such a date is partial: it counts as neither 0 nor 1.
+- In less than a week no weekday comes twice. There the first date is thin if it is so beside all the others.
 - A date whose rows `--where` has all left out is a day too, unless it lies beyond an end that is not named.
 - A last date that ends at the hour at which the first began, whole weeks later, is one day with it.
 - A closed date with a few rows is no day. Nor is one within the period that has only the end of a night.
@@ -87,6 +88,9 @@ def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) 
     dates = dict(joined_hours((days[0][0] if day in slight else day, own) for day, own in days))
     usual = [_usual([own.amount for own in _on(dates, [weekday])]) for weekday in range(DAYS_A_WEEK)]
     thin = {day for day, own in dates.items() if own.amount < THIN * usual[weekday_of(day)]}
+    first, *later = dates
+    if later and later[-1] - first < DAYS_A_WEEK - 1:
+        thin |= {first} if dates[first].amount < THIN * min(dates[day].amount for day in later) else set()
     sure = [day for day in dates if day not in thin and usual[weekday_of(day)] >= QUIET * max(usual)]
 
     beyond: dict[int, int] = {}  # By date at an end that is not named: the hours beyond its rows.

@@ -6,6 +6,7 @@ import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from itertools import compress
 from typing import Self
 
 import msgspec
@@ -29,7 +30,7 @@ from elastic_cp.tensor.input.reading import (
     Piece,
     read_schemas,
 )
-from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.labelling.pairs import refuse_pairs
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import choose_grid, threads_for
@@ -52,6 +53,7 @@ _ROWS_SURVEYED = 2_000_000
 """A survey costs more than all the rest, and only tells the busiest labels of long modes."""
 _BUSIEST_SHOWN = 3
 _SKETCH_HASHES = 1 << 16
+_PAIRED_LABELS = 1 << 12
 
 
 class ModeFacts(msgspec.Struct, frozen=True, kw_only=True):
@@ -100,6 +102,8 @@ class Inspection(msgspec.Struct, frozen=True, kw_only=True):
     files: tuple[FileFacts, ...]
     rows_by_day: dict[str, int]
     """By local ISO date, among the rows read. Empty if no mode comes from a timestamp or a date."""
+    has_personal_times: bool = False
+    """No label of the longest mode was seen at two times, as with a time of signing up."""
     rank: int
     memory_bytes: int
     """An estimate for the tensor and its factors over all nodes, without the processes themselves."""
@@ -206,6 +210,25 @@ class _LabelCounts:
         return Counter(dict(sorted(zip(labels, map(int, self.rows), strict=True))))
 
 
+class _Times:
+    """Whether some label of one mode has two times. Until one has, those with the lowest hashes are kept."""
+
+    def __init__(self) -> None:
+        self.are_two, self._pairs = False, np.empty((2, 0), np.uint64)
+
+    def add(self, labels: np.ndarray, times: np.ndarray) -> None:
+        """Hashes, for each row."""
+        is_low = labels <= self._pairs[0, -1] if self._pairs.shape[1] == _PAIRED_LABELS else slice(None)
+        pairs = np.hstack([self._pairs, [labels[is_low], times[is_low]]])
+        _, firsts, places = np.unique(pairs[0], return_index=True, return_inverse=True)
+        self.are_two |= bool((pairs[1] != pairs[1, firsts][places]).any())
+        self._pairs = pairs[:, firsts[:_PAIRED_LABELS]]
+
+    def absorb(self, other: Self) -> None:
+        self.are_two |= other.are_two
+        self.add(*other._pairs)
+
+
 class Census:
     """What one reader has seen so far, in memory that does not grow with the rows."""
 
@@ -214,6 +237,7 @@ class Census:
         self._schema, self._options, self._step = schema, options, max(1, int(rows / _ROWS_SURVEYED)) | 1
         self.rows = 0
         self._counts = [_LabelCounts() for _ in schema.modes]
+        self._times = [_Times() for _ in schema.modes]
         self._surveys: list[Survey] = []
         self._dropped = 0
         self.seen = NOTHING_SEEN
@@ -229,6 +253,12 @@ class Census:
             return
         for counts, column in zip(self._counts, columns := list(batch.labels), strict=True):
             counts.add(column)
+        if dated := self._schema.dated_mode:
+            are_dated = [mode.sources == dated.sources for mode in self._schema.modes]
+            for times, column, is_dated in zip(self._times, columns, are_dated, strict=True):
+                times.are_two |= is_dated
+                if not times.are_two:
+                    times.add(row_hashes([column]), row_hashes(list(compress(columns, are_dated))))
         some = np.arange(0, len(batch.values), self._step)
         labels = [column.take(as_arrow(some)) for column in columns]
         seen = survey(Batch(labels, batch.values[some]), self._schema)
@@ -240,6 +270,8 @@ class Census:
     def absorb(self, other: Self) -> None:
         for own, its in zip(self._counts, other._counts, strict=True):
             own.absorb(its)
+        for times, theirs in zip(self._times, other._times, strict=True):
+            times.absorb(theirs)
         self.rows, self._dropped = self.rows + other.rows, self._dropped + other._dropped
         self.seen, self.hours = self.seen | other.seen, joined_hours(self.hours + other.hours)
         self._hours_met = joined_hours(self._hours_met + other._hours_met)
@@ -294,6 +326,7 @@ class Census:
             complete=complete,
             files=files,
             rows_by_day={str(date_of(day)): own.rows for day, own in self.hours},
+            has_personal_times=bool(self.hours) and not self._times[int(np.argmax(shape))].are_two,
             rank=rank,
             memory_bytes=int(needs.CLIENT_BYTES + needs.host_bytes(by_node, resources.memory_bytes())),
             version_bytes=needs.version_bytes(shape, rank),
