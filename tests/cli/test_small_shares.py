@@ -11,7 +11,6 @@ from tests.client.handmade import write_result
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
-@pytest.mark.xfail(strict=True, reason="entries under 1e-4 of a row are dropped")
 def test_assign_keeps_a_cards_pattern_beside_a_giant_station(cluster, tmp_path):
     stations = np.vstack([[1, 0, 0, 0], np.repeat(np.eye(4)[1:] / 3, 3, axis=0)])
     hours = np.column_stack([np.full(6, 1 / 6), np.repeat(np.eye(3) / 2, 2, axis=0)])
@@ -27,7 +26,6 @@ def test_assign_keeps_a_cards_pattern_beside_a_giant_station(cluster, tmp_path):
     assert others == pytest.approx(counts[:, 1:].sum(axis=(1, 2)), rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, reason="a weekday without a kept row is not judged")
 @pytest.mark.parametrize("by", [["station", "weekday"], ["station", "hour-of-week"]])
 def test_a_day_on_which_only_the_chosen_stations_had_no_rows_is_an_anomaly(cluster, by):
     result = fit(week(0), 1, cluster=cluster, modes=MODES, where="station=Stop 00", **period(0))

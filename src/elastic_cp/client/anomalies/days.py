@@ -74,6 +74,10 @@ class Timeline:
             week[day % DAYS_A_WEEK] += hours
         return week
 
+    def has_weekdays(self) -> Array:
+        """A date whose rows `--where` has all left out is a day too."""
+        return np.isin(np.arange(DAYS_A_WEEK), [day % DAYS_A_WEEK for day in self.days])
+
     def by_weekday(self) -> list[dict[int, Array]]:
         """A slight day is part of its weekday's first, as the night after a week that began at dawn is."""
         weekdays: list[dict[int, Array]] = [{} for _ in DAY_NAMES]

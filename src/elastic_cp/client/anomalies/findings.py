@@ -206,7 +206,7 @@ def _whole_days(now: Period, earlier: Sequence[Period]) -> tuple[Array, Array]:
     usual = (weeks * are_whole[..., None]).sum(axis=0) / np.maximum(are_whole.sum(axis=0), 1)[:, None]
 
     partial = partial_days(now.timeline, usual, at_edges=all(each.has_true_hours for each in earlier))
-    is_absent = ~own.any(axis=1) & (daily.max(axis=0) >= 1)
+    is_absent = ~now.timeline.has_weekdays() & (daily.max(axis=0) >= 1)
     is_absent[[day % DAYS_A_WEEK for day in now.timeline.closed]] = False
     absent = {day: DAY_NAMES[day] for day in np.flatnonzero(is_absent)}
     lacking = {day: text for each in cut for day, text in each.items() if not are_whole[:, day].any()}
@@ -218,7 +218,7 @@ def _whole_days(now: Period, earlier: Sequence[Period]) -> tuple[Array, Array]:
         )
         if texts
     ]
-    is_judged, note = np.asarray(own.any(axis=1)), ", and ".join(notes)
+    is_judged, note = now.timeline.has_weekdays(), ", and ".join(notes)
     is_judged[[*partial, *lacking]] = False
     if not is_judged.any():
         raise InputError(f"{note}; anomalies need at least one whole day")

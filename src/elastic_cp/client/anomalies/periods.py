@@ -103,7 +103,7 @@ def modelled(
         if clock.time != "hour-of-week":
             hours = (days[:, None] * _within_a_day(result, clock, now.timeline)).reshape(HOURS_A_WEEK, -1)
         timeline = Timeline.of_week(week / unit, bounds)
-        wanted = now.timeline.week().any(axis=1) * calendar_scales(now.weekdays, weekdays)
+        wanted = now.timeline.has_weekdays() * calendar_scales(now.weekdays, weekdays)
         times = {HOURS_A_WEEK: hours, DAYS_A_WEEK: days, 1: wanted[None] @ days}[clock.slots]
     factors = [*(axis.rows(result) for axis in axes), times]
     operands: list[Any] = [each for number, rows in enumerate(factors) for each in (rows, [number + 1, 0])]

@@ -15,13 +15,14 @@ from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.kernel import Inner, Kernel
 from elastic_cp.model.solvers.exposure import shares_of_columns
 from elastic_cp.model.training import alike_patterns
-from elastic_cp.model.training.slice_rows import CHUNK_ENTRIES, INNER, slice_totals
+from elastic_cp.model.training.slice_rows import CHUNK_ENTRIES, INNER, selected, slice_totals
 
 LONG = 1 << 20
 """Entries. Sorting a longer slice would take too much memory, so it is fitted thoroughly instead."""
 CLOSE = INNER._replace(tolerance=1e-4)
 """About as closely as any fit leaves its own rows, so that its input gets the same counts again."""
 THOROUGH = Inner(200, 1e-5)
+STEEP = Inner(200, 1e-7)
 NEGLIGIBLE = 1e-4
 LARGEST_PRODUCT_BITS = 40
 _MIXER = np.uint64(0x9E3779B97F4A7C15)
@@ -58,20 +59,38 @@ def divided(
         if stopped() or not len(run.values):
             continue
         totals, is_long = slice_totals(run), lengths[first] > LONG
-        own = np.full((end - first, rank), (totals[0] if is_long else 1) / rank, np.float32)
-        kernel = Kernel(run, rank, totals[0]) if is_long else Kernel(_canonical(run, keys, totals), rank)
-        kernel.borrow_shared(lender)
-        kernel.set_slices(own, np.ones(rank), own)
-        kernel.set_inner(THOROUGH if is_long else CLOSE)
-        kernel.expose_slices(seen if block.mask else None)
-        kernel.refit(len(run.values), drop_negligible=True)
+        entries, unit = (run, totals[0]) if is_long else (_canonical(run, keys, totals), 1.0)
+        exposure, is_steep = seen if block.mask else None, _are_steep(run, totals)
+        own = _fitted(entries, lender, rank, unit, exposure, THOROUGH if is_long else CLOSE)
+        if is_steep.any():
+            steep = selected(entries, np.repeat(is_steep, lengths[first:end]))
+            own[is_steep] = _fitted(steep, lender, rank, unit, exposure, STEEP)[is_steep]
         own *= (seen := np.broadcast_to(seen, own.shape))
         if not is_long or len(run.values) * rank <= alike_patterns.MOST_NUMBERS:
             for slices, shares in alike_patterns.shares(run, shared, mean_patterns, seen, stopped):
-                own[slices] = shares * (shares >= NEGLIGIBLE)
+                own[slices] = shares * ((shares >= NEGLIGIBLE) | is_steep[slices, None])
         scales = totals / np.maximum(own.sum(axis=1, dtype=np.float64), 1e-300)
         counts[first:end] = own / seen * scales[:, None]
     return counts
+
+
+def _fitted(run: Block, lender: Kernel, rank: int, unit: float, seen: Array | None, inner: Inner) -> Array:
+    own, kernel = np.full((len(run.starts) - 1, rank), unit / rank, np.float32), Kernel(run, rank, unit)
+    kernel.borrow_shared(lender)
+    kernel.set_slices(own, np.ones(rank), own)
+    kernel.set_inner(inner)
+    kernel.expose_slices(seen)
+    kernel.refit(len(run.values), drop_negligible=inner != STEEP)
+    return own
+
+
+def _are_steep(run: Block, totals: Array) -> Array:
+    """The slices of which a negligible part is more than an entry, and so may be a whole pattern's."""
+    is_steep, has_entries = np.zeros(len(totals), np.bool_), np.diff(run.starts) > 0
+    if NEGLIGIBLE * totals.max() > run.values.min():
+        least = np.minimum.reduceat(run.values, run.starts[:-1][has_entries])
+        is_steep[has_entries] = NEGLIGIBLE * totals[has_entries] > least
+    return is_steep
 
 
 def _observed(block: Block, shared: Sequence[Array], column_sum: float) -> Array:
