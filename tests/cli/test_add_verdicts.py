@@ -122,14 +122,6 @@ def test_numbered_cards_may_be_joined_by_one_with_letters(add):
     assert add("b.parquet", taps(1)).rows == 400
 
 
-@pytest.mark.xfail(strict=True, reason="a file is known only by all its bytes")
-def test_a_file_from_which_an_erased_rider_was_removed_is_in_already(add, dataset):
-    card = taps(0)[0]["card"]
-    add("a.csv", taps(0))
-    dataset.erase({"card": [card]})
-    assert add("a.csv", [row for row in taps(0) if row["card"] != card]).files_passed_over == 1
-
-
 @pytest.mark.parametrize("option", [{"where": "fare=adult,chlid"}, {"leave_out": {"card": ["nobody"]}}])
 def test_a_first_add_refuses_a_label_that_no_row_has(add, option):
     with pytest.raises(InputError, match="spelling"):

@@ -8,7 +8,6 @@ from tests.cli.alike_weeks import MODES, Outage, at, listed_changes, period, wee
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
-@pytest.mark.xfail(strict=True, reason="the pass over the keys has no modes")
 @pytest.mark.parametrize("key", [["tap"], ["card", "tap"]], ids="-".join)
 def test_a_key_goes_with_an_outage(cluster, key):
     taps, outage = week(0, cards=100).rename_axis("tap").reset_index(), Outage("Stop 00", at(1), at(2))
@@ -19,7 +18,6 @@ def test_a_key_goes_with_an_outage(cluster, key):
     assert not anomalies(result, taps, ["station"], cluster=cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="only a label that was dark in every second is unobserved")
 def test_a_station_that_is_out_from_the_first_train_has_not_vanished(cluster):
     before, after = (own[own.time.dt.hour >= 5] for own in (week(0), week(1)))
     outage, first = Outage("Stop 09", at(7, 4), at(14, 4)), fit(before, 3, cluster=cluster, modes=MODES)

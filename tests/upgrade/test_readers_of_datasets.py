@@ -15,7 +15,6 @@ pytestmark = [
 ]
 
 
-@pytest.mark.xfail(strict=True, reason="the dataset keeps its readers' edition")
 def test_later_adds_are_checked_as_fits_are(release, tmp_path):
     def file(number, price):
         rows = week(number)
@@ -39,7 +38,7 @@ def test_later_adds_are_checked_as_fits_are(release, tmp_path):
         assert verify(old, dataset, cluster=cluster).agrees
         assert not anomalies(old, dataset, ["station"], cluster=cluster)
         with pytest.raises(InputError, match="2,50"):
-            dataset.add(file(1, "2,50"))
+            dataset.add(file(1, '"2,50"'))
         for _ in range(2):
             result = fit(dataset, 1, cluster=cluster, modes=["card", "station", "time:hour"])
             assert result.summary.options["reader_edition"] == READER_EDITION

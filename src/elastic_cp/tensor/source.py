@@ -136,6 +136,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     reader_edition: int = 1
     """A job or a result is always read again by the rules that it was made under. Those without this field
     are of edition 1, and CHANGELOG.md lists what later editions read differently."""
+    dataset_edition: int | None = None
+    """That of a dataset's first add, by which its labels and keys are spelled for good."""
     decodes_natively: ClassVar[bool] = True
     """Otherwise Arrow decodes everything. It changes no cell, so it is not recorded."""
 
@@ -164,6 +166,10 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
             "reader_edition": READER_EDITION,
         }
         return msgspec.convert({**values, **own}, InputOptions)
+
+    @property
+    def spelling_edition(self) -> int:
+        return self.dataset_edition or self.reader_edition
 
     @property
     def first_edition(self) -> bool:

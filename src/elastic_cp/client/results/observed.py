@@ -34,7 +34,7 @@ from elastic_cp.tensor.input.unknown.folding import Folding
 from elastic_cp.tensor.source import InputOptions
 
 WHOLE, UNOBSERVED = 100, 50
-"""Doubts. Only a label of which nothing at all was observed has the first."""
+"""Doubts. The first is for a label of which nothing was observed, or an unobserved one without rows."""
 PEAK = 3
 """How many times its share of the day's minutes an outage may have had of its counts."""
 
@@ -90,7 +90,10 @@ def worked_out(
             rest = (WHOLE * by_label(mode, compared, of_cells)).clip(max=UNOBSERVED - 1)
             own = np.where(first[mode] < UNOBSERVED, rest, first[mode].clip(max=WHOLE - 1)).round()
             own[by_label(mode, even, lost) > 1 - 1e-9] = WHOLE
-            absent = folding.dark_throughout(mode).to_pylist() if mode in folding.rows.codes else []
+            dark = (
+                folding.dark_for(mode, UNOBSERVED / WHOLE).to_pylist() if mode in folding.rows.codes else []
+            )
+            absent = sorted({*dark}.difference(label_tables.texts_of(labels[mode])))
             doubts[modes[mode].name] = label_tables.table_of(labels[mode], own) | dict.fromkeys(absent, WHOLE)
     return doubts
 

@@ -275,14 +275,14 @@ class Summer:
             for source, piece in ((order.source, order.piece) for order in orders):
                 if source.tiles and source.holding:
                     on_step(source.name)
-                    question = Question(source.holding, request.schema, request.options, "poisson")
+                    question = Question(source.holding, request.schema, request.options, request.loss)
                     gone = cancelled[source.name] if source.tiles.cancelled else NO_ROWS
                     for coded in local_codes(
                         self._host.disk.path(source.name), source.tiles, gone, question, piece
                     ):
                         margin.add_stored(coded)
             for placed in self._reader.placed(
-                () if stored else orders, request.schema, request.options, on_step
+                () if stored else orders, request.schema, request.options, on_step, request.loss
             ):
                 margin.add_batches([replaced.removed_from(placed).batch])
                 if request.sampled_share:

@@ -48,5 +48,6 @@ def require_one_time(schema: Schema, *, are_whole_days: bool) -> None:
             wanted = " and ".join(f"{dated.source}+{clock}:{each.time_part}" for each in (dated, own))
             raise InputError(
                 f"--unknown has start and end, and cannot tell that {given} are of one time; "
-                f"write them in the fit as {wanted}"
+                f"write them in the fit as {wanted}. A dataset must have been begun with "
+                f"{dated.source}+{clock} in --modes; otherwise fit only its dates"
             )

@@ -51,6 +51,8 @@ class _Options(Protocol):
     def strip_zeros(self) -> bool: ...
     @property
     def reader_edition(self) -> int: ...
+    @property
+    def spelling_edition(self) -> int: ...
 
 
 def canonical(texts: pa.Array, column: _Column, options: _Options) -> pa.Array:
@@ -69,7 +71,7 @@ def canonical(texts: pa.Array, column: _Column, options: _Options) -> pa.Array:
         plain = _replaced(plain, (r"^(?:\+|(-))?0*([0-9]+)$", r"\1\2"), ("^-0$", "0"))
         return _only(plain, "^-?[0-9]{1,19}$")
     if not options.labels_as_written:
-        texts = without_odd_zeros(tidied(texts)) if options.reader_edition >= 7 else tidied(texts)
+        texts = without_odd_zeros(tidied(texts)) if options.spelling_edition >= 7 else tidied(texts)
         texts = with_whole_numbers(texts, wary=options.reader_edition >= 5)
     return without_idle_zeros(texts) if options.strip_zeros else texts
 

@@ -4,6 +4,7 @@ Rules:
 - What decided the stored rows is fixed by the first add. A command that says otherwise is refused.
 - Otherwise a command's word comes first, then the dataset's, and last a result's. `unknown/gathering.py`
   applies that to each outage.
+- A command is read by its own edition of the readers, but labels and keys are spelled as in the first add.
 - Consent holds for the command that gives it. Neither a later add nor a warm start has it.
 - A job has only the filters that it must apply itself. Its result records all that it was given, and apart
   from them all of the dataset's. Those hold for later files, but for no dataset, since each has its own.
@@ -22,13 +23,14 @@ from elastic_cp.tensor.source import INSTANT, Filter, InputOptions, Schema
 from elastic_cp.tensor.stored.schemas import usual_mode
 
 CONSENT = ("allow_overlap",)
-_LENIENT = ("multiline", "trust_quotes", "drop_incomplete", "reader_edition")
+_LENIENT = ("multiline", "trust_quotes", "drop_incomplete")
 """They only let through what would be refused, and hold from the first add that gives them."""
 _SAID_WHEN_NEEDED = ("date_order", "time_format", "missing", "thousands")
 """They tell how files are written, and hold likewise."""
 _OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "key", "first_index")
 """They decided what the stored rows are."""
 _OF_THE_FILES = (*_SAID_WHEN_NEEDED, "columns", *_LENIENT, *CONSENT)
+_EDITIONS = ("reader_edition", "dataset_edition")
 _OF_ONE_JOB = ("leave_out", "keeps_times", "unlisted")
 _GATHERED = ("closed", "unknown", "dated_by", "emptied", "unlisted")
 HANDED_ON = (
@@ -60,7 +62,7 @@ def options_of_add(
     sayable = {*_SAID_WHEN_NEEDED}
     if all(column.time_part != INSTANT for column in columns.key):  # A zone would move those.
         sayable.add("timezone")
-    free = {*CONSENT, *_LENIENT, *_GATHERED, *(sayable - _stated(stored).keys())}
+    free = {*CONSENT, *_LENIENT, *_GATHERED, *_EDITIONS, *(sayable - _stated(stored).keys())}
     in_effect = replace(stored, value=columns.value, count_rows=columns.value is None)
     _refuse_differences(name, given, in_effect, set(given.__struct_fields__) - free)
     own = {field: getattr(given, field) for field in (*CONSENT, "unknown")}
@@ -180,7 +182,12 @@ def _by_column(modes: Sequence[str]) -> dict[str, str]:
 
 def _completed(given: InputOptions, stored: InputOptions) -> InputOptions:
     closed = tuple(sorted({*(given.closed or ()), *(stored.closed or ())})) or None
-    return replace(stored, **_stated(given) | {"closed": closed})
+    return replace(
+        replace(stored, **_stated(given)),
+        closed=closed,
+        reader_edition=max(given.reader_edition, stored.spelling_edition),
+        dataset_edition=stored.spelling_edition,
+    )
 
 
 def _stated(options: InputOptions) -> dict[str, object]:

@@ -223,7 +223,7 @@ def _key_mode(table: Table, name: str, sample: dict[str, pa.Array], options: Inp
     _refuse_unusable(table, own, cells, is_value=False)
     is_time = holds_timestamps(cells) or (is_text(cells.type) and holds_dates(cells[:1]) and has_clock(cells))
     if is_time or (
-        options.reader_edition >= 7 and (holds_clocks(cells, options) or fits_format(cells, options))
+        options.spelling_edition >= 7 and (holds_clocks(cells, options) or fits_format(cells, options))
     ):
         mode = _time_mode(table, name, own, "date", cells, options)
         return replace(mode, kind="integer", label_type="int64", time_part=INSTANT)

@@ -63,7 +63,7 @@ def batches(
     if dated and (rows := table.rows_if_outside(piece, own[dated.source], options.since, options.until)):
         yield Batch(_no_labels(schema.modes), np.empty(0), rows, np.empty(0, np.intp))
         return
-    if options.exact_labels and options.reader_edition >= 7:
+    if options.exact_labels and options.spelling_edition >= 7:
         table.stored.untrimmed = {own[name] for name in _only_labels(schema)}
     others = {name: table.find(name) for name in also}
     for chunk in table.chunks(
@@ -159,7 +159,8 @@ class _Rows:
             if (mode := schema.mode_called(name)) and self._leave_out(mode, listed)
         )
         seen |= Seen(lists=frozenset(lists))
-        if options.unknown and self._count and not options.keeps_times:  # A dataset stores such rows too.
+        # A dataset stores dark rows too, and a pass over the keys has no modes.
+        if options.unknown and self._count and schema.modes and not options.keeps_times:
             seen |= Seen(dark_rows=self._leave_out_dark(schema))
             seen |= Seen(rows_on_their_date=self._rows_on_their_date(schema))
         dropped = rows_read - self._count, self._kept
@@ -450,7 +451,7 @@ class _Rows:
             if mode.kind == "integer":
                 return column
             texts = cells.text_labels(column, hexadecimal=mode.as_hex)
-            if self._options.reader_edition >= 7 and not self._options.exact_labels:
+            if self._options.spelling_edition >= 7 and not self._options.exact_labels:
                 texts = without_odd_zeros(texts)
             if not (self._options.labels_as_written or mode.source in self._bare):
                 is_raw = is_bytes(column.type) and not mode.as_hex

@@ -119,7 +119,7 @@ def read_instants(
     if options.timezone and not (zoned or undated):
         seconds = _as_utc(written, zone := ZoneInfo(options.timezone))
         nanoseconds -= (offsets := written - seconds) * 10**9
-        if options.reader_edition >= 7:
+        if options.spelling_edition >= 7:
             nanoseconds[_offsets(seconds, zone) != offsets] ^= np.iinfo(np.int64).min
     return Instants(nanoseconds, zoned)
 
@@ -142,7 +142,7 @@ def _nanoseconds(column: pa.Array, options: InputOptions) -> np.ndarray:
         counted = as_numpy(column.view(pa.int64() if column.type.bit_width == 64 else pa.int32()))
         return np.asarray(counted % ticks * (10**9 // ticks))
     pattern, given = _FRACTION, options.time_format
-    if given and options.reader_edition >= 7 and fits_format(column, options):
+    if given and options.spelling_edition >= 7 and fits_format(column, options):
         if "%f" not in given:
             return np.zeros(len(column), np.int64)
         pattern = spellings.spelling_of(given).pattern

@@ -18,10 +18,10 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.days import two_columns
-from elastic_cp.tensor.days.calendar import date_of, day_of
+from elastic_cp.tensor.days.calendar import MORNING, date_of, day_of
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import selection
-from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
+from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, on_service_days, time_labels
 from elastic_cp.tensor.input.unknown.declared import WHOLE
 from elastic_cp.tensor.input.unknown.matching import Matched, day_starts_s, matched, modes_of_time, places
 from elastic_cp.tensor.source import InputOptions, Schema
@@ -30,6 +30,8 @@ MOST_CELLS = 1 << 24
 """Before their times are folded. One node works on all of them."""
 _ABSENT = -2
 _MOST_SHOWN = 3
+_THROUGHOUT = 0.9
+"""Of the days. A label that was dark for so long may have no rows, and need not be misspelled."""
 
 
 class Folded(NamedTuple):
@@ -196,22 +198,26 @@ class Folding:
         of_slots = {mode: own[firsts].astype(np.int64) for mode, own in rows.items()}
         return edges, of_slots, counts[firsts], clock.shares[firsts]
 
-    def dark_throughout(self, mode: int) -> pa.Array:
-        """The labels of which nothing was observed, so that the tensor lacks them."""
-        rows, (first, end) = self.rows, self.period
+    def dark_for(self, mode: int, share: float) -> pa.Array:
+        """The labels that were dark for so much of the period. Nights count only if it has nothing else."""
+        rows, clock = self.rows, self.clock()
+        by_day = clock.counts & (clock.starts % DAY_S >= MORNING * HOUR_S)
+        elapsed = np.append(0, np.cumsum(by_day if by_day.any() else clock.counts)) * QUARTER_S
         labelled = sum(own != WHOLE for own in rows.codes.values())
         rows = rows.chosen((rows.weights == 0) & (labelled == 1) & (rows.codes[mode] != WHOLE))
-        codes, (starts, ends) = rows.codes.get(mode, np.zeros(0, np.int64)), rows.times
-        parts, lost = _lost_once(codes.astype(np.int64) * (end - first), starts, ends, np.ones(len(codes)))
-        return self.rows.labels[mode].take(
-            as_arrow(np.flatnonzero(np.bincount(codes[parts], lost) == end - first))
+        codes = rows.codes.get(mode, np.zeros(0, np.int64))
+        starts, ends = np.interp(rows.times, np.append(clock.starts, self.period[1]), elapsed).astype(
+            np.int64
         )
+        parts, lost = _lost_once(codes.astype(np.int64) * elapsed[-1], starts, ends, np.ones(len(codes)))
+        is_dark = np.bincount(codes[parts], lost) >= max(1, share * elapsed[-1])
+        return self.rows.labels[mode].take(as_arrow(np.flatnonzero(is_dark)))
 
     def _unmatched(self, named: Mapping[int, Array]) -> list[str]:
         found = []
         for mode, codes in self.rows.codes.items():
             if len(absent := np.unique(codes[named[mode] == _ABSENT])):
-                dark = set(self.dark_throughout(mode).to_pylist())
+                dark = set(self.dark_for(mode, _THROUGHOUT).to_pylist())
                 labels = self.rows.labels[mode].take(as_arrow(absent)).to_pylist()
                 found += [f"{self._schema.modes[mode].name} {own!r}" for own in labels if own not in dark]
         return found[:_MOST_SHOWN]
