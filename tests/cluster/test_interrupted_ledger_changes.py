@@ -20,7 +20,6 @@ from tests.cluster.test_machines import count_up
 from tests.cluster.waiting import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="hosts hear of a replacement only from a ledger that serves")
 def test_hosts_that_lose_power_just_after_a_replacement_do_not_wait_for_the_old_host(tmp_path):
     def has_stored_it(host):
         key = b"/" + machines.config.replacements_key().encode()

@@ -26,6 +26,7 @@ from elastic_cp.cluster.ledger import (
     comparing,
     etcd_log,
     founding,
+    host_list,
     key_checksum,
     lines,
     replacements,
@@ -102,6 +103,8 @@ class EtcdMember:
 
     async def run(self) -> None:
         await asyncio.to_thread(self._folder.inspect)
+        if self._count > 1 and not self._folder.flaw:
+            await host_list.learn_from_database(self._config, self._etcd.folder)
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(asyncio.to_thread, self._folder.disk.release)
             stack.push_async_callback(self._network.close)

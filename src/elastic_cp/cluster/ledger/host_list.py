@@ -3,15 +3,17 @@
 import asyncio
 import contextlib
 import logging
+from pathlib import Path
 
 import msgspec
 
 from elastic_cp.cluster.config import FORMAT, ClusterConfig
+from elastic_cp.cluster.ledger import etcd_database
 from elastic_cp.cluster.ledger.following import ASK_EVERY_S
 from elastic_cp.cluster.ledger.gateway import rest_s
 from elastic_cp.cluster.ledger.replacements import Replacement, decode, encode
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.ports import LedgerUnavailable
+from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
 from elastic_cp.protocol.core.tasks import now
 
 log = logging.getLogger(__name__)
@@ -49,6 +51,20 @@ async def keep_ledger_current(config: ClusterConfig) -> None:
                     if stored != known and stored == known[: len(stored)]:
                         await ledger.swap(key, entry.revision if entry else 0, encode(known))
             await asyncio.sleep(ASK_EVERY_S)
+
+
+async def learn_from_database(config: ClusterConfig, folder: Path) -> None:
+    """After a power cut, the ledger may have a replacement that no host has heard of."""
+
+    def read() -> tuple[Replacement, ...]:
+        key = b"/" + config.replacements_key().encode()
+        values = (
+            decode(Entry(value, at)) for at, each, value in etcd_database.records(folder) if each == key
+        )
+        return max(values, key=len, default=())
+
+    with contextlib.suppress(etcd_database.Damaged, OSError):
+        config.learn(await asyncio.to_thread(read))
 
 
 async def record(config: ClusterConfig) -> None:
