@@ -40,6 +40,7 @@ def test_hosts_that_lose_power_just_after_a_replacement_do_not_wait_for_the_old_
         kill(*staying)
         new._config = operator
         machines.append(new)
+        new.log_path.touch()
         start(*staying, new, until="this member serves")
         assert count_up(machines) == 3
 
