@@ -35,4 +35,4 @@ The operator chooses by stopping hosts, which needs no new option. While a line 
 
 The others are halted in memory only. That is enough: a host that restarts cannot vote until the others serve or all answer, and then it sees the heir's claim, or its line.
 
-Nothing here was run on etcd 3.5 or later, and no test crashes the heir between its renames.
+Nothing here was run on etcd 3.5 or later. `tests/cluster/test_interrupted_ledger_changes.py` crashes the heir between its renames.

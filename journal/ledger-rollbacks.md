@@ -19,7 +19,7 @@ The successors' look was first a task of its own. The simulator's check for leak
 
 ## Limits
 
-Nobody notices if no leader or successor ran throughout, which is how a restore of all machines starts by itself. If the leader is gone too, the loss of the last 5 s or so can pass unseen.
+The leader and its successors [also remember it on their disks](bugs/a-ledger-that-goes-back-can-pass-unseen.md). Nobody notices if those go back too, which is how a restore of all machines starts by itself. If the leader is gone too, the loss of the last 5 s or so can pass unseen.
 
 ## Tests
 

@@ -24,3 +24,15 @@ Independent testing of this fix (model-run) drained one of three machines whose 
 **Test.** The first three of `tests/simulation/test_replacing_machines.py`.
 
 **Cost.** On three machines too, a loss or a drain has every file read once on each remaining holder. While a drained machine runs, its files are read again whenever a node comes or goes.
+
+## Steps that give up a copy on purpose
+
+Each was read again for a reliance on an unread copy, and none has one.
+
+| Step | What it reads first |
+|---|---|
+| A drain | Every copy that stays, as above |
+| A rebalance, and the dropping of a spare copy | Every home's copy, after the spares are marked: `test_nothing_is_dropped_for_a_home_that_is_full_or_has_a_damaged_copy` |
+| `dataset unload` | Every copy of the week, unless its input is at hand |
+
+`cluster forget` only lists the other copies, but it removes no file.

@@ -1,6 +1,6 @@
 # A change waited for ever, and a late machine passed for a second restore
 
-Status: fixed, but for what the last section lists. Damage to every copy has [its own entry](the-last-copies-were-deleted.md).
+Status: fixed. What remained has other entries. Damage to every copy has [its own entry](the-last-copies-were-deleted.md).
 
 **Found by** independent testing (model-run), before datasets were released. No run broke D1 to D4.
 
@@ -32,6 +32,6 @@ DuckDB applied the confirmed changes to the files, and gave each version's rows.
 
 ## What remains
 
-- A damaged copy that a fit gets round is counted and replaced only at the next audit, within two minutes.
-- An erasure needs room for the files that it rewrites.
+- A damaged copy that a fit gets round [is counted](a-damaged-copy-counts-until-it-is-read.md) and replaced only at the next audit, within two minutes.
+- An erasure [needs room](an-erasure-needs-room.md) for the files that it rewrites.
 - An add that is unfinished when its dataset is deleted counts as coming after that. So it begins a new dataset, which knows no earlier erasure. [The deletion now cancels it](erased-labels-stayed-in-lists-jobs-and-logs.md).

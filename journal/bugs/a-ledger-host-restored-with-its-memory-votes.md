@@ -21,4 +21,6 @@ A and C have the same memory and disks in both. In the first they must serve, si
 | Nodes remember how far the ledger got | They can be away too. It was [built and withdrawn](../ledger-members.md). |
 | The hypervisor's generation id | Only some give one, and etcd votes before we could react. |
 
-`test_restart_stories.py` holds the second story as an expected failure. The manual says to restore disks only.
+Nodes' disks [now remember the ledger](a-ledger-that-goes-back-can-pass-unseen.md) after all, not to prevent the vote, but so that the stall also follows if no node ran.
+
+`test_restart_stories.py` shows that the hosts' reports are equal in both stories. The manual says to restore disks only.

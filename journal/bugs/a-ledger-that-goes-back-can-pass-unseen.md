@@ -1,14 +1,26 @@
-# A ledger that goes back while no node runs can pass unseen
+# A ledger that went back while no node ran could pass unseen
 
-Status: open.
+Status: fixed, where a disk that led has not gone back too.
 Cases: cluster 11
 
 **Found by** a reading of the project's own records (model-run).
 
 **How it showed.** In the simulator: all nodes stop, the ledger goes back, and all start. A confirmed add was gone without a word, and so was a job.
 
-**Cause.** Only a leader or successor that ran throughout [remembers the ledger](../ledger-rollbacks.md).
+**Cause.** Only a leader or successor that ran throughout [remembered the ledger](../ledger-rollbacks.md).
 
-**Why it is open.** It is mended for datasets. The nodes' saved records were consulted only if the ledger's version lacked files. Now any later version that is whole on the disks is taken up, unless the operator has restored or given up history, and `status` says so. A change is covered from the leader's next sweep on, a few seconds after its commit. A lost job that had files shows as a stray. One without files leaves no trace anywhere, and [the vote itself cannot be prevented](a-ledger-host-restored-with-its-memory-votes.md).
+**The first fix** was for datasets. Any later version that is whole on the disks is taken up, unless the operator has restored or given up history, and `status` says so. A lost job without files still left no trace.
 
-**Test.** `test_an_add_that_the_ledger_lost_while_no_node_ran_comes_back_from_the_disks` in `tests/simulation/test_operators_steps.py`. `test_a_job_that_the_ledger_lost_while_no_node_ran_is_missed` in `test_open_limits.py` is expected to fail.
+**The second fix.** The leader and its successors keep the lease's revision on their disks, with the consents that they have seen. At its start a node compares that with its first sight of the lease, and reports a rollback as a running one does. The cluster then stalls until `resume --lose-history`. Unlike [the witnesses that were withdrawn](../ledger-members.md), this never takes silence for evidence: it can only stall.
+
+| Where it is kept (only the last was built) | |
+|---|---|
+| A file of the node | Running machines are backed up after the ledger, so every such restore would stall. |
+| Beside the cluster file | It would outlive a restore of all machines, with the same effect. |
+| **An extended attribute of the node's lock** | The released backup script leaves it out, and its restore moves the lock aside. A snapshot of the disk keeps it. |
+
+**Limits.** Nothing is noticed if all those disks go back too, or have no extended attributes. Nor is it if they all start after the ledger has made as many writes as it lost, or if only the last seconds are lost. A leader that hears only its own machine does not renew its lease, as our first test showed, so it remembers nothing later.
+
+**Cost.** A restore of only the ledger hosts now needs `resume --lose-history`, as it did beside running workers. The leader writes an attribute every 2 s, without a sync. There is no new message.
+
+**Tests.** `tests/cluster/test_unseen_rollback.py`, and the two tests of a ledger that `lost_while_no_node_ran` in `tests/simulation/test_operators_steps.py`. The one for datasets clears the attribute, so that it still shows the first fix.

@@ -9,6 +9,8 @@ Cases: cluster 12
 
 **Cause.** Such a host has the bytes of a first start.
 
-**What is left to try.** A command that founds the ledger would tell the two apart. It changes every setup, and has not been built.
+**Why the hosts cannot prevent it.** The released setup copies the cluster file to empty machines and starts them, and they must found a ledger. Machines that are installed again from the same file have the same bytes, and may hear nobody else. So any rule founds in both cases or in neither. Only a founding command would tell them apart, and it would break every setup that follows the manual. The founding itself destroys nothing, since those disks are gone or hidden.
+
+**What was built.** The harm was that surviving workers took the empty ledger for theirs. Those that have led or stood next [now remember the old one](a-ledger-that-goes-back-can-pass-unseen.md), and the cluster stalls until the operator restores a backup or consents. `tests/cluster/test_unseen_rollback.py` shows that on real processes.
 
 **Test.** `test_a_host_that_lost_its_disk_and_its_record_founds_no_second_ledger` is expected to fail.

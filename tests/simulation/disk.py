@@ -38,7 +38,7 @@ class Platter:
     """What outlives a node's process."""
 
     def __init__(self, world, place):
-        self.files = {}
+        self.files, self.bookmark = {}, b""
         self.latency_s = 0.005
         self.full = self.broken = False
         self.held_up = None
@@ -96,7 +96,11 @@ class Platter:
         for name, file in self.files.items():
             if files.get(name) is not file:
                 file.lost_at = self._world.now
-        self.files = dict(files)
+        self.files, self.bookmark = dict(files), b""
+
+    def save_bookmark(self, data):
+        if not (self.full or self.broken):
+            self.bookmark = data
 
 
 class Disk:

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from tests.simulation import stored_datasets, users
-from tests.simulation.scenarios import followers, holders, play, spoil_a_copy_at_rest
+from tests.simulation.dataset_users import Taps
+from tests.simulation.scenarios import finished, followers, holders, play, spoil_a_copy_at_rest
 from tests.simulation.test_backups_beside_changes import contents, put_back
-from tests.simulation.test_dataset_upkeep import notes
 from tests.simulation.test_operators_steps import go_back_unseen_over
 from tests.simulation.world import World
 
@@ -45,19 +45,6 @@ def test_a_dataset_outlives_machines_that_go_faster_than_a_file_is_copied():
     World(0, 8).run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a node that ran throughout remembers it")
-def test_a_job_that_the_ledger_lost_while_no_node_ran_is_missed():
-    said = []
-
-    async def story(world):
-        await users.assembled(world)
-        await go_back_unseen_over(world, stored_datasets.idle_job)
-        said.append(await notes(world))
-
-    World(0).run(story)
-    assert "gone back" in said[0]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that is restored knows of it")
 def test_an_erasure_outlives_the_restore_of_an_earlier_backup():
     async def erase_and_restore(world):
@@ -74,3 +61,18 @@ def test_an_erasure_outlives_the_restore_of_an_earlier_backup():
         return stored_datasets.record_of(world).erased_in
 
     assert World(0).run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both versions must be whole at the commit")
+def test_an_erasure_needs_no_room():
+    async def story(world):
+        await users.assembled(world)
+        await finished(world, await taps.add([path := min(taps.feed.files)]))
+        for place in world.places:
+            place.platter.full = True
+        job = await taps.erase([taps.feed.files[path][0].rider])
+        await users.until(world, lambda: world.records[job].ended)
+        return world.records[job].reason
+
+    taps = Taps(world := World(0))
+    assert world.run(story) is None

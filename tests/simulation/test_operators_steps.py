@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access.forgetting import forget
@@ -10,10 +11,11 @@ from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S
 from elastic_cp.protocol.nodes.membership import LEFT_FOR_GOOD_S
 from tests.simulation import users
 from tests.simulation.scenarios import followers, scenario
-from tests.simulation.stored_datasets import add, erase, record_of, state_of
+from tests.simulation.stored_datasets import add, erase, idle_job, record_of, state_of
 from tests.simulation.test_dataset_upkeep import notes
-from tests.simulation.test_going_back import Backup
+from tests.simulation.test_going_back import Backup, consent
 from tests.simulation.test_namesakes import FIRST, TWIN_AGAIN, hear, node, refused
+from tests.simulation.world import World
 
 
 @scenario()
@@ -35,12 +37,13 @@ def test_a_replacement_that_started_too_early_joins_once_the_drained_machine_has
     assert hear(members, later := node("b:1", incarnation="3")).roster.members == {"m-0": later}
 
 
-async def go_back_unseen_over(world, change):
+async def go_back_unseen_over(world, change, *, bookmarks=False):
     backup, records = Backup(world), dict(world.datasets.records)
     await change(world)
     await asyncio.sleep(10)
     for place in world.places:
         place.kill()
+        place.platter.bookmark *= bookmarks
     backup.restore_ledger()
     world.datasets.records = records
     for place in world.places:
@@ -53,6 +56,22 @@ async def test_an_add_that_the_ledger_lost_while_no_node_ran_comes_back_from_the
     await add(world)
     await go_back_unseen_over(world, add)
     assert record_of(world).version == 2 and "has gone back to version 2" in await notes(world)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_job_that_the_ledger_lost_while_no_node_ran_is_missed(seed):
+    async def story(world):
+        await users.assembled(world)
+        await go_back_unseen_over(world, idle_job, bookmarks=True)
+        assert "gone back" in await notes(world)
+        await consent(world)
+        for place in world.places:
+            place.kill()
+            place.start()
+        await asyncio.sleep(30)
+        assert "gone back" not in await notes(world)
+
+    World(seed).run(story)
 
 
 @scenario()

@@ -17,7 +17,7 @@ from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core import tree
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import DataFolder, Declaration, FolderRecord
-from elastic_cp.protocol.core.ports import Host, Member
+from elastic_cp.protocol.core.ports import Bookmark, Host, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
 from elastic_cp.protocol.epochs import allocation, stragglers
 from elastic_cp.protocol.node import Node
@@ -117,6 +117,7 @@ class Place:
             mounts=lambda: world.mounts.table(self.machine),
             speed=self._speed,
             ping=network.ping,
+            bookmark=Bookmark(self.platter.bookmark, self.platter.save_bookmark),
         )
         self.node = Node(host, counting.numerics(world.center, self.threads.spend))
         world.wires.by_address[self.member.address] = self
