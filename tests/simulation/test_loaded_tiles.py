@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation import users
 from tests.simulation.dataset_users import Taps
-from tests.simulation.scenarios import finished, followers, holders, written
+from tests.simulation.scenarios import finished, followers, holders
 from tests.simulation.world import World
 
 
@@ -20,9 +20,9 @@ def test_a_fit_is_not_loaded_while_its_tiles_have_two_copies():
         await asyncio.sleep(5)
         for place in full:
             place.platter.full = False
-        world.wires.delays.append(lambda flight: flight.kind in ("Stage", "Apply") and 1.0)
+        world.wires.delays.append(lambda flight: flight.kind in ("Stage", "Apply") and 10.0)
         job = await taps.fit()
-        await world.when(written(lambda record: record.id == job and record.layout and record.layout.loaded))
+        await users.until(world, lambda: (layout := world.records[job].layout) and layout.loaded, 60)
         assert any("on 3 machines" in event.text for event in world.records[job].events)
         assert min(len(holders(world, own.file.name)) for own in taps.record.tile_files) >= 3
 
