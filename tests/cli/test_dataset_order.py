@@ -78,9 +78,7 @@ def test_an_unseen_move_of_deleted_files_must_be_declared(add, tmp_path, new):
 UNSEEN = pytest.mark.xfail(strict=True, reason="next month's corrections look the same")
 
 
-@pytest.mark.parametrize(
-    "name", [pytest.param("2025-03-0{}.csv", marks=UNSEEN), pytest.param("part-{}.csv", marks=UNSEEN)]
-)
+@pytest.mark.parametrize("name", ["2025-03-0{}.csv", pytest.param("part-{}.csv", marks=UNSEEN)])
 def test_an_unseen_move_between_dated_folders_must_be_declared(add, tmp_path, name):
     old, new = tmp_path / "export-2025-03", tmp_path / "export-2025-04"
     add(write(old / name.format(5), CORRECTIONS + taps(1)))

@@ -43,8 +43,18 @@ class Series:
         return series_of(path) in self._folders
 
     def has_both(self, path: str, other: str) -> bool:
-        """Numbers that are no dates, as in `v1` and `v2`, make a series only once two are stored."""
+        """Numbers that are no dates, as in `v1` and `v2`, make a series only once two are stored.
+
+        So do dates that the files' own names put in the other order.
+        """
         if (series := series_of(path)) != series_of(other):
             return False
-        undated = {_DATE.sub("", posixpath.dirname(own)) for own in (path, other)}
-        return len(undated) == 1 or self._folders[series] > 1
+        (folder, name), (later_folder, later_name) = map(posixpath.split, sorted([path, other]))
+        is_contradicted = later_name < name and _differ_only_in_dates(name, later_name)
+        return (_differ_only_in_dates(folder, later_folder) and not is_contradicted) or self._folders[
+            series
+        ] > 1
+
+
+def _differ_only_in_dates(one: str, other: str) -> bool:
+    return _DATE.sub("", one) == _DATE.sub("", other)
