@@ -20,7 +20,6 @@ OPTIONS = [
 ]
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a file is known only by all its bytes")
 @pytest.mark.parametrize("name", ["a.csv", "a.parquet"])
 @pytest.mark.parametrize("options", OPTIONS)
 def test_only_the_erased_riders_rows_may_be_missing(add, dataset, name, options):
@@ -34,13 +33,17 @@ def test_only_the_erased_riders_rows_may_be_missing(add, dataset, name, options)
     assert (done.files_passed_over, done.rows) == (1, rows)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a file is known only by all its bytes")
 def test_dropped_days_and_other_erased_riders_may_stay_in_the_file(add, dataset, tmp_path):
     add("a.csv", ROWS, value="km")
     dataset.erase({"card": [GONE, OTHER]})
     dataset.drop(day(1))
-    with pytest.raises(InputError, match="has changed since it was added"):
-        add("a.csv", changed(LEFT, km=lambda km: km * 2))
+    *rest, one, other = LEFT
+    for wrong in (
+        changed(LEFT, km=lambda km: km * 2),
+        [*rest, one | {"km": other["km"]}, other | {"km": one["km"]}],
+    ):
+        with pytest.raises(InputError, match="has changed since it was added"):
+            add("a.csv", wrong)
     assert add("a.csv", LEFT).files_passed_over == 1
     (tmp_path / "b.csv").write_text((tmp_path / "a.csv").read_text().replace(str(day(1)), str(day(2))))
     assert [dataset.add(tmp_path).files_added for _ in range(2)] == [1, 0]

@@ -12,7 +12,7 @@ from elastic_cp.protocol.access import keys
 from elastic_cp.protocol.access.leaving import leave
 from elastic_cp.protocol.access.rendering import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
-from elastic_cp.protocol.changes import cut_times, lost_zeros, speller
+from elastic_cp.protocol.changes import cut_times, lost_zeros, speller, trimming
 from elastic_cp.protocol.changes import messages as changes
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
@@ -42,7 +42,7 @@ from elastic_cp.protocol.load.keeping import Keeping
 from elastic_cp.protocol.load.labeller import Labeller
 from elastic_cp.protocol.load.opener import OpenWindow, open_window
 from elastic_cp.protocol.load.reader import Reader
-from elastic_cp.protocol.load.repeats import SampleRows
+from elastic_cp.protocol.load.repeats import SampleRows, SumRows
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.load.spellings import SearchKeys
 from elastic_cp.protocol.nodes.following import Following
@@ -179,6 +179,7 @@ class Roles:
                 functools.partial(lost_zeros.show_zeros, session, parts),
                 ("block", "mode"),
             ),
+            trimming.SumStoredRows: (functools.partial(trimming.sum_stored_rows, session, parts), ("block",)),
             changes.SaveNotes: (rewriting.save_notes, ("path",)),
             search.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),
             search.Continue: (searching.continue_from, ()),
@@ -257,6 +258,7 @@ class Node:
             listing.FindFiles: self._lister.find_files,
             listing.Describe: self._reader.describe,
             SampleRows: self._reader.sample_rows,
+            SumRows: self._reader.sum_rows,
             SearchKeys: self._reader.search_keys,
             SumBy: Summer(host, self._peers, self._reader, of_sums).sum_by,
             keys.ScatterKeys: of_sums.scatter,

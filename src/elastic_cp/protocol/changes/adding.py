@@ -97,7 +97,7 @@ async def _to_read(
     if is_table:
         named, recognized = await identity.of_table(view, dataset, notes.added, sources), Recognized()
     else:
-        named, recognized = await identity.of_files(view, dataset, notes.added, sources)
+        named, recognized = await identity.of_files(view, dataset, notes, sources)
 
     def choose() -> tuple[list[Source], Recognized]:
         added, known = identity.relocated(notes.added, recognized), {own.file.path for own in named.values()}

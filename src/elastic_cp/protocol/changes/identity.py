@@ -1,7 +1,7 @@
 """Which of an add's files a dataset has already, and where its files are now.
 
 Rules:
-- A file at a stored file's path is that file, and must have its bytes.
+- A file at a stored file's path is that file, and must have its bytes, or after an erasure its stored rows.
 - A stored file's bytes under another path are that file, moved, unless it is still at its own path. Then they
   are a second file: with a key it takes its own place in the order, and without one it is refused.
 - Files that an add does not name have moved with their folder, unless one of them is found to have stayed.
@@ -14,8 +14,8 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes import looking
-from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.changes import looking, trimming
+from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.paths import Series, folders_of, move_between, moved
 from elastic_cp.protocol.core.datasets import DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Source
@@ -45,15 +45,16 @@ def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
 
 
 async def of_files(
-    view: View, dataset: DatasetRecord, added: Sequence[Added], sources: Sequence[Source]
+    view: View, dataset: DatasetRecord, notes: Notes, sources: Sequence[Source]
 ) -> tuple[dict[int, Source], Recognized]:
     """Those of the listed files that are in, by number."""
     compute, options = view.cluster.host.threads.compute, view.spec.options
     declared = view.spec.change.moved if view.spec.change else ()
-    listing = await compute(lambda: _Listing(dataset.name, added, sources, declared))
+    listing = await compute(lambda: _Listing(dataset.name, notes.added, sources, declared))
     doubtful, packed = await compute(listing.to_hash)
     digests = await looking.by_able_readers(view, doubtful, looking.digests)
     unpacked = await looking.by_able_readers(view, packed, looking.unpacked_digests)
+    await _refuse_changed(view, dataset, notes, await compute(lambda: listing.changed(digests)))
     await compute(lambda: listing.pair_by_bytes(digests, unpacked))
     found = await looking.find(view, await compute(listing.to_seek))
     await compute(lambda: listing.settle_moves(found, options, dataset.lacking))
@@ -88,6 +89,22 @@ async def of_table(
             "again, which takes them back"
         )
     return {}
+
+
+async def _refuse_changed(
+    view: View, dataset: DatasetRecord, notes: Notes, changed: dict[int, Source]
+) -> None:
+    same = set[int]()
+    if changed and notes.erased:
+        same = await looking.by_able_readers(
+            view, list(changed.values()), lambda *_: trimming.with_their_rows(view, dataset, notes, changed)
+        )
+    for source in (source for at, source in changed.items() if at not in same):
+        raise InputError(
+            f"{source.file.path} has changed since it was added to dataset {dataset.name}, and nothing "
+            "was added. Leave it out or put it back, and send new or corrected rows in a file with "
+            "another name that sorts after it"
+        )
 
 
 class _Listing:
@@ -127,15 +144,12 @@ class _Listing:
         plain = (own for own in others if not codec_of(own.file.path) and own.file.likeness in were_plain)
         return [*touched, *alike, *packed, *plain], packed
 
+    def changed(self, digests: Mapping[str, str]) -> dict[int, Source]:
+        hashed = ((at, own) for at, own in sorted(self.named.items()) if own.file.path in digests)
+        return {at: own for at, own in hashed if digests[own.file.path] != self._added[at].digest}
+
     def pair_by_bytes(self, digests: Mapping[str, str], unpacked: Mapping[str, str]) -> None:
         """Among files of equal bytes, those whose paths end most alike are paired first."""
-        for at, source in sorted(self.named.items()):
-            if digests.get(source.file.path, self._added[at].digest) != self._added[at].digest:
-                raise InputError(
-                    f"{source.file.path} has changed since it was added to dataset {self._name}, and nothing "
-                    "was added. Leave it out or put it back, and send new or corrected rows in a file with "
-                    "another name that sorts after it"
-                )
         hashed = [path for path in self._unknown if path in digests]
         plain = {own.digest: own.plain_digest for own in self._added if own.plain_digest}
         for depth in reversed(range(max((path.count("/") + 1 for path in hashed), default=0))):

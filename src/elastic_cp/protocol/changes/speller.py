@@ -142,7 +142,7 @@ async def stored_cells(
         return {at: list(map(pa.concat_arrays, zip(*own, strict=True))) for at, own in rows.items() if own}
 
     if long_mode in wanted or None in wanted:
-        async for step in _steps(parts, request, files, keyed):
+        async for step in stored_steps(parts, request, files, keyed):
             for own in (await session.threads.compute(partial(unpacked, *step))).items():
                 yield own
 
@@ -165,12 +165,12 @@ async def labels_by_row(
         pairs = zip(files, portions, strict=True)
         return [of_cut(file, cut) for file, portion in pairs for cut in portion.cuts(low, high)]
 
-    async for step in _steps(parts, request, files, [*listed, FILE]):
+    async for step in stored_steps(parts, request, files, [*listed, FILE]):
         for own in await session.threads.compute(partial(unpacked, *step)):
             yield own
 
 
-async def _steps(
+async def stored_steps(
     parts: Parts, request: OfRange, files: Sequence[OpenFile], columns: list[int]
 ) -> AsyncIterator[tuple[Sequence[Portion], int, int]]:
     """A portion of each file, with a range of hashes within them."""

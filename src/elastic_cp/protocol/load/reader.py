@@ -3,11 +3,11 @@
 import contextlib
 import os
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
-import pyarrow as pa
+import numpy as np
 import xxhash
 from msgspec.structs import replace
 
@@ -25,7 +25,7 @@ from elastic_cp.protocol.listing.manifests import CheckClaims
 from elastic_cp.protocol.listing.reads import WatchedReads, fault_text
 from elastic_cp.protocol.load.messages import HashFiles, Lent, ReadOrder
 from elastic_cp.protocol.load.notes import Notes
-from elastic_cp.protocol.load.repeats import SampleRows
+from elastic_cp.protocol.load.repeats import SampleRows, SumRows
 from elastic_cp.protocol.load.spellings import SearchKeys
 from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.protocol.storage.store import Store
@@ -37,6 +37,7 @@ from elastic_cp.tensor.labelling.pairs import Probes, probed, vouched_for
 from elastic_cp.tensor.repeats.whole_rows import Order, RowSample, sample_of
 from elastic_cp.tensor.scatter.placed import Placed, of_piece
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
+from elastic_cp.tensor.stored import sums
 from elastic_cp.tensor.stored.reading import NO_ROWS
 from elastic_cp.tensor.stored.window import Question
 
@@ -120,28 +121,41 @@ class Reader(WatchedReads):
                 read = partial(reading.read_piece, file, order.piece, schema, options, _any_value)
                 return sample_of(lambda also: _in_steps(read(also), source, on_step), schema, options, order)
 
-        sources = list({source.name: source for source, _ in request.orders}.values())
-        self.refuse_if_hung(sources)
-        for source in sources:
-            await self.check_upload(source)
+        await self._check_all(source for source, _ in request.orders)
         return await self.watched(
             "the input", lambda on_step: [sample(*own, on_step) for own in request.orders]
         )
 
     async def search_keys(self, request: SearchKeys) -> Probes:
-        def keys(on_step: OnStep) -> Iterator[Sequence[pa.Array]]:
-            for source, piece in request.pieces:
-                on_step(source.name)
-                with self._opened(source) as file:
-                    read = reading.read_piece(file, piece, request.schema, request.options, _any_value)
-                    yield from (batch.keys for batch in _in_steps(read, source, on_step))
+        def search(on_step: OnStep) -> Probes:
+            keys = (batch.keys for own in request.pieces for batch in self._of_piece(request, *own, on_step))
+            return (vouched_for if request.vouches else probed)(request.search, keys, request.probes)
 
-        sources = list({source.name: source for source, _ in request.pieces}.values())
-        self.refuse_if_hung(sources)
-        for source in sources:
+        await self._check_all(source for source, _ in request.pieces)
+        return await self.watched("the input", search)
+
+    async def sum_rows(self, request: SumRows) -> np.ndarray:
+        def totals(on_step: OnStep) -> np.ndarray:
+            pieces = (self._of_piece(request, *own, on_step) for own in request.pieces)
+            return np.array(
+                [sums.of_batches(own, request.schema, request.absent) for own in pieces], np.uint64
+            )
+
+        await self._check_all(source for source, _ in request.pieces)
+        return await self.watched("the input", totals)
+
+    def _of_piece(
+        self, request: SearchKeys | SumRows, source: Source, piece: int, on_step: OnStep
+    ) -> Iterator[Batch]:
+        on_step(source.name)
+        with self._opened(source) as file:
+            read = reading.read_piece(file, piece, request.schema, request.options, _any_value)
+            yield from _in_steps(read, source, on_step)
+
+    async def _check_all(self, sources: Iterable[Source]) -> None:
+        self.refuse_if_hung(distinct := list({source.name: source for source in sources}.values()))
+        for source in distinct:
             await self.check_upload(source)
-        look = vouched_for if request.vouches else probed
-        return await self.watched("the input", lambda step: look(request.search, keys(step), request.probes))
 
     async def check_upload(self, source: Source) -> object:
         """The readers go to the disk directly, so a damaged upload has to be caught first.

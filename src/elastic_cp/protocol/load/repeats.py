@@ -2,18 +2,30 @@
 
 from collections.abc import Awaitable, Callable, Sequence
 
+import numpy as np
+
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.load.post import grouped
 from elastic_cp.tensor.repeats.whole_rows import Order, RowSample
 from elastic_cp.tensor.source import InputOptions, Schema
+from elastic_cp.tensor.stored.sums import Absent
 
 
 class SampleRows(Request[list[RowSample]], frozen=True):
     orders: tuple[tuple[Source, Order], ...]
     schema: Schema
     options: InputOptions
+
+
+class SumRows(Request[np.ndarray], frozen=True):
+    """For each piece, by which an add knows rows that it has."""
+
+    pieces: tuple[tuple[Source, int], ...]
+    schema: Schema
+    options: InputOptions
+    absent: Absent
 
 
 async def sample_rows(

@@ -1,0 +1,93 @@
+"""A sum over the hashes of rows, which is the same for a file's batches and for the tiles made of them.
+
+A row that was left out and only supersedes others counts with its key alone.
+"""
+
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow, decoded
+from elastic_cp.tensor.days.hours import QUARTER_S
+from elastic_cp.tensor.labelling.labels import Labels, row_hashes
+from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.source import Batch, Schema
+from elastic_cp.tensor.stored.columns import FILE, VALUE, VOID, as_values, columns_of, each
+from elastic_cp.tensor.stored.erasures import Erased
+from elastic_cp.tensor.stored.keys import keys_of
+from elastic_cp.tensor.stored.reading import Cut, OpenFile
+from elastic_cp.tensor.stored.rewriting import QUARTERS_A_DAY, week_of
+
+
+class Absent(msgspec.Struct, frozen=True):
+    """The rows that a dataset would not have."""
+
+    erased: dict[str, bytes]
+    salt: bytes
+    dated_by: int | None
+    """The mode that tells a row's day."""
+    first_day: int
+    unloaded_weeks: tuple[int, ...]
+
+
+def of_batches(batches: Iterable[Batch], schema: Schema, absent: Absent) -> int:
+    """`schema` has the dataset's columns, in their order."""
+    total, names = 0, [mode.source.lower() for mode in schema.modes]
+    erased = {names.index(name.lower()): Erased(own, absent.salt) for name, own in absent.erased.items()}
+    for batch in batches:
+        is_kept = np.zeros(batch.rows_read, np.bool_)
+        is_kept[slice(len(batch.values)) if batch.kept_at is None else batch.kept_at] = True
+        is_kept = is_kept if batch.keyed_at is None else is_kept[batch.keyed_at]
+        if batch.keys:
+            total += int(_hashes(batch.keys)[~is_kept].sum())
+        if not len(batch.values):
+            continue
+        counts = np.ones(len(batch.values), np.bool_)
+        for at, own in erased.items():
+            counts &= ~own.among(Labels.from_arrow(decoded(batch.labels[at])))
+        if absent.dated_by is not None:
+            days = batch.seconds[schema.modes[absent.dated_by].name] // (QUARTERS_A_DAY * QUARTER_S)
+            counts &= (days >= absent.first_day) & ~np.isin(week_of(days), absent.unloaded_weeks)
+        cells = [
+            as_arrow(batch.seconds[mode.name].astype(np.int64)) if mode.time_part else batch.labels[at]
+            for at, mode in enumerate(schema.modes)
+        ]
+        keys = [own.filter(as_arrow(is_kept)) for own in batch.keys]
+        total += int(_hashes([*cells, *keys], batch.values)[counts].sum())
+    return total % 2**64
+
+
+def add_cut(sums: Array, form: RowFormat, file: OpenFile, cut: Cut) -> None:
+    """`sums` has one for each added file."""
+    places = {(own.role, own.name): at for at, own in enumerate(columns_of(form))}
+
+    def numbers(column: int) -> Array:
+        return each(cut.numbers(column), cut.size)
+
+    cells = []
+    for at, mode in enumerate(form.schema.modes):
+        if at == form.grid.slice_mode:
+            cells.append(cut.labels.take(np.repeat(np.arange(len(cut.labels)), cut.lengths)).to_arrow())
+        elif mode.time_part:
+            quarters = file.lists[column := places["quarter", mode.name]].values[numbers(column)]
+            cells.append(as_arrow(quarters * QUARTER_S + numbers(places["second", mode.name])))
+        else:
+            labels = file.lists[column := places["label", mode.name]]
+            cells.append(
+                (labels.as_text() if mode.kind == "text" else labels).take(numbers(column)).to_arrow()
+            )
+    keys = keys_of(form, file, cut) if form.schema.key else []
+    hashes = _hashes([*cells, *keys], as_values(numbers(VALUE), cut.value_type))
+    if keys:
+        hashes = np.where(numbers(VOID), _hashes(keys), hashes)
+    np.add.at(sums, numbers(FILE), hashes if cut.is_live is None else hashes * cut.is_live)
+
+
+def _hashes(cells: Sequence[pa.Array], values: Array | None = None) -> Array:
+    """They are mixed once more, so that no sum stays the same when two rows swap a cell."""
+    if values is not None:
+        cells = [*cells, as_arrow((values.astype(np.float64) + 0.0).view(np.int64))]  # Without -0.0.
+    return Labels(row_hashes(cells).view(np.int64)).hashes()
