@@ -133,3 +133,26 @@ def test_a_rewrite_is_noticed_although_one_of_two_holders_was_lost_for_good(monk
         return (await finished(world, job)).rereads
 
     assert World(0, 4, 1).run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its digests are lost with it")
+def test_a_rewrite_is_noticed_although_its_reader_was_lost_in_the_third_reading(monkeypatch):
+    writes = set()
+    monkeypatch.setattr(stamps, "stamp", lambda path: (1, 1, min(len(writes), 3) * ("day-0" in path)))
+
+    async def story(world):
+        await users.assembled(world)
+        reader, *others = followers(world)
+        world.input_holders = [[reader.machine], *[[others[0].machine]] * 3]
+
+        def is_third(seen):
+            if request("FindRewritten", at=reader)(seen):
+                writes.add(seen.detail.request.epoch)
+            return len(writes) == 3
+
+        job = await users.submit(world)
+        await world.when(is_third, lambda _: reader.kill())
+        reader.start()
+        return (await finished(world, job)).rereads
+
+    assert World(0, 4, 1).run(story) == 3
