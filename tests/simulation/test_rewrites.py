@@ -135,7 +135,6 @@ def test_a_rewrite_is_noticed_although_one_of_two_holders_was_lost_for_good(monk
     assert World(0, 4, 1).run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its digests are lost with it")
 def test_a_rewrite_is_noticed_although_its_reader_was_lost_in_the_third_reading(monkeypatch):
     writes = set()
     monkeypatch.setattr(stamps, "stamp", lambda path: (1, 1, min(len(writes), 3) * ("day-0" in path)))

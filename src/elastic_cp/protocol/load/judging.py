@@ -30,13 +30,13 @@ async def require_one_state(view: View, inputs: Inputs, earlier: Sequence[Receip
     """Begins the load again if a file may have been written to between its pieces, with its time put back.
 
     A new owner, mode or hard link looks the same, so that fails no job. On some mounts it always does,
-    so the last reading is judged by its rows.
+    so the last reading is judged by its rows. Those of an interrupted one may have lost their digests.
     """
     request = m.FindRewritten(view.epoch)
     paths = sorted(filter(None, (await view.each(view.members, lambda _: request)).values()))
     is_last = view.writer.record.rereads >= shuffling.MOST_REREADS
-    if paths or (not is_last and await rewrites.since(view, inputs, earlier)):
-        if is_last:
+    if paths or await rewrites.since(view, inputs, earlier, doubts=not is_last):
+        if paths and is_last:
             raise InputError(f"{paths[0]}: the file keeps changing while it is read; fit a copy of it")
         name = paths[0] if paths else "a file"
         text = f"{name} may have been written to while it was read; reading the input again"

@@ -3,7 +3,7 @@
 The node that read them may be gone, with what it had noted. But each block's receipts have a sum of the
 stamps under which its pieces were read, which the files' present stamps must give again. Copies of a file
 have stamps of their own, so they can be judged only if two of a file's machines agree, or it has only one.
-Rows that cannot be judged are read again.
+Rows that cannot be judged are read again, but at most twice.
 """
 
 from collections.abc import Sequence
@@ -19,7 +19,7 @@ from elastic_cp.tensor.input.stamps import Stamp
 from elastic_cp.tensor.scatter.receipts import Receipts, stamp_hashes
 
 
-async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts]) -> bool:
+async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts], *, doubts: bool) -> bool:
     if not (earlier := [each for each in earlier if any(each.stamps)]):
         return False
     nodes = {node.machine: node for node in view.members}
@@ -37,5 +37,5 @@ async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts]) -> bool
     paths = [source.name for source, _ in pieces_of(inputs)]
     by_piece = np.array([stamp_hashes(piece, now.get(path)) for piece, path in enumerate(paths)], np.uint64)
     unjudged = {path for own in inputs.by_holders().values() for path in own} - now.keys()
-    in_doubt = np.array([path in unjudged for path in paths])
+    in_doubt = np.array([doubts and path in unjudged for path in paths])
     return any(each.touched()[in_doubt].any() or each.differ_in_change_times(by_piece) for each in earlier)
