@@ -1,9 +1,15 @@
 """Input that is not what it seems, by signs that a reader hardly has."""
 
+import mmap
+import subprocess
+import time
 
 import pytest
 
 from elastic_cp import InputError, inspect
+from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.load.notes import Notes
+from elastic_cp.tensor.source import InputFile
 from tests.cli.dataset_support import FITTED, STORED, taps, write
 
 
@@ -14,3 +20,20 @@ def test_repeats_between_files_are_refused_though_each_has_more_of_its_own(tmp_p
     write(tmp_path / "b.csv", rows[4950:] + rows[-100:])
     with pytest.raises(InputError, match="count twice"):
         inspect(tmp_path, modes=FITTED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write to a dirty page moves no time")
+def test_a_write_through_a_mapping_that_is_dirty_already_is_noticed(tmp_path):
+    if (
+        subprocess.check_output(["stat", "--file-system", "--format=%T", tmp_path], text=True).strip()
+        == "tmpfs"
+    ):
+        pytest.skip("tmpfs never writes a page back")
+    path, notes = write(tmp_path / "a.csv", taps(0)), Notes()
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        mapped[-2:-1] = b"1"
+        notes.stamped(Source(InputFile(path=str(path), size=0, mtime_ns=0, fingerprint="", pieces=1, rows=1)))
+        before = path.stat()
+        time.sleep(0.05)  # Longer than a tick of the clock.
+        mapped[-2:-1] = b"2"
+        assert path.stat().st_mtime_ns > before.st_mtime_ns
