@@ -22,7 +22,6 @@ def test_repeats_between_files_are_refused_though_each_has_more_of_its_own(tmp_p
         inspect(tmp_path, modes=FITTED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write to a dirty page moves no time")
 def test_a_write_through_a_mapping_that_is_dirty_already_is_noticed(tmp_path):
     if (
         subprocess.check_output(["stat", "--file-system", "--format=%T", tmp_path], text=True).strip()

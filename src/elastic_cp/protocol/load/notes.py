@@ -39,6 +39,7 @@ class Notes:
         if source.name in self.borrowed:
             self.stamps[source.name] = self.borrowed[source.name]
         if not (source.upload or objects.is_url(source.name) or source.name in self.stamps):
+            stamps.expose_writes(source.name)
             self.stamps.setdefault(source.name, stamps.stamp(source.name))
         return source
 
