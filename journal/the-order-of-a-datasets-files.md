@@ -17,4 +17,8 @@ An earlier entry rejected present paths because they reorder files, and a supers
 
 **Tables.** No total order suits them: `bus/3` follows a table, which follows `rail/1`, which follows `bus/3`. But only the rows of one key are ever compared. Among those, the last table supersedes all that was added before it, and later files go by path.
 
-**What nothing can tell.** If unseen files move between folders of one series, as from `export-2025-03/` to `export-2025-04/`, a late file there looks like next month's correction. Its path and its add both put it last, and it counts. `--moved` says otherwise.
+**Dated names.** After `export-2025-03/2025-03-05.csv` is gone, `export-2025-04/2025-03-03.csv` sorts later by its folder and earlier by its name. If they share keys and only one such folder is stored, the user is asked.
+Asking for any names would stop a feed of `DATE/part-N.csv` on its second night, and asking with many stored folders would stop one that exports old days again.
+
+**What nothing can tell.** If the files are `part-5.csv` and `part-3.csv`, the cluster gets the same paths, bytes and order of adds as for next month's correction. The later one counts, and `--moved` says otherwise.
+`test_an_unseen_move_between_dated_folders_must_be_declared` in `tests/cli/test_dataset_order.py` has both cases, the second as an expected failure.

@@ -48,4 +48,8 @@ Its cost: a load that met a failure opens each file once more on two machines. W
 **Where the sum cannot be judged,** the input is now read again: with copies on several disks, whose stamps differ, or where too few of a file's machines are left. It was accepted before.
 `a_rewrite_is_noticed_although_one_of_two_holders_was_lost_for_good` passes. Such a load loses its progress at each of its first two failures.
 
-**Limits.** A reader that is lost in the third reading takes its digests with it. A program that writes through a mapping which is already dirty moves no time at all.
+**A reader that is lost in the third reading** took its digests with it. Now the sum of stamps is judged then too, and the input is read again if it surely differs. On a mount whose change times never stand still, a load therefore needs one reading without a failure.
+Test: `a_rewrite_is_noticed_although_its_reader_was_lost_in_the_third_reading`.
+
+**A mapping that is already dirty** moved no time when it was written to. Now a node syncs a file that changed in the last two minutes before it notes the stamp. That cleans its pages, so the next write moves the times.
+On ext4, syncing cost 2.5 s for 2,000 small files that had just been written, and 0.7 s for one of 1 GiB. It does not help on tmpfs, or if the writer is on another machine. Test: `tests/tensor/test_unseen_changes.py`.

@@ -5,16 +5,23 @@ Cases: the second lead of the datasets' test
 
 **Found by** independent testing of datasets (model-run).
 
+It is fixed, except for a file of which a key has superseded some rows.
+
 **How it showed.** The manual asks users to remove an erased rider from their input files. Every add that names such a file is then refused. Nothing is lost.
 
 **Cause.** A file is known only by the digest of all its bytes.
 
-**What was done.** Nothing was built. The manual now says to move such files out of the folder. Three designs were weighed:
+**Fix.** In a dataset with an erasure, a changed file is in already if it has just the rows that the dataset has of it. Its readers and the nodes with its tiles each add up hashes of the rows, so nothing is shuffled (`protocol/changes/trimming.py`).
+The readers leave out erased riders, dropped days and unloaded weeks.
 
-| Option | Outcome |
+| Option | Why not |
 |---|---|
-| Skip any smaller file after an erasure | Rejected. It would pass over real corrections. |
-| Replace the file's stored rows | Wrong with a key, since the rows that it superseded are gone. |
-| Compare its rows with the stored ones, in every column | Right, but it needs a pass of its own before the add, and with a key the superseded rows cannot be compared. |
+| Skip any smaller file after an erasure | It would pass over real corrections |
+| Replace the file's stored rows | Wrong with a key, since the rows that it superseded are gone |
 
-**Test.** `test_a_file_from_which_an_erased_rider_was_removed_is_in_already` in `tests/cli/test_add_verdicts.py` is expected to fail.
+**Still open.** Superseded rows are in the file but not in the tiles, so the sums differ, and the file is refused as before. With a key, so is one whose filtered rows were dropped or erased.
+A trial add that is never committed would settle them, but a job has one list of files, on which its nodes' drafts depend. That was not built.
+
+**Tests.** `tests/cli/test_trimmed_files.py`, whose last is expected to fail.
+
+**Cost.** Comparing a file of six million rows took 0.6 to 0.8 s on three cores, and adding it 0.9 to 1.1 s. It is compared in each add until one makes a new version.

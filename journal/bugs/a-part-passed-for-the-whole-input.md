@@ -9,7 +9,6 @@ Found by the project's own records. A glob that the shell expanded over a local 
 
 **Open.** In each of these, all that the nodes can see is also what a sound input shows.
 
-- A glob that expands to one name. It is an expected failure of that test.
+- A glob that expands to one name. The shell then passes the very arguments of a user who means that file. It is an expected failure of that test.
 - A machine with its own files under a shared name, down at every listing, and a disk that was neither declared nor seen. Waiting for every machine would let any dead one stop all jobs on a share. `tests/listing/test_false_declarations.py` has both as expected failures.
 - Old files under two bare mount points of a read-only share without a marker. It has an expected failure there too.
-- [A rewrite during the first read](a-file-rewritten-during-the-first-read.md) through a dirty mapping, which moves no time. Nothing was tried for that, nor for a reader that is lost in the third reading, and neither has a test.

@@ -31,6 +31,8 @@ All is fixed but what the last section lists.
 ## What remains
 
 - The long column and the key's columns cannot go from integers to text, since their hashes place the rows. The add is refused. Mending that means shuffling every stored row again, which was not built. `test_numbered_cards_may_be_joined_by_one_with_letters` is expected to fail.
+  Storing such columns as text from the first add was built, and passes that test. Six adds of three million rows with the key `card,trip` then took 1.5 to 2.0 s each for 0.8 to 1.0 s, and 219 MB for 138 MB, in one run on three cores.
+  It also refused every erase list of zero-padded numbers, took `0100` beside a stored 100 where a test demands a refusal, and could not help a stored dataset. So it was taken out.
 - A dropped row's key goes with it. If a file that it would supersede is added only later, that file's row counts. Keeping the key would keep the rider's id after the drop.
 - A first add of 3 cards at 4 stations made the station the long column. With a million cards the total was right, but a fit took 17 s for 1.5 s, on three busy cores.
 

@@ -14,4 +14,5 @@ The labels' exported type cannot stand in for the column's, since digits in a co
 
 **Tests.** `tests/cli/test_one_list_erases_everywhere.py`, which fail without the fix.
 
-**Cost.** Earlier results record no types. They refuse both lists, and name the spelling to use.
+**Earlier results** record no types, and at first still refused `00700007`, which e85b66e took. Their integer labels now have the list read as integers, unless the fit or the erasure says `--exact-labels`.
+A column with both `007` and `7` was exported as text, so it is not affected. Spaced bytes are refused there, with the spelling to use.
