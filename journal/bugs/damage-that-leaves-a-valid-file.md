@@ -10,7 +10,7 @@ Text that ends after a line is likewise the whole file of a shorter table. Compa
 
 **What holds.** Checksums are verified where they exist, and compressed text shows any cut. The manual says how to write them.
 
-**Tests.** The two expected failures in `tests/tensor/test_odd_columns.py` now pass with a manifest, beside their sound files.
+**Tests.** The two expected failures in `tests/tensor/test_odd_columns.py` now pass with a manifest, beside their sound files. [A missing file behind its late rows](a-missing-day-behind-a-night.md) is an expected failure in `test_unseen_changes.py`.
 
 **How much a reader could catch.** A writer numbers a dictionary's entries as it meets them, so a flipped code might betray itself. Of 200 flips in that case's file, 31 were refused, and 166 gave byte for byte the file that PyArrow writes for the table that was read.
 That leaves 3 for any further check. The five silent flips of input-24 are all of the second kind, so it stays a limit.

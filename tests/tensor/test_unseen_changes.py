@@ -6,11 +6,11 @@ import time
 
 import pytest
 
-from elastic_cp import InputError, inspect
+from elastic_cp import InputError, fit, inspect
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.load.notes import Notes
 from elastic_cp.tensor.source import InputFile
-from tests.cli.dataset_support import FITTED, STORED, taps, write
+from tests.cli.dataset_support import FITTED, STORED, day, taps, write
 
 
 @pytest.mark.xfail(strict=True, reason="companions who are dealt to two files give the same bytes")
@@ -20,6 +20,19 @@ def test_repeats_between_files_are_refused_though_each_has_more_of_its_own(tmp_p
     write(tmp_path / "b.csv", rows[4950:] + rows[-100:])
     with pytest.raises(InputError, match="count twice"):
         inspect(tmp_path, modes=FITTED)
+
+
+HOLIDAY = pytest.mark.xfail(
+    strict=True, reason="a day without service and with a few taps gives the same files"
+)
+
+
+@pytest.mark.parametrize("late", [0, pytest.param(5, marks=HOLIDAY)])
+def test_a_missing_file_is_noticed_behind_its_late_rows(tmp_path, late):
+    write(tmp_path / "0.csv", taps(0))
+    write(tmp_path / "2.csv", taps(1)[:late] + taps(2))
+    with pytest.raises(InputError, match=str(day(1))):
+        fit(tmp_path, 1, modes=FITTED, since=day(0), until=day(2))
 
 
 def test_a_write_through_a_mapping_that_is_dirty_already_is_noticed(tmp_path):
