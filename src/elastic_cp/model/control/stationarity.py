@@ -17,6 +17,7 @@ from elastic_cp.model.exchange import Gauge
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.steps import samples_zeros
+from elastic_cp.model.training.groups import has_slight_noise, noisy_groups
 
 HORIZON = 200
 OVERALL_GAIN = 0.01
@@ -27,6 +28,9 @@ GROUP_GAIN = 0.12
 """The same for a group. Half of what "converged" allows, since neighbouring labels may gain together."""
 MANY_SLICES = 1 << 15
 """With fewer, a group may be a handful of them whose gain on the null model is near zero."""
+NOISY_PATIENCE, LEAST_NOISY_GAIN = 200, 0.1
+"""Small groups of a noisy fit are waited for up to so many passes, and held against at least this part of the
+mean group's gain."""
 SHORT_FIT = 5
 """Rounds. The window is a third of those beyond them."""
 LONGEST_WINDOW = 100
@@ -75,6 +79,7 @@ class Stationarity:
         self._has_small_groups = (
             loss_of(problem).by_counts and problem.shape[problem.slice_mode] < MANY_SLICES
         )
+        self._noisy_groups = noisy_groups(problem) if has_slight_noise(problem) else None
         self._is_quadratic = loss_of(problem).quadratic
         self._group_paces = list(earlier.paces)
         self.residual = np.inf
@@ -174,6 +179,7 @@ class Stationarity:
         return [
             Round(0, first.travelled + s[0], first.loss + s[1], first.groups + s[2:].reshape(shape))
             for s in shifts
+            if len(s) == 2 + first.groups.size  # An earlier release may have had fewer groups.
         ]
 
     def _residual(self) -> float:
@@ -189,8 +195,14 @@ class Stationarity:
         steepest = max(abs(loss_slope[0]) + 2 * doubt[0], abs(own_slope[0]))
         explained = max(self.explained, self._least_explained * self._deviance)
         overall = float(HORIZON * steepest / explained / OVERALL_GAIN)
+        least, count = explained - self.explained, self._noisy_groups
+        if count and groups.ndim > 1 and count < groups.shape[-1]:
+            if travelled[-1] < NOISY_PATIENCE:
+                least = LEAST_NOISY_GAIN * explained
+            else:
+                groups = np.add.reduceat(groups, np.arange(count) * groups.shape[-1] // count, axis=-1)
         groups = groups.reshape(len(groups), -1)
-        least = (explained - self.explained) / groups.shape[1] + 1e-300
+        least = least / groups.shape[1] + 1e-300
         # Groups follow the momentum's swings, also where the center gets no further.
         swung = travelled + [self._lateness.forgone[step] for step in steps]
         pace = float(np.max(_slopes(swung, groups)[0] / np.maximum(np.abs(groups[0]), least)))

@@ -35,6 +35,17 @@ def gauged_part(problem: Problem) -> float:
     return min(1.0, max(GAUGED_PART, least / entries), MOST_GAUGED / entries)
 
 
+def noisy_groups(problem: Problem) -> int:
+    """So many come to rest whatever the noise."""
+    return max(1, int(gauged_part(problem) * problem.shape[problem.slice_mode]) // LEAST_NOISY_SLICES)
+
+
+def has_slight_noise(problem: Problem) -> bool:
+    """Whether the steps sample only a discount on a closed form, so that smaller groups mostly rest too."""
+    loss = loss_of(problem)
+    return samples_zeros(problem) and loss.nonnegative and loss.near_zero is not None
+
+
 class Groups:
     """One block's terms, from its leading slices, which are a fair sample."""
 
@@ -45,8 +56,8 @@ class Groups:
         self._faintest = FAINTEST[loss_of(problem).signed]
         self._parts = problem.blocks // problem.grid[mode]
         self._count = min(max(REPORTED_GROUPS // problem.blocks, GROUPS[0]), GROUPS[1])
-        if samples_zeros(problem):
-            self._count = min(self._count, max(1, int(part * problem.shape[mode]) // LEAST_NOISY_SLICES))
+        if samples_zeros(problem) and not has_slight_noise(problem):
+            self._count = min(self._count, noisy_groups(problem))
         # A layer with fewer slices than there are groups must not always use the same ones.
         offset = np.random.default_rng(int(np.unravel_index(index, problem.grid)[mode])).random()
         places = (np.arange(self.slices) + offset) / max(1, self.slices)
