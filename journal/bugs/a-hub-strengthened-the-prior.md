@@ -13,6 +13,6 @@ Status: fixed before it was released.
 
 **Fix.** The unit is at most twice the block's least value, or 2 if that is more. Counts with a mean nonzero of up to 2 keep their prior, also in a larger unit.
 Amounts whose least is far below their mean get a weaker one, and so come nearer to the bare loss.
-Values below 1 beside a hub kept too strong a one. Now the lower quartile of the values takes the place of that 1, if it is less. In hundredths, the test's tensor has 0.504 where the bare loss has 0.505 (tests/model/test_prior_of_small_values.py). Counts are untouched.
+Values below 1 beside a hub kept too strong a one. Now the lower quartile of the values takes the place of that 1, if it is less. In hundredths, the test's tensor has 0.504 where the bare loss has 0.505 (tests/model/test_prior_of_small_values.py). Counts are untouched. Two new tensors of the first shape, in thousandths, had 0.587 and 0.563 after 150 exchanges in one process. As counts they had 0.595 and 0.538, and under the bare loss 0.608 and 0.579.
 
 **Test.** `test_a_hub_does_not_make_it_flatten_the_other_stations` has 0.486 with the fix and 0.381 without, where the bare loss has 0.487.

@@ -12,6 +12,8 @@ A slow block's slices gained up to 11% less. Poisson was within 0.03%.
 So all of them go on without a late block, and a rest beside one is not believed: from then on every step waits, and the rest must show again. `huber` also waits while its threshold falls.
 In one process, with two slow blocks of eight, ten seeds each of `gamma` and `rayleigh` end at most 0.21% below the fit on equal workers.
 
+A later check took eight new seeds each of `poisson`, `poisson-log`, `rayleigh`, `gamma` and `huber`, in one process, with one to four blocks 4 to 25 times as slow. The worst of the 40 ended 0.15% below the fit on equal workers, and one of `poisson-log` ended as `stopped`.
+
 **A lead.** While [Newton steps for giants](beta-beside-a-giant-card-converged-short.md) wrongly reached this table, the test's `gamma` fit ended 2.7% short beside the late blocks. Its verdict was not recorded, and it was not traced.
 
 **Test.** `tests/model/test_late_blocks.py`: `a_dense_table_ends_as_high`.

@@ -37,7 +37,21 @@ The closer rows showed that `assign` stopped too soon: it gave a card 0.28 and 0
 
 Three smaller parts are real. One fit of 2,000 riders in twelve left 27% on a group with a clear gain. The two quietest bikes, with six trips, can go from a gain of 2 to 2.7 where the mean is 364, after a stretch in which no pace shows it. And where zeros are sampled the rule watches groups of 256 slices: under `huber`, two of seven small fits left 26 and 47% against a tenth of the mean gain. Cases fits-17a and fits-17b are of the ratio alone, with 9% and 1% by that measure.
 
-**Test.** `test_rows_that_lag_do_not_make_a_few_riders_seem_at_rest` in tests/model/test_open_optima.py, and `test_a_falling_pace_is_not_counted_on_where_small_groups_gains_lie_around_zero` in tests/model/test_controller.py. `test_no_512th_of_a_few_riders_gains_a_quarter_more` in tests/model/test_open_fits.py is expected to fail, and so is `test_few_slices_with_many_patterns_are_each_at_rest` in tests/benchmarks/test_suite.py, under `beta` and `bernoulli-odds`. The first had seeds that now mostly pass, so it has weaker patterns and more seeds.
+**Sampled zeros.** The worst group's further gain on 300 x 48 x 24, for three seeds, with the exchanges:
+
+| | `bernoulli-odds` | `beta` |
+|---|---|---|
+| Groups of 256 slices | 31 to 42%; 33 to 49 | 37 to 77%; 120 to 231 |
+| Every slice watched | 4 to 9%; 135 to 207 | 43 to 115%, and no rest in 400 |
+| A last refit of 32 rounds, with eight times the draws | 31 to 41% | 15 to 76% |
+| Eight times the draws throughout | 33 to 39% | 15 to 40%; 58 to 80 |
+| That, and every slice watched | 2 to 9%; 199 to 255 | 16 to 30%; 224 to over 400 |
+| Every cell visited | 1 to 4%; 73 to 149 | 0%; 84 to 116 |
+
+So under `beta` it is the draws' noise, and under `bernoulli-odds` a creep that large groups hide. Visiting every cell mends both, but only a tiny tensor can afford it.
+`bernoulli-odds` and `negative-binomial` now watch all 512 groups, against at least a tenth of the mean gain, for their first 200 passes. After that the large groups decide, so that noise cannot keep a fit from rest. Six of eight seeds then pass, and two leave 28 and 49%. Of the suite's 13 cases under these losses, three take 86, 19 and 33 exchanges for 16, 9 and 22.
+
+**Test.** `test_rows_that_lag_do_not_make_a_few_riders_seem_at_rest` in tests/model/test_open_optima.py, and `test_a_falling_pace_is_not_counted_on_where_small_groups_gains_lie_around_zero` in tests/model/test_controller.py. `test_no_512th_of_a_few_riders_gains_a_quarter_more` in tests/model/test_open_fits.py is expected to fail, and so is `test_few_slices_with_many_patterns_are_each_at_rest` in tests/benchmarks/test_suite.py, under `beta`. The first had seeds that now mostly pass, so it has weaker patterns and more seeds.
 `test_no_512th_gains_a_quarter_more_under_huber` was restored as it had been, and passes. On its tensor, seeds 1 to 36 leave at most 15%. Which change mended that was not traced.
 
 **Cost.** Those fits take 4 to 60% more exchanges, and 1.3 to 2.1 times the processor time after the search. On `neighbourhoods` and `lines` with 8,000 riders, and on the bike trips, six real jobs with the closer rows ended 0.004 to 0.15% above b34adea.

@@ -49,7 +49,7 @@ def test_huber_keeps_its_patterns_beside_a_lone_slice_of_outliers():
     wild[700] = True
     data[wild] = 1e4 * random.choice([-1, 1], wild.sum()) * random.uniform(0.5, 1.5, wild.sum())
     found = full(fitted(data, (2, 1, 1), most_exchanges=100, loss="huber", rank=4).factors())
-    assert np.median(np.abs(found - means)) < 1
+    assert np.median(np.abs(found - means)) < 0.05  # Twice the error without that slice.
 
 
 @is_open("stability-passes-components-that-vary")
@@ -86,7 +86,7 @@ def test_the_rank_that_is_kept_predicts_a_second_draw_as_well():
         model = full(fitted(data, (1, 1, 1), most_exchanges=60, rank=rank, loss="gaussian").factors())
         return 1 - np.square(again - model).sum() / np.square(again).sum()
 
-    for seed in range(8):
+    for seed in range(60):  # About one in four fails.
         random, shape = np.random.default_rng(seed), (20, 8, 6)
         means = 3 * full([random.gamma(0.5, 1, (size, 5)) + 0.05 for size in shape])
         data, again = (random.poisson(means * random.gamma(2, 1 / 2, shape)).astype(float) for _ in range(2))

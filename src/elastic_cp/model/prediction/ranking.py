@@ -69,8 +69,10 @@ def held_out_deviances(
                     return math.nan, math.nan
                 model = table.swept(filled, weights, model)
             m = predicted_at(problem, model, np.nonzero(held))
-            if not loss.binary:  # Or one wild guess would decide.
-                m = np.clip(m, loss.model_for(-_ceilings(-x)[held]), loss.model_for(_ceilings(x)[held]))
+            if not loss.binary:  # Or one wild guess would decide. The held-out values must not bound it.
+                m = np.clip(
+                    m, loss.model_for(-_ceilings(-filled)[held]), loss.model_for(_ceilings(filled)[held])
+                )
             sums += [
                 deviances(loss, x[held], each) @ known[held] for each in (m, loss.model_for(means[held]))
             ]
