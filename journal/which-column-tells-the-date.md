@@ -17,3 +17,18 @@ A period of a dataset first asked at once, since only the weeks of the first col
 A fit with one of the columns among its modes goes by that one, as a fit of the files does. But that held a dataset's outages against the cards' days of issue (erasures-9). It now asks if the dataset has timed outages and its days go by another column, unless that one has only dates and the fit's has times. Going by the first column unasked would be wrong wherever the day of issue comes first.
 
 Naming another column than the first rewrites every file, since each holds one week. An earlier drop's date is not carried over by itself, for that could delete rows which nobody asked to drop. A named column cannot be changed.
+
+## Columns that are no modes
+
+[A fit whose only dated mode was the day of issue](bugs/a-fits-only-dated-mode-tells-the-date.md) went by it unasked. Many feeds have a second column of dates, so asking whenever any row differs would refuse most of them. These differences do not count:
+
+| Difference | Why not |
+|---|---|
+| The two dates are within a day | They are of one event, as a service day or an upload is, and the fit's own mode gives whole days |
+| The other column has no row in the period | Nobody means an empty tensor. That covers birthdays and most expiries. |
+| With both ends named, the other column would only keep fewer rows | That is any week's file beside a day of issue. A wrong column passes only if every row of the true period lies in its period too. |
+
+## Outages on another column's dates
+
+[An outage by `time` must reach a mode of `day`](bugs/a-datasets-outage-is-spread-over-a-column-of-dates.md), but not one of `issued`. Refusing both would leave no way to fit by the day of issue. Judging by the mode's labels fails where the cards were issued within the period. So the rows are counted.
+Treating a column that nearly agrees as the same would put a night's rows into cells that are declared dark, so that is refused.

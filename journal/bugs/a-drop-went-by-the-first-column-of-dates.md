@@ -18,5 +18,5 @@ Cases: datasets-12, loader-5, loader-17
 
 **Cost.** Until the column is named, a drop reads the weeks that it drops, and a fit of files skips no piece by its dates. Rows that e85b66e dropped wrongly need a new dataset.
 
-**What testing the fix found** (independent, model-run). A dataset with a timestamp beside its own date refused every period (erasures-7), and a dataset's outages went by a fit's only dated mode (erasures-9). The [decision](../which-column-tells-the-date.md) has both remedies, and `tests/cli/test_dates_of_datasets.py` their tests. Until the column is named, such a period reads all of the dataset's files; that was not timed. [One guess remains](a-fits-only-dated-mode-tells-the-date.md).
+**What testing the fix found** (independent, model-run). A dataset with a timestamp beside its own date refused every period (erasures-7), and a dataset's outages went by a fit's only dated mode (erasures-9). The [decision](../which-column-tells-the-date.md) has both remedies, and `tests/cli/test_dates_of_datasets.py` their tests. Until the column is named, such a period reads all of the dataset's files; that was not timed. [One more guess was removed later](a-fits-only-dated-mode-tells-the-date.md).
 The script of erasures-9 takes no refusal. A copy that follows the refusal's advice, and names its period, gets all 11,581 taps.

@@ -1,6 +1,6 @@
 # A fit's only dated mode tells the date
 
-Status: open.
+Status: fixed.
 Cases: erasures-9, in part
 
 **Found by** independent testing of [the fix to drops and periods](a-drop-went-by-the-first-column-of-dates.md) (model-run).
@@ -9,6 +9,11 @@ Cases: erasures-9, in part
 
 **Cause.** `dating.of_job` looks only at the fit's modes if they have any date, as for files.
 
-**Why it is open.** Asking would refuse the ordinary fit by `time` of a dataset whose first column is `issued`, and a fit of the files gives the same 1,454. No fix was built. `dataset add --dated-by time` mends it for good.
+**Fix.** A fit with a period and no `--dated-by` also reads the columns of dates that are no modes, in files and in datasets. It is refused if one of them would keep other rows. The [decision](../which-column-tells-the-date.md) says which differences count.
+Later input of a result is not asked about, since the result has settled its columns.
 
-**Test.** `test_a_period_does_not_go_by_the_day_of_issue_unasked`, an expected failure.
+**What went wrong.** The first version refused `--since` beside any old date, such as a birthday. `test_columns_that_agree_on_a_period_need_no_word` caught that. A column must now have some row in the period, which only the whole input tells.
+
+**Tests.** `test_a_period_does_not_go_by_the_day_of_issue_unasked`, and `tests/cli/test_other_dates.py`.
+
+**Cost.** An ordinary fit by `time` is asked too, if cards that were issued in its period travel after it. Until the column is named, the other dates are parsed, no piece of a file is skipped by its dates, and all of a dataset's weeks are read. That was not timed.

@@ -1,22 +1,23 @@
-# A result hands on what no longer holds
+# A result handed on an outage that had ended
 
-Status: open.
-Cases: erasures-5; erasures-8 with files
+Status: fixed.
+Cases: erasures-5
 
-**Found by** independent testing of [the fix to inherited options](options-forgot-where-they-came-from.md) (model-run).
+**Found by** independent testing of [the fix to inherited options](options-forgot-where-they-came-from.md) (model-run), with [a cleaned export that was refused](a-cleaned-export-was-refused.md).
 
-**An ended outage is reopened.** A fit's `--unknown` opens an outage. An add ends it, and a drop passes that end before any warm start has seen it. The next warm start has 5,235 of 6,000 taps, with status 0 and a note that counts the rows. e85b66e does the same, also without the drop.
-The drop prunes the dataset's word, so the result's row has no rival. The same happens to a row of a result of e85b66e whose end was brought forward. Giving the ended outage to the warm start mends it for good.
+**How it showed.** A fit's `--unknown` opens an outage. An add ends it, and a drop passes that end before any warm start has seen it. The next warm start had 5,235 of 6,000 taps, with status 0. e85b66e does the same, also without the drop.
 
-These were only reasoned about:
+**Cause.** The drop prunes the dataset's word, so the result's row has no rival.
 
-| Option | Why not |
+**Fix.** A drop marks each pruned outage in a sieve of 16,384 bits, by its start and labels. An inherited outage that reaches into the kept days, of which the dataset says nothing, and whose bit is set, is refused. The user gives its end to the command, or gives the open outage to the dataset, and is not asked again.
+
+| Other options, which were only reasoned about | Why not |
 |---|---|
-| Keep a digest of each pruned outage | It grows with the dataset's history, which is [why they are pruned](outages-filled-the-ledger.md) |
+| Keep a digest of each pruned outage | It would need no refusal, but grows with the dataset's history, which is [why they are pruned](outages-filled-the-ledger.md) |
 | Prune one change later | An add and then a drop defeat it |
 | Let an open row go once its start is dropped | A station that has closed for good is forgotten |
-| Refuse an inherited open outage that has rows after the dropped days | The likeliest. It needs the dark rows counted by origin, and does nothing for a weight above 0. |
+| Refuse an inherited outage that has rows after the dropped days | It does nothing for a weight above 0 |
 
-**A cleaned export is refused.** A dataset's filters hold for later files, so those need the filters' columns. A warm start can say `--where ''`, but `assign`, `score` and `anomalies` have no such option. e85b66e read such files, since it forgot the filters. Passing over a filter whose column is missing would be a guess that the file was cleaned.
+**Cost.** Up to 3 kB of the dataset's record. After some tens of thousands of pruned outages the sieve is full, and any closure that only a fit declared is asked about once.
 
-**Tests.** The expected failures in `tests/cli/test_results_on_changed_datasets.py`.
+**Tests.** `tests/cli/test_results_on_changed_datasets.py`. The expected failure wanted the right total unasked. It now takes the refusal and follows its advice, as does a copy of the case's script.

@@ -1,6 +1,6 @@
 # A stripped copy forgets a station that was wholly dark
 
-Status: open. Cases: none.
+Status: fixed. Cases: none.
 
 **Found by** independent testing of an analyst's figures (model-run).
 
@@ -8,6 +8,8 @@ Status: open. Cases: none.
 
 **Cause.** A label is shown only if ten riders are known to use it, and a dark one has none. `strip` drops the doubts of labels that are not shown, since the table names them.
 
-**Why it is open.** Keeping the label would publish one that the privacy rule withholds, and a hash of it can be guessed. The copy could record how many unobserved labels it lacks, and then leave new labels of that mode unjudged. That needs a new field, and was not built.
+**Fix.** Keeping the label would publish it, and a hash of it can be guessed. So the copy records only how many unobserved labels it lacks, in `withheld_gaps`. Every label of that mode which it lacks then counts as unobserved, and the note says how much of the input that is.
 
-**Test.** An expected failure in tests/cli/test_beside_unobserved.py.
+**Cost.** Against such a copy a station that is really new is not listed either. If the mode is not in `--by` and is too long to add, `anomalies` asks for the whole result. The notes still say "(withheld)". A warm start from the copy was not tried.
+
+**Test.** `test_a_stripped_copy_takes_no_dark_station_for_an_anomaly`.

@@ -1,6 +1,6 @@
 # An add's filter made dates count as missing
 
-Status: open.
+Status: fixed.
 Cases: the third lead of the datasets' test
 
 **Found by** independent testing of datasets (model-run).
@@ -9,8 +9,8 @@ Cases: the third lead of the datasets' test
 
 **Cause.** A fit of files sees the rows that its filter leaves out, and a fit of a dataset does not.
 
-**What was done.** The dates that a filter leaves out by their date join the dataset's closed ones.
+**Fix.** The dates that a filter leaves out by their date join the dataset's closed ones.
+A date that a filter of labels happens to empty, as school fares on a Sunday, is kept as `emptied` until it is dropped or gets rows. Every window reports it as seen, so it counts as a day without rows, as in a fit of the files. Calling it closed would have taken it out of the period's days.
+Adds by e85b66e noted neither, so their dates still need `--closed`.
 
-A date that a filter of labels happens to empty, as school fares on a Sunday, is still refused until `--closed` names it. In a fit of the files it counts as a day without rows. That needs the add's days in every reader of a window, and was not built.
-
-**Test.** `test_dates_that_the_adds_filter_leaves_out_are_not_missing` in `tests/cli/test_add_verdicts.py`, whose second case is expected to fail.
+**Test.** `test_dates_that_the_adds_filter_leaves_out_are_not_missing` in `tests/cli/test_add_verdicts.py`.

@@ -17,6 +17,6 @@ Status: fixed.
 Calling such dates partial would have spared that, but nothing could then be scaled, although the bytes tell.
 
 **Left.** An end that is not named is still the first or last date with a kept row. A batch with an unreadable time in a row that is left out vouches for no date, so those may be named as missing.
-`anomalies` names a weekday without any kept row, and does not judge it.
+`anomalies` [now judges](anomalies-passed-over-an-emptied-weekday.md) a weekday without any kept row.
 
 **Tests.** `tests/cli/test_emptied_dates.py`.

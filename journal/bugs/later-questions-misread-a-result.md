@@ -10,7 +10,7 @@ Status: fixed. Cases: none.
 | `--per-week` divided the chance of a 1 by four, and each week's row too. | It looked at neither the loss nor `--by`. | Both are refused. |
 | `predict` of 00:00 alone took the wrong service day, and `verify --from-parts` failed on such a part. | They judged by their own rows whether the column has times. | The result records it. |
 | `predict` gave NaN for a timestamp in another unit. | Labels have the unit's decimals. | Each unit's spelling is tried. |
-| `--beside` refused negative values, and it and `inspect` a masked array. | They read as for `poisson`, without `--absent`. | They read as the fit does. [The nodes' sums still refuse negative values](figures-that-are-still-wrong.md). |
+| `--beside` refused negative values, and it and `inspect` a masked array. | They read as for `poisson`, without `--absent`. | They read as the fit does. [So do the nodes' sums](the-nodes-sums-refused-negative-values.md). |
 
 An integer column of hours beside `date`, or a filter on a column of weekdays' names, is still not known to be the outage's time.
 

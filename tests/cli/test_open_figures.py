@@ -1,4 +1,4 @@
-"""Figures that are still wrong. journal/bugs/figures-that-are-still-wrong.md has each."""
+"""Figures at the edges of what a result can tell. Each expected failure has an entry in journal/bugs/."""
 
 import numpy as np
 import pandas as pd

@@ -5,6 +5,7 @@ import pandas as pd
 import pytest
 
 from elastic_cp import anomalies, assign, expected, fit
+from elastic_cp.model.search.newcomers import has_newcomers
 from tests.cli.alike_weeks import MODES, Outage, at, period, week
 from tests.client.handmade import write_result
 
@@ -48,3 +49,8 @@ def test_a_station_that_was_observed_for_a_fiftieth_reaches_its_level(cluster, h
     later = fit(taps, cluster=cluster, warm_start=earlier, unknown=listed, **how)
     level = expected(later, ["station"])["expected"][0].as_py()
     assert level == pytest.approx(50 * (taps.station == "Stop 00").sum(), rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/a-rare-new-label-lands-on-other-cards.md")
+def test_a_rare_new_label_is_a_newcomer():
+    assert has_newcomers(np.array([[1.0], [np.nan]]), np.array([996, 4]), True)
