@@ -603,3 +603,14 @@ By a model that did not make these changes:
 - `three_leave_a_result` now delays `Get` as well as `Copy`, with and without its planted bug, so it is stricter. The helpers that read a dataset's notes now read its sample too.
 - `test_estimated_passes_gain_what_real_ones_do` got a new measure after it had failed. It is stricter on the shared rows, which are what an estimate moves. It no longer demands that an estimate make up for a real pass's visit to the riders' rows, and by the old measure it gains only 0.3 to 0.5 as much. The audits of warm weeks cover that.
 - Two cases of `test_expected.py` went with the refusals that they tested. Tests of the right answers replace them.
+
+## Datasets and zones on real processes
+
+Both runs had `--nodes 6 --machines 6 --zones 3 --datasets`, on three cores that also ran other tests, and no `--stall-limit`.
+
+| Commit | Options | Faults | Changes checked | Datasets' fits | Files in two zones | Reads replayed | Slowest stall to show |
+|---|---|---|---|---|---|---|---|
+| `1fa76b1` | `--analysts 1 --seconds 480 --most-seconds 500 --seed 5001` | 46 | 78 | 26 | 1,647 | 36,539 | 3.5 s |
+| `c4f8e56`, with the line that gives the election its bookmark | `--analysts 2 --seconds 600 --most-seconds 780 --seed 5002` | 59 | 79 | 26 | 2,424 | 58,436 | 3.6 s |
+
+The second broke no rule. The first broke only "the run covers every case", twice, by our choice of options. One analyst submits no job beside another, and the time was up before a negative-binomial job had been exported after a recovery.
