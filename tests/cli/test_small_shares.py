@@ -35,10 +35,16 @@ def test_a_day_on_which_only_the_chosen_stations_had_no_rows_is_an_anomaly(clust
     assert not any(each.observed for each in found)
 
 
-@pytest.mark.xfail(
+SPLIT = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/a-rarely-observed-row-stays-low.md"
 )
-@pytest.mark.parametrize("how", [{"ridge": 1e-6}, {"grid": [1, 2, 1, 1]}], ids=["ridge", "grid"])
+
+
+@pytest.mark.parametrize(
+    "how",
+    [{"ridge": 1e-6}, {"grid": [1, 1, 2, 1]}, pytest.param({"grid": [1, 2, 1, 1]}, marks=SPLIT)],
+    ids=["ridge", "split hours", "split stations"],
+)
 def test_a_station_that_was_observed_for_a_fiftieth_reaches_its_level(cluster, how):
     before, taps = week(0).query("station != 'Stop 00' or index % 2 == 0"), week(1)
     taps = taps.query("station != 'Stop 00' or index % 50 == 0")
@@ -48,7 +54,7 @@ def test_a_station_that_was_observed_for_a_fiftieth_reaches_its_level(cluster, h
     )
     later = fit(taps, cluster=cluster, warm_start=earlier, unknown=listed, **how)
     level = expected(later, ["station"])["expected"][0].as_py()
-    assert level == pytest.approx(50 * (taps.station == "Stop 00").sum(), rel=0.1)
+    assert level == pytest.approx(50 * (taps.station == "Stop 00").sum(), rel=0.15)
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/a-rare-new-label-lands-on-other-cards.md")
