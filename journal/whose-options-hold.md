@@ -9,7 +9,7 @@
 | **Note each row's origin** | Chosen |
 
 A row from a dataset is never handed back to it. A row from a command notes a hash of what the dataset then said of that outage, and holds until that changes. The origin is one more column of the packed list, so `strip` and `erase` needed no change.
-Results of e85b66e have no origins. Their rows lose to the dataset's, and those without an end that begin before its first kept day are let go with a note, since their end may have been pruned. At first rows with an end were let go too, in silence, which lost a fit's long closure (erasures-6).
+Results of e85b66e have no origins. Against the dataset's rows [an open outage loses, and two ends must agree](bugs/the-upgrade-reopened-an-outage.md). Those without an end that begin before its first kept day are let go with a note, since their end may have been pruned. At first rows with an end were let go too, in silence, which lost a fit's long closure (erasures-6).
 
 A dataset's filters are added to a result when it is exported, and not to the job, since they may name columns that are not stored. A list of `--leave-out` is recorded as a `--where`, because its column may be no mode of the fit.
 At first they were also applied to any dataset that lacked them. That put the result before the dataset: one that was begun again without a filter was fitted with 3,030 of 6,000 taps, and another that did not store the column was refused (erasures-2, erasures-8). They now hold only for files, and the report says where two datasets' filters differ.

@@ -28,14 +28,18 @@ def test_a_closure_that_ends_after_the_dropped_days_is_kept():
     assert rows.labels == [["other", "long"]]
 
 
-@pytest.mark.xfail(strict=True, reason="the dataset's word wins, however old")
 @pytest.mark.parametrize("first_day", [0, 7])
 @pytest.mark.parametrize(
     "earlier", [listed(Castle=2), listed(1, Castle=FOREVER)], ids=["ended", "taken back"]
 )
 def test_an_outage_that_a_fit_may_have_ended_is_not_reopened(earlier, first_day):
+    rows, due = of_warm_start(listed(Castle=FOREVER), earlier, first_day, since="1970-01-08"), earlier.rows()
+    assert (rows.times.tolist(), rows.weights.tolist()) == (due.times.tolist(), due.weights.tolist())
+
+
+def test_two_ends_are_refused():
     with pytest.raises(InputError, match="began on 1970-01-02"):
-        of_warm_start(listed(Castle=FOREVER), earlier, first_day, since="1970-01-08")
+        of_warm_start(listed(Castle=9), listed(Castle=2), 0, since="1970-01-08")
 
 
 @pytest.mark.parametrize(("end", "since"), [(FOREVER, None), (3, None), (2, "1970-01-08")])

@@ -44,3 +44,37 @@ def test_later_adds_are_checked_as_fits_are(release, tmp_path):
             assert result.summary.options["reader_edition"] == READER_EDITION
             assert result.summary.reading().spelling_edition == 6
             assert dataset.add(file(1, "2.50")).rows == 336
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/a-releases-adds-recorded-too-little.md"
+)
+@pytest.mark.parametrize(("clock", "value", "is_sound"), [("06", "1.200", False), ("6", "3,5", True)])
+def test_a_later_file_is_compared_with_the_releases(release, tmp_path, clock, value, is_sound):
+    def file(day, clock, value):
+        lines = (
+            f'C{at},S{at % 3},2025-03-0{own},{clock}:{at:02}:04,"{value}"\n'
+            for own in {3, day}
+            for at in range(60)
+        )
+        (path := tmp_path / f"{day}.csv").write_text("card,station,date,time,count\n" + "".join(lines))
+        return path
+
+    words = [
+        "--modes",
+        "card,station,date+time",
+        "--key",
+        "card,date,time",
+        "--cluster",
+        tmp_path / "cluster",
+    ]
+    release.run("cluster", "up", tmp_path / "cluster", "--nodes", 1)
+    try:
+        release.run("dataset", "add", "taps", file(3, "06", "3,5"), *words)
+    finally:
+        release.run("cluster", "down", tmp_path / "cluster")
+    with Cluster.up(tmp_path / "cluster") as cluster, contextlib.ExitStack() as stack:
+        stack.callback(cluster.down)
+        with contextlib.suppress(InputError):
+            cluster.dataset("taps").add(file(4, clock, value))
+        assert cluster.dataset("taps").show().rows == (120 if is_sound else 60)

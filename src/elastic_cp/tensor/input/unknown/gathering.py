@@ -6,10 +6,12 @@ Rules:
 - A job's list notes each row's origin. What a result had from a dataset, it does not hand back to it. What it
   had from a command holds until the dataset says something new of that outage.
 - A drop prunes the dataset's word. A result's outage that it may have ended is then refused.
+- A release's result notes no origins. Then an open outage is the older word, and two ends must agree.
 """
 
 import base64
 import zlib
+from datetime import date
 
 import numpy as np
 import xxhash
@@ -18,7 +20,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
-from elastic_cp.tensor.days.calendar import TIME_PARTS, date_of
+from elastic_cp.tensor.days.calendar import TIME_PARTS, date_of, day_of
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, SAID, UNSURE, WHOLE, Rows, Unknown
 from elastic_cp.tensor.input.unknown.matching import local_times, spelled
@@ -76,7 +78,20 @@ def of_job(
         )
         _refuse_pruned(name, stored, rows.chosen(np.flatnonzero(is_alone)), columns, options)
         overruled = outages[is_given & (rows.origins == words[outages])]
-        return _settled(rows, outages, is_given == np.isin(outages, overruled))
+        is_unsure, since_s = rows.origins == UNSURE, max(first_day, day_of(options.since or date.min)) * DAY_S
+        theirs = np.full(len(outages), SAID)
+        np.add.at(theirs, outages[is_unsure], said[is_unsure])
+        differs = is_unsure & ~_are_open(rows) & (words != SAID)[outages] & (words != theirs)[outages]
+        ends_it = differs & np.isin(outages, outages[~is_given & _are_open(rows)])
+        overruled = np.append(overruled, outages[ends_it])
+        for start in starts[differs & ~ends_it & np.isin(outages, outages[ends > since_s])].tolist():
+            raise InputError(
+                f"--unknown: the earlier result and dataset {name} differ on an outage that began "
+                f"{_began(start)}, and that result's release did not record which word is newer; give this "
+                "command --unknown with the right one, and with any other outage that only a fit declared"
+            )
+        kept = np.flatnonzero(~(is_unsure & ~ends_it & (ends <= (first_day - 1) * DAY_S)))
+        return _settled(rows.chosen(kept), outages[kept], (is_given == np.isin(outages, overruled))[kept])
     origins = np.where(rows.origins == SAID, words[outages], rows.origins)
     return _settled(rows.from_origin(origins), outages, is_given)
 
@@ -86,21 +101,27 @@ def beside_dataset(name: str, given: Unknown, first_day: int) -> Unknown:
     if not given.is_handed_on:
         return given
     rows = given.rows()
-    is_over = (rows.origins == UNSURE) & (rows.times[1] <= (first_day - 1) * DAY_S)
-    return given.only((rows.origins != _origin_of(name)) & ~is_over & ~may_have_ended(rows, first_day))
+    return given.only((rows.origins != _origin_of(name)) & ~may_have_ended(rows, first_day))
 
 
 def may_have_ended(rows: Rows, first_day: int) -> Array:
     """The open outages that may be the dataset's, and whose end a drop may have pruned."""
-    starts, ends = rows.times
-    return np.asarray((rows.origins == UNSURE) & (starts < first_day * DAY_S) & (ends >= FOREVER))
+    return np.asarray((rows.origins == UNSURE) & (rows.times[0] < first_day * DAY_S) & _are_open(rows))
+
+
+def _are_open(rows: Rows) -> Array:
+    return np.asarray((rows.times[1] >= FOREVER) & (rows.weights < 1))
+
+
+def _began(start: int) -> str:
+    return f"on {date_of(start // DAY_S)}" if start > -FOREVER else "before the dataset's first day"
 
 
 def _refuse_pruned(name: str, stored: Unknown, rows: Rows, columns: Schema, options: InputOptions) -> None:
     if not (stored.pruned and len(rows.weights)):
         return
     for start in local_times(rows, options)[0][_sieve(stored)[_marks(rows, columns, options)]].tolist():
-        began = f"on {date_of(start // DAY_S)}" if start > -FOREVER else "before the dataset's first day"
+        began = _began(start)
         raise InputError(
             f"--unknown: the earlier result has an outage that began {began}, and dataset {name} may have "
             "dropped its end with those days. If it has ended, give this command --unknown with its end; "
