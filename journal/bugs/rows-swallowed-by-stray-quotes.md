@@ -71,7 +71,7 @@ Nothing looks at letters, digits or other cells, and there is no threshold. It a
 ## Two facts, two words
 
 `--multiline` said that cells may hold line breaks, and was taken to say also that no quote is stray. So `"gate open` above `36"` still lost the rows between them in silence.
-Judging by the widths alone, which was not taken above, lacked only a word to overrule it. Now a cell whose every line is as wide as a row is refused until `--trust-quotes`. Ditto marks are refused even then.
+Judging by the widths alone, which was not taken above, lacked only a word to overrule it. Now a cell whose every line is as wide as a row is refused until `--trust-quotes`. Ditto marks are refused even then, [until `--trust-lone-quotes`](small-silent-misreadings.md).
 
 `test_rows_between_two_stray_quotes_are_not_swallowed` now runs with `--multiline` too. Three valid cells of the tests, and the random tables of `test_reading_text.py`, have such widths, and are read once told.
 

@@ -143,7 +143,8 @@ def test_a_count_under_an_unknown_name_is_asked_about_beside_exact_times(tmp_pat
         read(write(tmp_path / "a.csv", f"stop,time,einsteiger\n{rows}"), modes=["stop", "time:hour"])
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="no option overrules the refusal of ditto marks")
 def test_a_true_cell_that_looks_like_ditto_marks_can_be_read(tmp_path):
     path = write(tmp_path / "a.csv", 'card,remark,stop\n1,",a\n2,",b\n')
-    assert read(path, modes=["card", "stop"], trust_quotes=True).rows == [("1", "b", 1)]
+    with pytest.raises(InputError, match="--trust-lone-quotes"):
+        read(path, modes=["card", "stop"], trust_quotes=True)
+    assert read(path, modes=["card", "stop"], trust_lone_quotes=True).rows == [("1", "b", 1)]

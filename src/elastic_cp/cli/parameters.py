@@ -121,6 +121,9 @@ class ReadingFlags:
     trust_quotes: Annotated[
         bool, _input("--trust-quotes", help="As --multiline, even where a cell's lines are as wide as rows.")
     ] = False
+    trust_lone_quotes: Annotated[
+        bool, _input("--trust-lone-quotes", help="As --trust-quotes, even where they look like ditto marks.")
+    ] = False
     value_is: Annotated[
         Literal["count", "amount"] | None, _input(help="Whether the value counts events, or measures them.")
     ] = None

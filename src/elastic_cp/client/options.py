@@ -46,6 +46,7 @@ class Options(TypedDict, total=False):
     allow_overlap: bool
     multiline: bool
     trust_quotes: bool
+    trust_lone_quotes: bool
     value_is: Literal["count", "amount"] | None
     thousands: Literal[",", ".", " ", "'"] | None
     columns: Sequence[str] | None

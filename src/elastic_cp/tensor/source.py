@@ -106,6 +106,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Quoted cells may hold line breaks. The default is for what earlier releases stored."""
     trust_quotes: bool = True
     """Such a cell is one even if each of its lines is as wide as a row. The default is for the same."""
+    trust_lone_quotes: bool = False
+    """And even if both its quotes stand alone, as ditto marks do."""
     value_is: Literal["count", "amount"] | None = None
     thousands: str | None = None
     columns: tuple[str, ...] | None = None
@@ -158,10 +160,11 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
             | ({"labels": ()} if each["is_list"] else {})
             for each in values.get("where") or ()
         ]
+        trusts_quotes = bool(values.get("trust_quotes") or values.get("trust_lone_quotes"))
         own = {
             "where": where,
-            "multiline": bool(values.get("multiline") or values.get("trust_quotes")),
-            "trust_quotes": bool(values.get("trust_quotes")),
+            "multiline": bool(values.get("multiline") or trusts_quotes),
+            "trust_quotes": trusts_quotes,
             "leave_out": lists,
             "reader_edition": READER_EDITION,
         }

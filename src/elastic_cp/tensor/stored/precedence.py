@@ -23,7 +23,7 @@ from elastic_cp.tensor.source import INSTANT, Filter, InputOptions, Schema
 from elastic_cp.tensor.stored.schemas import usual_mode
 
 CONSENT = ("allow_overlap",)
-_LENIENT = ("multiline", "trust_quotes", "drop_incomplete")
+_LENIENT = ("multiline", "trust_quotes", "trust_lone_quotes", "drop_incomplete")
 """They only let through what would be refused, and hold from the first add that gives them."""
 _SAID_WHEN_NEEDED = ("date_order", "time_format", "missing", "thousands")
 """They tell how files are written, and hold likewise."""
@@ -36,7 +36,7 @@ _GATHERED = ("closed", "unknown", "dated_by", "emptied", "unlisted")
 HANDED_ON = (
     *_SAID_WHEN_NEEDED,
     *("timezone", "drop_incomplete", "exact_labels", "strip_zeros", "key", "multiline", "trust_quotes"),
-    *("where", "day_starts", "unknown"),
+    *("trust_lone_quotes", "where", "day_starts", "unknown"),
 )
 """What a warm start takes from a result, unless its command says otherwise."""
 HANDED_ON_WITH_THE_MODES = ("modes", "columns", "first_index", "shape", "dated_by")

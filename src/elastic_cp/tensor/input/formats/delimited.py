@@ -66,6 +66,7 @@ class DelimitedTable(Table):
         self._wary, self._multiline = options.reader_edition >= 5, options.multiline
         self._checks_quotes = self._wary or not (self._multiline and options.trust_quotes)
         self._trusts_quotes, self._decodes_natively = options.trust_quotes, options.decodes_natively
+        self._trusts_lone_quotes = options.trust_lone_quotes
         self.types, self.rows, self.pieces = {}, 0, 1
         lines = list(islice(text.first_lines(), 3 * _LINES_LOOKED_AT))
         self._delimiter, header = self._find_header([line for line, _ in lines])
@@ -198,9 +199,10 @@ class DelimitedTable(Table):
                 cause = _SWALLOWS if is_closed else _NOT_CLOSED
                 raise self._text.error(offset + line, 0, f"{cause}. {_SAY_MULTILINE}")
             return
-        at = quotes.stray_quote(block, self._delimiter, len(self._names), is_trusted=self._trusts_quotes)
+        width = None if self._trusts_lone_quotes else len(self._names)
+        at = quotes.stray_quote(block, self._delimiter, width, is_trusted=self._trusts_quotes)
         if at is not None:
-            advice = "use Parquet" if self._trusts_quotes else "fit with --trust-quotes, or use Parquet"
+            advice = f"fit with --trust{'-lone' * self._trusts_quotes}-quotes, or use Parquet"
             raise self._text.error(offset + at, 0, f"{_SWALLOWS}. If those lines are one cell, {advice}")
 
     def _usual_quotes(self, offset: int, block: bytes) -> bytes:

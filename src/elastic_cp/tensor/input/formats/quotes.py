@@ -21,7 +21,7 @@ def open_lines(text: bytes, delimiter: str) -> list[int]:
     return _lines_like(text, f"^(?:(?:{cell}){mark})*{opened}$")
 
 
-def stray_quote(text: bytes, delimiter: str, width: int, *, is_trusted: bool) -> int | None:
+def stray_quote(text: bytes, delimiter: str, width: int | None, *, is_trusted: bool) -> int | None:
     """The offset of the first quote that spans lines and cannot be taken to open a cell.
 
     Either it is closed in the middle of a cell, which no writer of CSV does, or its lines are just as well
@@ -41,7 +41,7 @@ def stray_quote(text: bytes, delimiter: str, width: int, *, is_trusted: bool) ->
             if not (end := cell_end.match(text, found.end())):
                 return found.start(1)
             is_doubted = not is_trusted or lone_quotes.fullmatch(found[1])
-            if is_doubted and _are_rows(text, line, found.end(), mark, width):
+            if is_doubted and width is not None and _are_rows(text, line, found.end(), mark, width):
                 return found.start(1)
             at = end.end()
             if not end[0].endswith(delimiter.encode()):
