@@ -2,15 +2,12 @@
 
 import asyncio
 
-import pytest
-
 from tests.simulation import users
 from tests.simulation.dataset_users import Taps
 from tests.simulation.scenarios import finished, followers, holders
 from tests.simulation.world import World
 
 
-@pytest.mark.xfail(strict=True, reason="the tiles' copies are not counted")
 def test_a_fit_is_not_loaded_while_its_tiles_have_two_copies():
     async def story(world):
         await users.assembled(world)

@@ -24,7 +24,7 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.post import grouped
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.messages import AwaitCopies, Located
-from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows import ranges, tile_copies
 from elastic_cp.protocol.windows.versions import job_inputs, tile_files
 
 COPY_AFTER_S = 3.0
@@ -312,6 +312,7 @@ async def _say_loaded(view: View) -> None:
         ):
             await _leave_for_room(view, free)
         await asyncio.sleep(COPY_AGAIN_S)
+    await tile_copies.until_complete(view)
     await members.changed.until(lambda: not durability.can_be_raised(view))  # Or the next epoch says it.
     text = f"loaded: every block is on {placement.copy_count(keepers)} machines"
     await view.writer.write(
