@@ -22,7 +22,6 @@ def stored(cluster):
     dataset.delete()
 
 
-@pytest.mark.xfail(strict=True, reason="the input's other columns are taken for remarks")
 def test_a_stations_outage_is_passed_over_by_a_result_without_stations(cluster, stored):
     result = fit(stored, 3, cluster=cluster, modes=["card", "time:hour-of-week", "fare"])
     asked, listed = {"by": ["fare", "weekday"], **period(7)}, Outage("Stop 00", at(8), at(9)).listed
@@ -31,21 +30,19 @@ def test_a_stations_outage_is_passed_over_by_a_result_without_stations(cluster, 
     assert not anomalies(result, week(1), unknown=listed, **asked)
     assert not anomalies(result, week(1), unknown=listed, cluster=cluster, **asked)
     with pytest.raises(InputError, match="none of the modes"):
-        anomalies(result, week(1), unknown=[{"staton": "Stop 00", "start": str(at(8))}], **asked)
+        anomalies(result, week(1), unknown=[{"staton": "Stop 00", "start": str(at(8)), "end": None}], **asked)
 
 
-@pytest.mark.xfail(strict=True, reason="files that differ from a dataset are dropped without a word")
 @pytest.mark.filterwarnings("error:.*--earlier")
 def test_the_files_of_a_dropped_week_are_used_or_refused(cluster, stored):
     stored.erase({"card": [f"C{number}" for number in range(8)]})
     result = fit(stored, 3, cluster=cluster, modes=MODES, **period(0))
     stored.add(Outage("Stop 00", at(9), at(9, 10)).taken_from(week(1)), drop_before=at(7).date())
     assert len(anomalies(result, stored, ["station", "weekday"], cluster=cluster, earlier=week(0))) == 1
-    with pytest.raises(InputError, match=r"--earlier has a total of 22,\d+ .* 4\d,\d+"):
+    with pytest.raises(InputError, match=r"--earlier .* has a total of 22,\d+ .* 4\d,\d+"):
         anomalies(result, stored, ["station", "weekday"], cluster=cluster, earlier=week(0)[::2])
 
 
-@pytest.mark.xfail(strict=True, reason="the earlier rows of the longest mode are not kept")
 @pytest.mark.parametrize("modes", [MODES[1:], ["time:date", "fare"], ["time:weekday", "fare"]], ids="-".join)
 def test_days_are_compared_where_a_time_is_the_longest_mode(cluster, modes):
     first, taps = fit(week(0), 1, cluster=cluster, modes=modes, public=modes), week(1)
@@ -54,7 +51,6 @@ def test_days_are_compared_where_a_time_is_the_longest_mode(cluster, modes):
     assert "Wednesday has 3," in what_changed(later)
 
 
-@pytest.mark.xfail(strict=True, reason="only the earlier rows hand on that a label is common")
 def test_a_station_keeps_its_name_through_a_long_closure(cluster):
     result, outage = fit(week(0), 3, cluster=cluster, modes=MODES), Outage("Stop 09", at(7), at(28))
     listed = outage.listed + outage._replace(station="ann@example.org").listed
@@ -64,14 +60,12 @@ def test_a_station_keeps_its_name_through_a_long_closure(cluster):
         assert "example.org" not in page
 
 
-@pytest.mark.xfail(strict=True, reason="nothing makes the folder")
 def test_keys_are_saved_in_a_new_folder(cluster, tmp_path):
     week(0, cards=50).rename_axis("tap").to_csv(taps := tmp_path / "taps.csv")
     save_keys(fit(taps, 1, cluster=cluster, modes=MODES, key=["tap"]), taps, tmp_path / "keys/host")
     assert (tmp_path / "keys/host").stat().st_size
 
 
-@pytest.mark.xfail(strict=True, reason="the fit's filling is taken off counts that never had it")
 def test_the_filling_of_a_dark_station_moves_no_components_count(cluster, monkeypatch):
     first, outage = fit(week(0), 3, cluster=cluster, modes=MODES), Outage("Stop 09", at(7), at(13))
     later = fit(outage.taken_from(week(1)), cluster=cluster, warm_start=first, unknown=outage.listed)

@@ -85,6 +85,8 @@ class Margin(msgspec.Struct, eq=False):
     seen: Seen = NOTHING_SEEN
     unknown: Unknown | None = None
     """Of a dataset: the list that its rows were read with."""
+    columns: tuple[str, ...] = ()
+    """Of the whole sum: the input's columns that are no modes. A list of outages may name them too."""
 
     @classmethod
     def empty(cls, modes: int, clock: Clock | None = None, options: InputOptions | None = None) -> "Margin":
@@ -195,6 +197,11 @@ def check_size(shape: Sequence[int]) -> None:
         raise InputError(
             f"--by makes {sizes} cells, and at most {MOST_CELLS:,} can be compared; name shorter modes"
         )
+
+
+def with_columns(margin: Margin, schema: Schema) -> Margin:
+    read = (mode.source.lower() for mode in (*schema.filters, *schema.key))
+    return msgspec.structs.replace(margin, columns=(*schema.others, *read))
 
 
 def schema_for(by: Sequence[str], schema: Schema, options: InputOptions) -> Schema:

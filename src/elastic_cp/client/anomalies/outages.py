@@ -31,11 +31,13 @@ def observed(
     if (options := replace(options, unknown=margin.unknown or options.unknown)).unknown is None:
         return np.ones((1, 1, 1))
     parts = day_shares(margin.days, period_of(margin.days, options, margin.seen))
-    return _observed(result, options, list(dict(margin.days)), parts, margin.clock, axes, like)
+    schema = _schema(result, options, margin.columns)
+    return _observed(result, schema, options, list(dict(margin.days)), parts, margin.clock, axes, like)
 
 
 def _observed(
     result: ResultFolder,
+    schema: Schema,
     options: InputOptions,
     days: list[int],
     parts: Sequence[tuple[int, float]],
@@ -43,7 +45,7 @@ def _observed(
     axes: Sequence[Axis],
     like: Period,
 ) -> Array:
-    folding = Folding(schema := _schema(result, options), options, days, parts)
+    folding = Folding(schema, options, days, parts)
     folding.require_one_time()
     if not folding.modes:
         return np.ones((1, 1, 1))
@@ -118,7 +120,8 @@ def _untouched(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, 
         return np.zeros((1, 1, 1), bool)
     options, days = msgspec.convert(summary.options, InputOptions), list(map(day_of, summary.dates))
     parts = [(day_of(date), share) for date, share in summary.day_shares]
-    is_whole = np.isclose(_observed(result, options, days, parts, clock, axes, like), 1)
+    shares = _observed(result, _schema(result, options), options, days, parts, clock, axes, like)
+    is_whole = np.isclose(shares, 1)
     return np.asarray(is_whole & ~is_whole.all(axis=(1, 2), keepdims=True))
 
 
@@ -130,7 +133,7 @@ def _as_cells(shares: Array, shape: list[int], like: Period) -> Array:
     return np.broadcast_to(shares, [*shape[:-2], *like.cells.shape[1:]]).reshape(like.cells.shape)
 
 
-def _schema(result: ResultFolder, options: InputOptions) -> Schema:
+def _schema(result: ResultFolder, options: InputOptions, columns: Sequence[str] = ()) -> Schema:
     """The result's modes. Ranges of time are to be folded into the hours of a week alone."""
 
     def described(name: str) -> Mode:
@@ -141,6 +144,7 @@ def _schema(result: ResultFolder, options: InputOptions) -> Schema:
         return replace(mode, time_part=part, has_service_days=bool(part and options.day_starts_s))
 
     schema = result.summary.unknown_in or Schema(modes=tuple(map(described, result.modes)), value=None)
+    schema = replace(schema, others=(*schema.others, *columns))
     if not ((timed := modes_of_time(schema)) and (rows := matched(schema, options)).is_timed):
         names = [own.name for own in options.where[: len(schema.filters)]]
         return schema if names == [own.name for own in schema.filters] else replace(schema, filters=())

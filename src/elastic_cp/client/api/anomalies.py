@@ -80,7 +80,7 @@ def anomalies(
         if earlier is not None and not (is_stored or _own_files(result, places[0])):
             raise refusal
         # Files cannot be told to be a dataset's without reading them, so only those of `earlier` are tried.
-        inputs = [
+        tried = [
             _own_margin(
                 each,
                 places * (earlier is not None or not each.summary.dataset),
@@ -91,8 +91,9 @@ def anomalies(
             )
             for each in results
         ]
-        if earlier is not None and inputs[0] is None and _is_of_delta(result):
-            raise refusal  # It has that version's number, but another total.
+        if earlier is not None and isinstance(tried[0], str):
+            raise InputError(f"{refusal}: {tried[0]}; without --earlier the model alone judges")
+        inputs = [each if isinstance(each, Margin) else None for each in tried]
         return findings(asked, summed, margin, results, inputs, options, left_out)
 
 
@@ -122,32 +123,36 @@ def _own_margin(
     dark: tuple[Filter, ...],
     value_is: Literal["count", "amount"] | None,
     cluster: Cluster | None,
-) -> Margin | None:
-    """Of the result's own input, where it was or else at one of `places`. None if it cannot be read."""
+) -> Margin | str:
+    """Of the result's own input, where it was or else at one of `places`. Or why the last is not that."""
     summary = result.summary
     options = replace(msgspec.convert(summary.options, InputOptions), value=summary.value, value_is=value_is)
     own = [DATASET + summary.dataset.name] if summary.dataset else [file.path for file in summary.inputs]
 
     def summed(paths: list[str], options: InputOptions) -> Margin | None:
-        if dataset_in(paths):
+        if summary.dataset or dataset_in(paths):
             since, until = min(summary.dates, default=None), max(summary.dates, default=None)
-            window = replace(options, since=options.since or since, until=options.until or until)
-            return cluster.margin(paths, window, result.modes, asked.modes, asked.clock) if cluster else None
+            options = replace(options, since=options.since or since, until=options.until or until)
+        if dataset_in(paths):
+            return cluster.margin(paths, options, result.modes, asked.modes, asked.clock) if cluster else None
         if not (files := files_of(result, paths) if summary.dataset else _own_files(result, paths)):
             return None
         if cluster is None:
             return sum_here(files, options, result.modes, asked, is_refit=True)
         return cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
 
-    total = summary.total or result.weights.sum()
+    total, why_not = summary.total or result.weights.sum(), "it cannot be read here"
     for paths in filter(None, [own, *(each for each in places if each != own)]):
-        tolerance = LATE_SHARE if summary.dataset and paths is own else 1e-3
-        with contextlib.suppress(ElasticError, OSError):
-            if (margin := summed(paths, options)) and math.isclose(
-                margin.sums.sum(), total, rel_tol=tolerance
-            ):
+        tolerance = LATE_SHARE if summary.dataset and (paths is own or summary.dates) else 1e-3
+        try:
+            if not (margin := summed(paths, options)):
+                continue
+            if math.isclose(found := margin.sums.sum(), total, rel_tol=tolerance):
                 return summed(paths, replace(options, where=options.where + dark)) if dark else margin
-    return None
+            why_not = f"it has a total of {found:,.0f} where that had {total:,.0f}"
+        except (ElasticError, OSError) as error:
+            why_not = str(error)
+    return why_not
 
 
 def _identities(files: Sequence[InputFile] | Sequence[Fingerprint]) -> list[tuple[int, str]]:

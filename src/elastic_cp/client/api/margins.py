@@ -17,7 +17,7 @@ from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.reading import read_schemas
 from elastic_cp.tensor.local_input import LocalInput
-from elastic_cp.tensor.margins import Margin, schema_for
+from elastic_cp.tensor.margins import Margin, schema_for, with_columns
 from elastic_cp.tensor.source import InputFile, InputOptions
 from elastic_cp.tensor.stored.precedence import filters_of_warm_start
 
@@ -98,4 +98,4 @@ def sum_here(
             list(pieces)  # After an error or an interrupt, the other threads find nothing left to read.
         if not is_refit:
             source.refuse_repeats()
-    return total
+    return with_columns(total, whole)

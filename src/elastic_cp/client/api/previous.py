@@ -1,6 +1,7 @@
 """What the result of a warm start keeps of the earlier result, for its report."""
 
 from collections.abc import Mapping
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -31,8 +32,12 @@ def with_earlier_labels(summary: Summary, rows: Mapping[str, EarlierRows]) -> Su
         return label_tables.packed(whole)
 
     common = {mode: own for mode, own in origin.by_row.common_labels.items() if mode in summary.common_labels}
+    shown, dark = map(label_tables.unpacked, (joined(summary.common_labels, common), origin.doubts))
+    for mode in origin.by_row.common_and_dark.keys() & shown.keys():
+        are_common = users.unpacked(origin.by_row.common_and_dark[mode])
+        shown[mode] = {**shown[mode], **dict.fromkeys(compress(sorted(dark[mode]), are_common), 1)}
     origin = replace(origin, doubts=joined(origin.doubts, origin.by_row.doubts), by_row=None)
-    return replace(summary, common_labels=joined(summary.common_labels, common), warm_start=origin)
+    return replace(summary, common_labels=label_tables.packed(shown), warm_start=origin)
 
 
 def keep_previous(record: JobRecord, modes: Mapping[str, EarlierRows], folder: Path) -> None:

@@ -14,7 +14,7 @@ from elastic_cp.client.results.first_selves import to_hand_on
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days
 from elastic_cp.client.results.origin import for_fewer_rows, origin_of
-from elastic_cp.client.results.privacy import is_public_by_name
+from elastic_cp.client.results.privacy import is_kept_though_long
 from elastic_cp.client.results.summary import Event, Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
@@ -81,8 +81,8 @@ def require_lists(result: ResultFolder, options: InputOptions) -> None:
 
 
 def is_compared_though_long(mode: str, size: int, public: Collection[str]) -> bool:
-    """Without riders the stations may be the longest mode, and a closed one must still be reported."""
-    return size <= MOST_DATES and is_public_by_name(mode, public)
+    """Without riders the stations or the hours may be the longest mode, and must still be compared."""
+    return size <= MOST_DATES and is_kept_though_long(mode, public)
 
 
 def rows_of(

@@ -71,9 +71,8 @@ def with_told_changes(result: ResultFolder) -> Summary:
 
 def _for_what_was_observed(summary: Summary, both: Overlap) -> Summary:
     """The nodes counted nothing at labels that are dark, and had no pattern for those that are back."""
-    (now, earlier), unexplained = both.kept(), summary.unexplained or 0.0
-    kept = both.kept_by_nodes()
-    back = (earlier / kept.clip(1e-12) - now).clip(0) * summary.weights
+    kept, unexplained = both.kept_by_nodes(), summary.unexplained or 0.0
+    back = both.returned() * summary.weights
     counted = back * max(0.0, 1 - unexplained / (back.sum() or 1))
     changes = [
         replace(

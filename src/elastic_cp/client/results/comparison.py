@@ -44,6 +44,8 @@ class Comparison:
     """(2, rank): the part of each component that is left, now and before."""
     kept_by_nodes: Array
     """Of each earlier component, the part that is not at unobserved labels which today's input lacks."""
+    returned: Array
+    """Of each component, the part that was observed now at labels for which the earlier one had no level."""
     time: Time | None = None
     are_all_new: bool = False
     """The labels are dates, so a row says nothing of a change."""
@@ -139,11 +141,23 @@ def _aligned(result: ResultFolder, mode: str) -> Comparison | None:
         _part_outside(before, is_absent),
         [_part_outside(own, is_left_out) for own in (now, before)],
     )
+    is_back = is_left_out & ~is_absent & ((doubts[1] >= UNOBSERVED / WHOLE) | ~before.any(axis=1))
+    returned = (1 - doubts[0, is_back]) @ (now[is_back] - before[is_back] / kept_by_nodes.clip(1e-12))
     for rows, part in zip((now, before), kept, strict=True):
         rows[is_left_out] = 0
         rows /= part.clip(1e-12)
     return Comparison(
-        mode, labels, gone, now, before, is_shown, doubts, is_left_out, np.array(kept), kept_by_nodes
+        mode,
+        labels,
+        gone,
+        now,
+        before,
+        is_shown,
+        doubts,
+        is_left_out,
+        np.array(kept),
+        kept_by_nodes,
+        returned,
     )
 
 

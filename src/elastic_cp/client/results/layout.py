@@ -50,11 +50,11 @@ class Stamp(msgspec.Struct):
         return mode in self.modes and mode not in self.omitted_modes
 
     def has_previous(self, mode: str) -> bool:
-        from elastic_cp.client.results.privacy import is_public_by_name
+        from elastic_cp.client.results.privacy import is_kept_though_long
 
         if self.warm_start is None or not self.has_factor(mode):
             return False
-        return self.modes.index(mode) != self.slice_mode or is_public_by_name(mode, self.public)
+        return self.modes.index(mode) != self.slice_mode or is_kept_though_long(mode, self.public)
 
 
 def stamp_in(folder: Path) -> Stamp | None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.client.results import label_tables
@@ -20,6 +21,12 @@ def origin_of(earlier: ResultFolder) -> Origin:
     are_private = dates and not summary.without_dates_of(hidden_modes(earlier)).dates
     doubts = doubts_of(earlier)
     dark = {mode: {label: WHOLE for label in own if own[label] == WHOLE} for mode, own in doubts.items()}
+    common = label_tables.unpacked(summary.common_labels)
+    common_and_dark = {
+        mode: users.packed(np.array([label in common[mode] for label in sorted(own)]))
+        for mode, own in dark.items()
+        if own and mode in common
+    }
     return Origin(
         earlier.location,
         *summary.identity,
@@ -36,9 +43,7 @@ def origin_of(earlier: ResultFolder) -> Origin:
         handfuls=handfuls(earlier, spreads),
         doubts=label_tables.packed(dark),  # These may have no rows.
         reading=reading_of(summary),
-        by_row=ByRow(
-            _by_row(earlier, label_tables.unpacked(summary.common_labels)), _by_row(earlier, doubts)
-        ),
+        by_row=ByRow(_by_row(earlier, common), _by_row(earlier, doubts), common_and_dark),
     )
 
 
@@ -55,7 +60,8 @@ def for_fewer_rows(
             if mode in tables and len(own.labels) < len(whole[mode].labels)
         }
 
-    return replace(origin, by_row=ByRow(of_kept(by_row.common_labels), of_kept(by_row.doubts)))
+    by_row = replace(by_row, common_labels=of_kept(by_row.common_labels), doubts=of_kept(by_row.doubts))
+    return replace(origin, by_row=by_row)
 
 
 def _by_row(result: ResultFolder, tables: Mapping[str, Mapping[str, int]]) -> dict[str, bytes]:

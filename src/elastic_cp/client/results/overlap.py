@@ -31,6 +31,10 @@ class Overlap:
     def kept_by_nodes(self) -> Array:
         return np.asarray(np.prod([np.ones(self.rank), *(each.kept_by_nodes for each in self.modes)], axis=0))
 
+    def returned(self) -> Array:
+        rests = [np.ones(self.rank), *(1 - each.returned for each in self.modes)]
+        return np.asarray(1 - np.prod(rests, axis=0)).clip(0)
+
     def doubts(self) -> Array:
         """By component: the part of what is compared that one period or the other has filled in."""
         by_mode = (each.doubts[0] @ each.now + each.doubts[1] @ each.before for each in self.modes)

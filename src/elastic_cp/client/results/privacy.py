@@ -16,7 +16,7 @@ from collections.abc import Callable, Collection, Iterable
 import pyarrow as pa
 
 from elastic_cp.client.results.names import ModeNames, is_among
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, TIMES, named_weekdays
 from elastic_cp.tensor.labelling.users import SHOWN_BY_NAME
 
 RIDERS = "card rider"
@@ -38,7 +38,7 @@ def is_public(
         return True
     if size <= DAYS_A_WEEK and named_weekdays(labels()) is not None:
         return True
-    numbers = set(map(str, range(_TIMES.get(re.sub("[ _]", "-", mode.lower()), -1) + 1)))
+    numbers = set(map(str, range(_TIMES.get(_plain(mode), -1) + 1)))
     return size <= len(numbers) and all(
         (str(each).lstrip("0") or "0") in numbers for each in labels().to_pylist()
     )
@@ -47,6 +47,15 @@ def is_public(
 def is_public_by_name(mode: str, named: Collection[str]) -> bool:
     """Whether its name may show any of its labels."""
     return mode in named or mode.lower() in SHOWN_BY_NAME
+
+
+def is_kept_though_long(mode: str, named: Collection[str]) -> bool:
+    """Whether a warm start keeps its earlier rows even if it is the longest mode: it is a place or a time."""
+    return is_public_by_name(mode, named) or _plain(mode).rpartition(":")[2] in (*TIMES, *_TIMES)
+
+
+def _plain(mode: str) -> str:
+    return re.sub("[ _]", "-", mode.lower())
 
 
 def may_be_riders(names: ModeNames, long_mode: str) -> bool:

@@ -118,6 +118,8 @@ class ByRow(msgspec.Struct, frozen=True):
 
     common_labels: dict[str, bytes] = {}
     doubts: dict[str, bytes] = {}
+    common_and_dark: dict[str, bytes] = {}
+    """Labels that it did not observe at all may have no rows, so these go by the order of `Origin.doubts`."""
 
 
 class Origin(msgspec.Struct, frozen=True):

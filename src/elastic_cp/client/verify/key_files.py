@@ -9,8 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from elastic_cp.client.results.staging import check_file
-from elastic_cp.client.scratch import scratch
+from elastic_cp.client.results.staging import check_file, replacing
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
@@ -53,13 +52,14 @@ class KeyFile:
 def write_keys(path: Path, job: str, files: Sequence[int], batches: Iterable[tuple[Array, int]]) -> None:
     check_file(path, _is_key_file, "file of keys")
     schema = _SCHEMA.with_metadata({_MARK: json.dumps({"format": FORMAT, "job": job, "files": files})})
-    with scratch(path.resolve().parent) as folder:
+    with suppress(OSError):  # `replacing` says what is wrong.
+        path.parent.mkdir(parents=True, exist_ok=True)
+    with replacing(path) as draft:
         options = {"compression": "none", "use_dictionary": ["file"], "write_page_checksum": True}
-        with pq.ParquetWriter(folder / "draft", schema, **options) as writer:
+        with pq.ParquetWriter(draft, schema, **options) as writer:
             for digests, file in batches:
                 columns = [*np.ascontiguousarray(digests.T), np.full(len(digests), file)]
                 writer.write_table(pa.table(list(map(as_arrow, columns)), schema=schema))
-        (folder / "draft").replace(path.resolve())
 
 
 def _is_key_file(path: Path) -> bool:

@@ -147,13 +147,12 @@ async def sum_on_nodes(
         found = sorted(
             ((source.file, own) for source, own in described if own), key=lambda pair: pair[0].path
         )
-        schema = margins.schema_for(
-            clock.modes if clock else by, merge_schemas(found, options, modes), options
-        )
+        whole = merge_schemas(found, options, modes)
+        schema = margins.schema_for(clock.modes if clock else by, whole, options)
         request = SumBy(shares, schema, options, len(by), clock, loss)
         if schema.key:
-            return await _sum_by_key(control, request, sources)
-        return await _sum_unless_repeated(control, request, sources, readers)
+            return margins.with_columns(await _sum_by_key(control, request, sources), whole)
+        return margins.with_columns(await _sum_unless_repeated(control, request, sources, readers), whole)
 
     for _ in range(TRIES):
         nodes = await control.nodes()
@@ -188,7 +187,7 @@ async def _sum_window(
     window.options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     margin.seen |= Seen(days=frozenset(map(day_of, window.options.closed or ())))
     margin.unknown = window.options.unknown
-    return margin
+    return margins.with_columns(margin, window.inputs.schema)
 
 
 async def _sum_by_key(control: Control, request: SumBy, sources: Sequence[Source]) -> Margin:
