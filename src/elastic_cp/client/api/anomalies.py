@@ -148,7 +148,8 @@ def _own_margin(
             if not (margin := summed(paths, options)):
                 continue
             if math.isclose(found := margin.sums.sum(), total, rel_tol=tolerance):
-                return summed(paths, replace(options, where=options.where + dark)) if dark else margin
+                margin = summed(paths, replace(options, where=options.where + dark)) if dark else margin
+                return margin or why_not
             why_not = f"it has a total of {found:,.0f} where that had {total:,.0f}"
         except (ElasticError, OSError) as error:
             why_not = str(error)
