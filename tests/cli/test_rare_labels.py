@@ -137,3 +137,24 @@ def test_a_telephone_number_that_a_hundred_riders_share_is_hidden(cluster, tmp_p
     rows["line"] = "07700 90000" + rows.station.astype("category").cat.codes.astype(str)
     result = fit(rows, 2, tmp_path / "whole", cluster=cluster, modes=["card", "line", "fare"])
     assert "07700 9" not in passed_on(result, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="only its spelling tells such a number from a line")
+def test_a_long_number_is_hidden_however_it_is_written_and_other_stops_are_shown(cluster, tmp_path):
+    numbers = ["(415) 555-0100", "+44.7700.900123", "Tel. 555/0199", "07700900124", "٠٧٧٠٠ ٩٠٠١٢٥"]
+    stops = ["Station 00017", "Main St @ 5th Ave", "990123", "Stop 12345 Route 101"]
+    rows, modes = taps().to_pandas(), ["card", "stop", "fare"]
+    rows["stop"] = np.resize(numbers + stops, len(rows))
+    result = fit(rows, 1, tmp_path / "whole", cluster=cluster, modes=modes)
+    text = passed_on(result, tmp_path) + str(inspect(rows, modes=modes))
+    assert [label for label in numbers + stops if label in text] == stops
+    assert "--public stop" in text
+    text = passed_on(result, tmp_path, public="stop")
+    assert all(label in text for label in numbers)
+
+
+@pytest.mark.xfail(strict=True, reason="a station and a driver can have the same name and the same riders")
+def test_a_driver_who_is_named_like_a_station_is_hidden(cluster, tmp_path):
+    rows = taps().to_pandas().assign(station="Victoria Park")
+    result = fit(rows, 1, tmp_path / "whole", cluster=cluster, modes=["card", "station", "fare"])
+    assert "Victoria Park" not in passed_on(result, tmp_path)
