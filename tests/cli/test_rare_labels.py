@@ -131,7 +131,6 @@ def test_a_warm_start_that_its_release_did_not_judge_is_not_copied(tmp_path):
     assert result.strip(tmp_path / "copy").previous_factor("hour") is None
 
 
-@pytest.mark.xfail(strict=True, reason="only its spelling tells such a number from a line")
 def test_a_telephone_number_that_a_hundred_riders_share_is_hidden(cluster, tmp_path):
     rows = taps().to_pandas()
     rows["line"] = "07700 90000" + rows.station.astype("category").cat.codes.astype(str)
@@ -139,7 +138,6 @@ def test_a_telephone_number_that_a_hundred_riders_share_is_hidden(cluster, tmp_p
     assert "07700 9" not in passed_on(result, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="only its spelling tells such a number from a line")
 def test_a_long_number_is_hidden_however_it_is_written_and_other_stops_are_shown(cluster, tmp_path):
     numbers = ["(415) 555-0100", "+44.7700.900123", "Tel. 555/0199", "07700900124", "٠٧٧٠٠ ٩٠٠١٢٥"]
     stops = ["Station 00017", "Main St @ 5th Ave", "990123", "Stop 12345 Route 101"]

@@ -85,4 +85,5 @@ def _without_private_labels(
 def _surely_common(mode: ModeFacts, riders: ModeFacts) -> tuple[str, ...]:
     """Those of its busiest labels that have more rows than any handful of riders has."""
     pairs = zip(mode.busiest, mode.busiest_shares, strict=True)
-    return tuple(label for label, share in pairs if share > (HANDFUL - 0.5) * riders.busiest_share)
+    common = (label for label, share in pairs if share > (HANDFUL - 0.5) * riders.busiest_share)
+    return tuple(label for label in common if not privacy.has_long_number(label))

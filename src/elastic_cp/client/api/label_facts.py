@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.observed import folding_of, worked_out
-from elastic_cp.client.results.privacy import may_be_riders
+from elastic_cp.client.results.privacy import has_long_number, may_be_riders
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
@@ -37,6 +37,7 @@ async def with_label_facts(
         names[mode]: label_tables.table_of(whole.labels[mode].to_arrow(), users.unpacked(own))
         for mode, own in counted.items()
     }
+    common = {name: {text: 1 for text in own if not has_long_number(text)} for name, own in common.items()}
     return replace(
         summary,
         unused_labels={name: sorted(labels.tolist()) for name, labels in unused.items() if len(labels)},

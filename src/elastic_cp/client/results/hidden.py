@@ -21,7 +21,7 @@ def why_hidden(result: ResultFolder, mode: str) -> str | None:
         return "the result does not hold them"
     if mode in result.summary.common_labels or _is_public(result, mode):
         return None
-    why = f"none is known to be used by {HANDFUL} riders, so " * is_public_by_name(mode, ())
+    why = f"each may be a long number or have fewer than {HANDFUL} riders, so " * is_public_by_name(mode, ())
     return f"{why}they are private until {how_to_show([mode])} says that they name nobody"
 
 
@@ -58,8 +58,8 @@ def notes_on_withheld(result: ResultFolder, hidden: Collection[str]) -> list[str
     modes = [mode for mode in result.summary.common_labels if mode not in hidden]
     counts = {mode: np.count_nonzero(~are_shown(result, mode, result.labels(mode))) for mode in modes}
     return [
-        f"{count:,} of the labels of {mode}, which fewer than {HANDFUL} riders are known to use; "
-        f"{how_to_show([mode])} says that they name nobody"
+        f"{count:,} of the labels of {mode}, which hold long numbers or which fewer than {HANDFUL} riders "
+        f"are known to use; {how_to_show([mode])} says that they name nobody"
         for mode, count in counts.items()
         if count
     ]

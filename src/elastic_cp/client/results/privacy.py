@@ -3,12 +3,13 @@
 Rules:
 - A mode is public if `--public` names it, or if its labels are hours, quarters of an hour or weekdays.
 - A mode with one of a few names shows its *common* labels: those that more than a handful of riders were
-  counted to use. Nothing about a label's spelling shows or hides it.
+  counted to use, and that hold no number with room for a whole population, as a telephone's has.
 - The dates behind a part of a time are public if `--public` names its mode, or if they are only a period:
   their column gives hours too, riders have several times in it, and most dates follow each other.
 """
 
 import datetime
+import itertools
 import re
 import shlex
 from collections.abc import Callable, Collection, Iterable
@@ -17,9 +18,11 @@ import pyarrow as pa
 
 from elastic_cp.client.results.names import ModeNames, is_among
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, TIMES, named_weekdays
-from elastic_cp.tensor.labelling.users import SHOWN_BY_NAME
+from elastic_cp.tensor.labelling.users import MOST_LABELS, SHOWN_BY_NAME
 
 RIDERS = "card rider"
+MOST_DIGITS = len(str(MOST_LABELS))
+"""Enough to number any mode whose riders are counted."""
 _CLOCKS = {"hour": HOURS_A_WEEK, "hour-of-week": HOURS_A_WEEK, "15min": 4 * HOURS_A_WEEK}
 _TIMES = _CLOCKS | {
     "hour-of-day": 2 * HOURS_A_DAY,
@@ -47,6 +50,12 @@ def is_public(
 def is_public_by_name(mode: str, named: Collection[str]) -> bool:
     """Whether its name may show any of its labels."""
     return mode in named or mode.lower() in SHOWN_BY_NAME
+
+
+def has_long_number(label: str) -> bool:
+    """Only a letter ends a number, so it does not matter how its digits are grouped."""
+    runs = (run for _, run in itertools.groupby(label, str.isalpha))
+    return any(sum(map(str.isdigit, run)) > MOST_DIGITS for run in runs)
 
 
 def is_kept_though_long(mode: str, named: Collection[str]) -> bool:
