@@ -19,7 +19,6 @@ def listed(tmp_path):
     return path
 
 
-@pytest.mark.xfail(strict=True, reason="only the list is trimmed")
 def test_filters_match_padded_cells(cluster, tmp_path, listed):
     path = write(tmp_path / "a.csv", ROWS)
     for option in ({"leave_out": {"card": listed}}, {"where": f"card!=@{listed}"}):
@@ -34,7 +33,6 @@ def test_an_outage_matches_padded_cells(cluster, tmp_path):
     assert result.summary.total == len(ROWS) - dark
 
 
-@pytest.mark.xfail(strict=True, reason="only the list is trimmed")
 def test_erasures_match_padded_cells(add, dataset, cluster, tmp_path, listed):
     add("a.csv", ROWS[:200], exact_labels=True)
     fit(dataset, 1, cluster=cluster, modes=FITTED, out=tmp_path / "result")

@@ -9,7 +9,6 @@ from tests.cli.test_dataset_order import CORRECTIONS, add, dataset  # noqa: F401
 # ruff: noqa: F811
 
 
-@pytest.mark.xfail(strict=True, reason="the subfolder sorts last")
 @pytest.mark.parametrize("is_corrected_first", [False, True])
 def test_an_archived_file_takes_back_no_correction_unasked(add, tmp_path, is_corrected_first):
     add(first := write(tmp_path / f"{day(0)}.csv", taps(0)))
@@ -23,7 +22,6 @@ def test_an_archived_file_takes_back_no_correction_unasked(add, tmp_path, is_cor
     assert add(tmp_path) == 50
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="only a named folder's subfolders are told apart")
 @pytest.mark.parametrize(("name", "named"), [("{}-{}.csv", ""), ("{}/{}.csv", "*/*.csv")])
 def test_deleted_files_of_another_feed_hold_up_no_add(add, dataset, tmp_path, name, named):
     def night(number):
@@ -42,7 +40,6 @@ def test_deleted_files_of_another_feed_hold_up_no_add(add, dataset, tmp_path, na
         add(tmp_path / named)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the advice is that of a fit")
 def test_a_later_add_advises_no_option_that_only_the_first_may_give(dataset, tmp_path):
     dataset.add(write(tmp_path / "a.csv", taps(0)), modes=STORED)
     write(tmp_path / "b.csv", changed(taps(1), card=str.upper))
@@ -52,7 +49,6 @@ def test_a_later_add_advises_no_option_that_only_the_first_may_give(dataset, tmp
         write(tmp_path / "c.csv", taps(2))
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="by chance they equal stored rows in every column")
 def test_late_rows_are_no_repeats_in_a_dataset_without_cards(dataset, tmp_path):
     dataset.add(write(tmp_path / "a.csv", taps(0, 50_000)), modes=["station", "time"])
     write(tmp_path / "b.csv", taps(0, 1000, "late") + taps(1, 5000))

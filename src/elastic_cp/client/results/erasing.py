@@ -30,6 +30,7 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.factor_files import GROUP_ROWS, LABEL
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.labelling.forms import as_hex_digits, canonical, loosest
+from elastic_cp.tensor.labelling.spellings import trimmed
 from elastic_cp.tensor.source import Mode
 from elastic_cp.tensor.stored.erasures import as_stored
 
@@ -151,7 +152,7 @@ class Erasure:
 
     def _are_spelled_alike(self, name: str, labels: pa.Array) -> np.ndarray:
         own, listed = (canonical(each, _TEXT, self._options) for each in (labels, self._lists[name.lower()]))
-        return as_numpy(pc.is_in(own, listed))
+        return as_numpy(pc.or_(pc.is_in(own, listed), pc.is_in(trimmed(own), listed)))
 
     def _erased(self, summary: Summary) -> Summary:
         """A `--where` that names such a label keeps only its hashes, as one of a list does."""

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes import identity, ordering, rereading
+from elastic_cp.protocol.changes import identity, ordering, rereading, spellings
 from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Inputs, Source
@@ -79,7 +79,8 @@ async def _write_plan(view: View, dataset: DatasetRecord, notes: Notes) -> Recog
     schemas.refuse_dates_among_times(found, dataset.schema)
     if read:
         columns = read.schema if notes.has_all_facts else facts.with_precision(read.schema, by_minute=True)
-        schema = facts.merged_with_stored(dataset.name, columns, found, options)
+        with spellings.advice_for_later_adds(dataset):
+            schema = facts.merged_with_stored(dataset.name, columns, found, options)
         if not has_rows:
             return recognized
         schema = schemas.for_adding(schema, columns, read.long_mode)
@@ -103,7 +104,9 @@ async def _to_read(
         added, known = identity.relocated(notes.added, recognized), {own.file.path for own in named.values()}
         new = [own for own in sources if own.file.path not in known]
         passing = ordering.risen(notes.added, added) if options.key else {}
-        for at in () if options.allow_overlap else sorted(passing.keys() - named.keys()):
+        # A move that format 3 noted changed no row then, and its file may be gone by now.
+        anew = ordering.risen(identity.relocated(notes.added, Recognized()), added) if passing else {}
+        for at in () if options.allow_overlap else sorted((passing.keys() & anew.keys()) - named.keys()):
             raise InputError(
                 f"since files have moved, {added[at].path} sorts after {added[passing[at]].path}, which may "
                 "have corrected it. Name it in this add too, so that its rows count again; or add --moved "

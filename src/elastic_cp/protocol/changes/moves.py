@@ -5,6 +5,7 @@ Rules:
 - If the add does not name a stored file, that may have moved unseen to where the new one lies. So it is
   looked for wherever the two would sort the other way round.
 - A new file supersedes a table, unless it sorts before a file of its series that was added before the table.
+- A file in a subfolder, such as an archive, supersedes none above it that was added and is named later.
 """
 
 import posixpath
@@ -33,6 +34,7 @@ async def refuse_doubts(
 
     def unseen_rivals() -> dict[str, list[Added]]:
         _refuse_late_files(files, stored, contests)
+        _refuse_archived_winners(files, stored, contests)
         named, rivals = (inputs.recognized or Recognized()).numbers_named(), defaultdict(list)
         for old, new in sorted(map(sorted, contests)):
             if not old < stored <= new or old in named or files[old].is_table or files[new].is_table:
@@ -102,6 +104,21 @@ def _refuse_late_files(files: Sequence[Added], stored: int, contests: Iterable[t
                     f"{earlier}, which was added earlier. Say --allow-overlap, and the file's rows count; "
                     "then add the table again in the same way if its rows are to count"
                 )
+
+
+def _refuse_archived_winners(
+    files: Sequence[Added], stored: int, contests: Iterable[tuple[int, int]]
+) -> None:
+    for loser, winner in sorted(contests):
+        if winner >= min(loser, stored) or files[loser].is_table or files[winner].is_table:
+            continue
+        (folder, name), (inner, earlier) = (posixpath.split(files[at].path) for at in (loser, winner))
+        if inner.startswith(f"{folder}/") and earlier <= name:
+            raise InputError(
+                f"{inner}/{earlier} would supersede rows of {folder}/{name}, which was added after it, only "
+                f"because its folder sorts last. Move it to a folder that sorts before {name}, such as "
+                f"{folder}/0-archive; or say --allow-overlap if its rows count"
+            )
 
 
 def _reversing_paths(path: str, theirs: str) -> dict[str, tuple[str, str]]:

@@ -5,7 +5,7 @@ may be gone, so the stored columns are also judged by themselves, and without da
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -35,18 +35,31 @@ async def refuse_stored_rows(
     pieces, shared = shuffling.pieces_of(inputs), Counter[int]()
     for own in counts if inputs.schema.dated_mode else ():
         shared.update(own.equal_to_stored)
-    for piece, rows in shared.most_common():
-        file = pieces[piece][0].file
-        if rows > max(SUSPECT_SHARE * file.rows, min(DEVIATIONS**2, file.rows - 1)):
-            raise InputError(
-                f"{file.path}: {rows:,} of its rows equal rows that dataset {name} has, "
-                f"in every column that it keeps, and would count twice. {_ADVICE}"
-            )
+    equals = Equals.total([own.equals for own in counts])
+    within = dict(zip(equals.files.tolist(), equals.with_equals.tolist(), strict=True))
+
+    def refuse_but_for(excused: Collection[int]) -> None:
+        for piece, rows in shared.most_common():
+            file = pieces[piece][0].file
+            if piece not in excused and rows > max(
+                SUSPECT_SHARE * file.rows, min(DEVIATIONS**2, file.rows - 1)
+            ):
+                raise InputError(
+                    f"{file.path}: {rows:,} of its rows equal rows that dataset {name} has, "
+                    f"in every column that it keeps, and would count twice. {_ADVICE}"
+                )
+
+    # Without a column of cards, rows are equal by chance, also within the add. Only whole rows tell then.
+    refuse_but_for(
+        crowded := {at for at, rows in within.items() if rows > SUSPECT_SHARE * pieces[at][0].file.rows}
+    )
     overlaps = await view.cluster.host.threads.compute(
         lambda: largest((overlap for own in counts for overlap in own.overlaps), MOST_PAIRS)
     )
     pairs = {overlap: (pieces[overlap.piece][0], added[overlap.file]) for overlap in overlaps}
     judged = await _refuse_as_a_fit_would(view, inputs, pairs)
+    unjudged = {overlap.piece for overlap, (_, earlier) in pairs.items() if earlier.path not in judged}
+    refuse_but_for(crowded - unjudged if len(pairs) < MOST_PAIRS else ())
     for overlap, (source, earlier) in pairs.items():
         if earlier.path in judged or not overlap.is_a_copy:
             continue

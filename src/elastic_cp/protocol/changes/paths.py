@@ -3,7 +3,8 @@
 import posixpath
 import re
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
+from pathlib import PurePosixPath
 
 _DATE = re.compile(r"(?<!\d)(19|20)\d\d(([-_./T ]?|/\w+=|-?[Ww])\d\d?)+")
 
@@ -30,6 +31,19 @@ def moved(path: str, moves: Mapping[str, str]) -> str:
 def series_of(path: str) -> str:
     """Equal for files whose folders differ only in numbers or in their partitions' values."""
     return re.sub(r"=[^/]*|\d+", "0", posixpath.dirname(path))
+
+
+def feed_of(path: str) -> tuple[str, str]:
+    """Its series, and what its name has before a date, as `bus-` and `rail-`."""
+    dated = _DATE.search(name := posixpath.basename(path))
+    return series_of(path), re.sub(r"\d+", "0", name[: dated.start()]) if dated else ""
+
+
+def is_named_by(path: str, folders: Set[str], globs: Iterable[str]) -> bool:
+    places = [path, *folders_of(path)]
+    return not folders.isdisjoint(places) or any(
+        PurePosixPath(own).match(glob) for glob in globs for own in places
+    )
 
 
 class Series:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.notes import Added, Notes
-from elastic_cp.protocol.changes.paths import folders_of, series_of
+from elastic_cp.protocol.changes.paths import feed_of, is_named_by
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.tensor.stored.rewriting import week_of
@@ -48,7 +48,7 @@ def to_read(
     """Of the `given` files, which are in already. `new` has the paths of those whose rows all count.
 
     A file that is not given, though its folder is `listed`, has been deleted. A fit of the folder would lack
-    it too, so it holds up only a late file of its own series.
+    it too, so it holds up only a late file of its own feed.
     """
     added, lacking = notes.added, dataset.lacking
     restored = lacking.intersection(given)
@@ -56,8 +56,9 @@ def to_read(
         return sorted(restored)
     paths = sorted([*new, *(added[at].path for at in restored if not added[at].is_table)])
     first_table = min((at for at in restored if added[at].is_table), default=len(added))
-    first_of_series = {series_of(path): path for path in reversed(paths)}
+    first_of_feed = {feed_of(path): path for path in reversed(paths)}
     first_restored, folders = min(restored, default=len(added)), {own.rstrip("/") for own in listed}
+    globs = [own for own in folders if "*" in own]
 
     def preceded_by(at: int) -> str | None:
         """An input that is to be stored, and whose rows this one would supersede."""
@@ -66,8 +67,8 @@ def to_read(
             return added[earlier].name(earlier)
         if own.is_table or not paths:
             return None
-        is_deleted = at not in given and not folders.isdisjoint(folders_of(own.path))
-        first = first_of_series.get(series_of(own.path), own.path) if is_deleted else paths[0]
+        is_deleted = at not in given and is_named_by(own.path, folders, globs)
+        first = first_of_feed.get(feed_of(own.path), own.path) if is_deleted else paths[0]
         return first if first < own.path else None
 
     in_key = {column.source.lower() for column in dataset.schema.key}

@@ -1,17 +1,21 @@
 """Refuses an add that brings a second spelling of a label or a key, as a fit of all the files would."""
 
 import operator
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial, reduce
 
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import cut_times, lost_zeros
 from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.changes.speller import SearchSpellings, ShowSigns, Sought, shares
 from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.handouts import hand_out
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.tensor.labelling.pairs import PROBES_AT_HAND, Probes, Search, searches
+from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import Seen
 from elastic_cp.tensor.stored.rewriting import Plan
@@ -36,11 +40,29 @@ async def refuse_two_spellings(
 ) -> None:
     """The nodes search the rows of the next version, if the signs of its files allow a pair."""
     due = searches(plan.form.schema, after.seen, max(FEWEST_PROBES, PROBES_AT_HAND // plan.form.grid.blocks))
-    await _search(view, after, plan.form, [search for search in due if not search.tick])
+    with advice_for_later_adds(before):
+        await _search(view, after, plan.form, [search for search in due if not search.tick])
     for search in (search for search in due if search.tick):
         await cut_times.refuse(view, (before, after), plan, inputs, earlier, search)
     if not view.spec.options.allow_overlap:
         await lost_zeros.refuse(view, (before, after), plan, inputs, earlier)
+
+
+@contextmanager
+def advice_for_later_adds(dataset: DatasetRecord) -> Iterator[None]:
+    """Only the first may give the options that a fit is advised to."""
+    try:
+        yield
+    except (InputError, Refused) as error:
+        pair, is_about_spellings, rest = str(error).partition(TWO_SPELLINGS)
+        if not (is_about_spellings and dataset.exists):
+            raise
+        joining = ", or with --strip-zeros to join them" if "--strip-zeros" in rest else ""
+        raise InputError(
+            f"{pair}may be the same ids. Write the new files as the earlier ones; or, if the dataset "
+            "has both already, remove one with `dataset erase --exact-labels`; or begin a new dataset with "
+            f"--exact-labels to keep them apart{joining}"
+        ) from None
 
 
 async def _search(view: View, dataset: DatasetRecord, form: RowFormat, due: list[Search]) -> None:

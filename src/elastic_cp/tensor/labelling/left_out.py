@@ -16,6 +16,7 @@ from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.labelling.spellings import (
     as_read,
     text_bytes,
+    trimmed_if_padded,
     without_comma_and_zeros,
     without_idle_zeros,
 )
@@ -72,6 +73,8 @@ def among(column: pa.Array, listed: str, *, but_for_zeros: bool = False) -> np.n
     """Which labels of a batch are in a list that was `packed`, or would be if neither had leading zeros."""
     if pa.types.is_dictionary(column.type):
         return among(column.dictionary, listed, but_for_zeros=but_for_zeros).take(as_numpy(column.indices))
+    if is_text(column.type) and (bare := trimmed_if_padded(column)) is not None:
+        return np.asarray(among(bare, listed, but_for_zeros=but_for_zeros) | _found(column, listed, None))
     if but_for_zeros and is_text(column.type):
         column = without_comma_and_zeros(column)
         found, padded = _found(column, listed, _UNPADDED), pc.starts_with(column, "0")

@@ -47,6 +47,12 @@ def trimmed(texts: pa.Array) -> pa.Array:
     return pc.utf8_trim_whitespace(texts) if may_be_padded else texts
 
 
+def trimmed_if_padded(texts: pa.Array) -> pa.Array | None:
+    """Lists lose their padding, so a label also names the cells that `--exact-labels` leaves padded."""
+    bare = trimmed(texts := texts.cast(pa.string()))
+    return None if bare is texts or bare.equals(texts) else bare
+
+
 def tidied(column: pa.Array, *, padded: bool = True) -> pa.Array:
     """Text, coded or not, without padding or invisible marks, with plain spaces and composed accents."""
 

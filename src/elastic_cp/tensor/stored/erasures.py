@@ -20,6 +20,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.labelling.forms import canonical, loosest
 from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.spellings import trimmed_if_padded
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
 
 SALT_BYTES = 16
@@ -141,6 +142,8 @@ class Erased:
         """With the positions of the other labels that may be the same as one. `met` notes both."""
         is_erased, doubted = np.zeros(len(labels), np.bool_), []
         matches = list(self._matches(labels, _Kind.EXACT))
+        if labels.text is not None and (bare := trimmed_if_padded(labels.to_arrow())) is not None:
+            matches += self._matches(Labels.from_arrow(bare), _Kind.EXACT)
         is_loose = labels.text is not None and self._kinds & {_Kind.SAME, _Kind.NEAR if doubts else None}
         loose = _loosest(labels) if is_loose else labels.slice(0, 0)
         for at, digest in (*matches, *self._matches(loose, _Kind.SAME)):
