@@ -40,7 +40,7 @@ from elastic_cp.protocol.access.sifting import without_erased
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import named_by
 from elastic_cp.protocol.core.ports import Network
-from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.core.records import Spec, Timing
 from elastic_cp.protocol.core.registry import OnStall
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.resources import parse_memory
@@ -230,6 +230,10 @@ class Cluster:
         """Oldest first."""
         records = self._run(self._control.jobs())
         return self._run(every(status_of(self._control, record, insists=True) for record in records))
+
+    def timings(self) -> list[Timing]:
+        """Of the deleted fits, oldest first."""
+        return [record.timing for record in self._run(self._control.registry.jobs()) if record.timing]
 
     def overview(self) -> tuple[list[Status], list[str]]:
         """The jobs that have not ended, oldest first, and notes on what needs the operator."""

@@ -307,6 +307,17 @@ class MemoryKill(msgspec.Struct, frozen=True, array_like=True):
     """The job's latest, then."""
 
 
+class Timing(msgspec.Struct, frozen=True, array_like=True):
+    """How long a fit took to converge. It names nothing, so it outlives the job's deletion."""
+
+    modes: int
+    ranks: tuple[int, ...]
+    loss: str
+    method: str
+    nnz: int
+    seconds: float
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Everything about a job that must be consistent. Every write swaps on the record's revision."""
 
@@ -314,6 +325,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     submitted_at: float
     spec: Spec | None
     """None once the job is deleted. The record stays, so that a returning node learns of the deletion."""
+    timing: Timing | None = None
+    """Of a deleted job."""
     has_long_lists: bool = False
     """Whether a part of its spec has a key of its own in the ledger. See `long_lists.py`."""
     turn: int = 0
@@ -494,7 +507,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def erased(self) -> "JobRecord":
         """What is left of a deleted job."""
         kept = {name: getattr(self, name) for name in ("id", "submitted_at", "run", "epoch")}
-        return JobRecord(spec=None, state="cancelled", has_long_lists=self.has_long_lists, **kept)
+        kept |= {"has_long_lists": self.has_long_lists, "timing": self.timing}
+        if self.spec and self.layout and self.state == "converged":
+            settings, problem = self.spec.settings, self.layout.problem
+            kind = len(problem.shape), self.ranks, settings.loss, settings.method
+            kept["timing"] = Timing(*kind, problem.totals.nnz, self.fit_seconds)
+        return JobRecord(spec=None, state="cancelled", **kept)
 
     def pruned(self, expired: Collection[tuple[str, Hold]] = ()) -> "JobRecord":
         """Without the expired holds, and the old versions that no other hold names."""
