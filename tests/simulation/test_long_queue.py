@@ -1,7 +1,5 @@
 """Each look of a waiting job goes through the whole line, on the leader's one loop."""
 
-import pytest
-
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.allocation import Allocation
 from tests.simulation import users
@@ -9,7 +7,6 @@ from tests.simulation.scenarios import finished
 from tests.simulation.test_full_disks import small_jobs
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every change wakes every waiting job")
 def test_the_jobs_far_back_in_a_burst_do_not_look_at_every_change(plant):
     looks = []
 

@@ -41,6 +41,7 @@ SERVING_AS_JOBS = 2
 CROWDED_FOR_S = 30.0
 """How long jobs that ran side by side count. A job cannot give nodes back, so it leaves room in a lull."""
 LOAN_S = 10.0
+PAUSE_A_PLACE_S, LONGEST_PAUSE_S = 0.04, 1.0
 WORKERS_A_FAR_KEEPER = 3
 """So that it has about as many copies to write as any worker."""
 NO_MEMORY = "waiting for memory that other jobs have"
@@ -380,8 +381,17 @@ class Allocation:
         share = self.take(claim) if self._members.settled() else None
         return Loan(share.workers if share else None)
 
+    async def until_worth_asking(self, claim: Claim) -> None:
+        """`take` goes through the whole line, so the jobs far back in it do not ask at every change."""
+        order, waiting = claim.order, (each for each in self._line.values() if each.waits)
+        ahead = sum(each.order < order and are_alike(each.rows, claim.rows) for each in waiting)
+        until = now() + min(PAUSE_A_PLACE_S * ahead, LONGEST_PAUSE_S)
+        await self.until_changed()
+        if ahead >= PLACES_A_NODE:
+            await asyncio.sleep(until - now())
+
     async def until_changed(self) -> None:
-        await first(self._freed.wait(1.0), self._members.changed.wait())
+        await first(self._freed.wait(LONGEST_PAUSE_S), self._members.changed.wait())
 
     def reserve(self, job: str, memory: Mapping[str, int]) -> bool:
         """If others hold that memory, the job loses its share, and no later job gets the memory first.

@@ -308,7 +308,7 @@ class Coordinator:
             await writer.write(lambda record: replace(record, waited_in=record.epoch))
         allocation, moved_at = self._cluster.allocation, now()
         while not (share := await self._take_share()):
-            await allocation.until_changed()
+            await allocation.until_worth_asking(self._claim)
             if (holder := allocation.stalled_holder(self._claim)) is None:
                 await writer.set_state("queued")
                 moved_at = now()
