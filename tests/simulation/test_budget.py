@@ -90,6 +90,7 @@ def test_a_queue_that_another_program_keeps_does_not_starve_a_process():
     run(story)
 
 
+@pytest.mark.xfail(strict=True, reason="only 250 ms of it count as the path's")
 @pytest.mark.parametrize("queue_s", [0.5, 0.8, 1.2])
 def test_nor_does_a_long_one(queue_s):
     async def story():

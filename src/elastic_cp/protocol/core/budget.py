@@ -12,7 +12,6 @@ The peer's kernel frees the budget, not its reply. So a handler may send while i
 """
 
 import asyncio
-import math
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -28,10 +27,8 @@ LEAST_BYTES = 16 << 10
 LEAST_FRAME_BYTES = 16 << 10
 QUEUE_S = 0.025
 """Half of a usual queue, and several of the gaps between looks."""
-MOST_STANDING_S = 2.0
+MOST_STANDING_S = 0.25
 """Of a queue that other programs keep, so much counts as the path's own delay."""
-MOST_INBOUND_S = 0.25
-"""The same for the queue into this machine, which is only inferred."""
 MOST_GROWTH = 3.0
 LOST_SCALE, WARY_GROWTH, WARY_S = 0.4, 1.1, 2.0
 """A frame that is so late was probably sent again, and growth is then slow for a while. A queue shorter than
@@ -104,19 +101,19 @@ class _Window:
     """At this count. Otherwise it says nothing of a larger one."""
     arrived_bytes: int = 0
     arrived_in_s: float = 0.0
-    quickest_s: float = math.inf
+    quickest_s: float = MOST_STANDING_S
     """The least that a frame has taken since the last pause."""
 
     def has_room(self) -> bool:
         return self.used_bytes + self.granted_bytes < LEAST_BYTES + self.earned_bytes
 
     def forget(self) -> None:
-        self.earned_bytes, self.quickest_s = min(self.earned_bytes, self.kept_bytes), math.inf
+        self.earned_bytes, self.quickest_s = min(self.earned_bytes, self.kept_bytes), MOST_STANDING_S
 
-    def standing_s(self, took_s: float = math.inf) -> float:
+    def standing_s(self, took_s: float) -> float:
         """A queue that even the quickest frame met is other programs', so giving way cannot shorten it."""
         self.quickest_s = min(self.quickest_s, took_s)
-        return min(self.quickest_s, MOST_STANDING_S) if QUEUE_S < self.quickest_s < math.inf else 0.0
+        return self.quickest_s if self.quickest_s > QUEUE_S else 0.0
 
     def begin_count(self, *, has_waiters: bool) -> None:
         self.is_used_up = has_waiters and not self.has_room()
@@ -242,7 +239,7 @@ class Budget:
                     yield waiter
 
     def _count(self) -> None:
-        time, inbound_s = now(), min(self.inbound.wait_s(), MOST_INBOUND_S)
+        time, inbound_s = now(), min(self.inbound.wait_s(), MOST_STANDING_S)
         self._whole.begin_count(has_waiters=self._is_looking)
         busy = {flow.machine: self._by_machine[flow.machine] for flow in self._accounts}
         for machine, window in busy.items():
@@ -262,8 +259,7 @@ class Budget:
             if not account.frames:
                 del self._accounts[flow]
                 continue
-            late_s = LATE_S + max(2 * round_trip_s, busy[flow.machine].standing_s())
-            account.is_held_up = is_unread or time - account.frames[0][0] > late_s
+            account.is_held_up = is_unread or time - account.frames[0][0] > LATE_S + 2 * round_trip_s
             for window in () if account.is_held_up else self._windows(flow):
                 window.used_bytes += account.sent_bytes
         self._counted_at = time
