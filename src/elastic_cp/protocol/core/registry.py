@@ -39,6 +39,7 @@ REMEMBERED_WRITES = 64
 REMEMBERED_KEYS = 16
 READS_AT_ONCE = 8
 RETRY_S = 0.2
+ANSWERS_A_WRITE = 4
 STALLED_AFTER_S = 2.5
 """A stall must show within 5 s, of which a command may have spent 2 s on a silent leader."""
 SLOWNESS_REMEMBERED_S = 120.0
@@ -133,10 +134,10 @@ class Registry:
         """The longest that the ledger has lately taken to give an answer. Outages do not count."""
         return self._slowest_s if now() < self._slowest_until else 0.0
 
-    @property
-    def writing_s(self) -> float:
-        """For how long the oldest write that is under way has been tried."""
-        return now() - min(self._writes_began, default=now())
+    def has_overdue_write(self, after_s: float) -> bool:
+        """One that has been tried for so long, and for longer than a slow ledger would explain."""
+        tried_s = now() - min(self._writes_began, default=now())
+        return tried_s > max(after_s, ANSWERS_A_WRITE * self.slowness_s)
 
     async def why_silent(self) -> list[str]:
         """For a caller that gives up before a call does."""
