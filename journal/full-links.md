@@ -173,7 +173,7 @@ A least timeout of 50 ms for TCP (`TCP_RTO_MIN_US`) was tried for the queue of 5
 | Large packets to it are lost | 3.5 (5 ms), 3.8 (50 ms) |
 | Large packets from it are lost | 4.7 (50 ms); **5.1, 6.2 and 5.7 (1 s)** |
 
-**The last misses the promised 5 s, and is open.** Its cause was not found. That machine's own complaint must take the path that loses its large packets, which may be why.
+**The last missed the promised 5 s.** It was [traced later](bugs/a-fault-on-full-links-shows-late.md).
 
 With eight nodes a machine and 25 Mbit/s, the four cores were the limit, and the links only 53 to 60% full. CUBIC then took 2.44, 1.92 and 2.03 times at 5 ms, 50 ms and 1 s, and **the first showed a false stall of 6 s**, whose logs were not kept. A second such run took 2.01 times, with 0 stalls.
 Five faults showed there after 4.0 to 6.2 s. A job beside the replacement of a lost machine's copies took 1.15 times at 50 ms, with no stall and one epoch. With three nodes a machine, BBR and 5 ms it took 1.22 times, with 0 stalls.

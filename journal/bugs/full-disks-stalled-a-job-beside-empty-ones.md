@@ -21,4 +21,4 @@ Cases: history-5, storage-7
 
 **Test.** `tests/simulation/test_full_disks.py`. On real processes both cases end, history-5 within 8 s.
 
-**Left as it was.** Copies of blocks that are refused while versions still fit are tried again on the same keepers. The job goes on, and does not say `loaded` meanwhile.
+Copies of blocks that are refused while versions still fit were [mended later](refused-blocks-stayed-with-full-disks.md).

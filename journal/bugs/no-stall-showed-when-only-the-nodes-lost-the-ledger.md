@@ -14,4 +14,4 @@ for 3.5 s. They look at the record meanwhile, since a job that has just failed h
 
 **Test.** `tests/simulation/test_nodes_without_the_ledger.py`.
 
-**Left.** Without any leader, `status` still says `queued` of a queued job: it must answer at once, and cannot tell that from a takeover.
+**Later.** `status` now waits for a queued job's coordinator too, and shows the stall. That is `test_one_look_at_a_queued_job_shows_that_nobody_leads`.

@@ -1,18 +1,19 @@
 # With a vanished leader and no successor, the gauges blamed the ledger
 
-Status: open.
+Status: fixed.
 Cases: upkeep-11
 
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** Both working machines vanished beside three serving ledger hosts. `up` was 0, and no job showed as stalled.
 
-**Cause.** A snapshot asks the leader several questions, and waited 2 s or more for each. Together they passed the dashboard's 9 s.
+**Cause.** A snapshot asked five questions in a row, and each waited up to 3.5 s. Together they passed the dashboard's 9 s. Without a leader, nodes were also probed 64 at a time, so 4,096 vanished ones took 98 s in the simulator.
 
-**What was done.** A client does not wait again for a leader that was silent within the last 2 s and has not renewed its lease since. That is in `Control.ask_leader`, so `status` gains too.
+**What failed.** Not waiting again for a leader that has just been silent was kept, but was not enough. Remembering silent nodes too still took 10 s, and was dropped.
 
-**Why it is open.** That passed its test, and the case still showed: without a leader, several questions each probe every node. Remembering silent nodes too was tried, and not kept. With it the questions took 3.5, 3.5, 3.0, 0 and 0 s in one run, which is still over 9. The next thing to try is asking them side by side in `take_snapshot`, as `Cluster.survey` does for `status`.
+**Fix.** `take_snapshot` asks side by side. While no node has answered, 64 more are probed every quarter of a second, one of each machine first. After 2.5 s without any answer, the rest count as down.
+The case and its control are right.
 
-**Test.** `test_a_vanished_leader_is_waited_for_only_once_in_a_row_of_questions` in `tests/simulation/test_operators_steps.py`. `test_a_row_of_questions_to_vanished_nodes_fits_the_dashboards_patience` in `test_open_limits.py` is expected to fail.
+**Tests.** `tests/cli/test_dashboard_patience.py` and `tests/simulation/test_vanished_cluster.py`. They replace an expected failure that asked in a row, as the dashboard no longer does.
 
-**Cost.** A leader that answers again but cannot reach the ledger is asked up to 2 s later.
+**Cost.** Without a leader, and with over 640 nodes of which the first 640 are silent, a running one is shown as down. If a few of thousands answer and none leads, the probes still go in slow rounds.
