@@ -7,14 +7,15 @@ from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the momentum raises peaks that no pool meets")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the steps raise peaks that no pool meets")
 def test_many_small_clusters_do_not_make_it_diverge():
     random = np.random.default_rng(0)
     events = 2 * random.integers(200, size=(4000, 1)) + random.integers(2, size=(4000, 4))
     cells, counts = np.unique(events, axis=0, return_counts=True)
     tensor = Partitioned(cells, counts.astype(float), (400,) * 4, (2, 1, 1, 1))
-    job = Job(tensor, Settings(rank=12, loss="poisson-log"), entry_s=1e-5, searchers=1)
-    for _ in range(40):
-        job.step()
-        assert job.setbacks < 4
-    assert job.fit() > 0.2
+    for seed in range(8):
+        job = Job(tensor, Settings(rank=12, loss="poisson-log", seed=seed), entry_s=1e-5, searchers=1)
+        for _ in range(40):
+            job.step()
+            assert job.setbacks < 4
+        assert job.fit() > 0.2

@@ -49,3 +49,19 @@ def test_more_clusters_than_anchors_get_their_true_fit(loss, groups, level, is_f
     )
     check.add([np.argsort(order)[at] for order, at in zip(orders, cells.T, strict=True)], x)
     assert check.result()[0].loss == pytest.approx(max(found, saturated), rel=1e-6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all 16 further samples are drawn")
+def test_a_wild_model_is_not_sampled_again_and_again(monkeypatch):
+    def counted(*arguments, sample=guides.sample):
+        taken.append(1)
+        return sample(*arguments)
+
+    random, taken = np.random.default_rng(0), []
+    cells = np.unique(random.integers(400, size=(2000, 4)), axis=0)
+    tensor = Partitioned(cells, np.ones(len(cells)), (400,) * 4, (1,) * 4)
+    factors = list(random.normal(size=(4, 400, 6)).astype(np.float32))
+    monkeypatch.setattr("elastic_cp.model.scoring.coverage.MULTIPLES", (1,))
+    monkeypatch.setattr(guides, "sample", counted)
+    loss, _, null, _ = by_workers(tensor, Settings(rank=6, loss="poisson-log"), factors, 16.0 * len(cells))
+    assert loss > 1e6 * null and len(taken) <= 2
