@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.scoring import anchors, zeros
+from elastic_cp.model.scoring import anchors, guides, zeros
 from elastic_cp.model.scoring.recompute import Recomputation
 from tests.model.inprocess import Partitioned
 from tests.model.test_scores import by_workers
@@ -51,7 +51,6 @@ def test_more_clusters_than_anchors_get_their_true_fit(loss, groups, level, is_f
     assert check.result()[0].loss == pytest.approx(max(found, saturated), rel=1e-6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all 16 further samples are drawn")
 def test_a_wild_model_is_not_sampled_again_and_again(monkeypatch):
     def counted(*arguments, sample=guides.sample):
         taken.append(1)

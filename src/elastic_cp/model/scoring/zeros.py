@@ -214,7 +214,11 @@ class AllCells:
             if self._count <= count * self._draws * EXACT_CELLS_PER_DRAW:
                 return exactly()
             # Without the first, which was chosen for its large error.
-            scores = [of_light_cells(1 + number) for number in range(count)]
+            scores = [of_light_cells(1)]
+            # Beside an error of the whole deviance, further samples would tell the fit no better.
+            while len(scores) < count and deviance and math.sqrt(scores[-1].variance) < deviance:
+                scores.append(of_light_cells(1 + len(scores)))
+            count = len(scores)
         summed = math.fsum(beyond_closed_form(cells).sum() for cells in heavy.chunks(CHUNK))
         summed += self._closed_form(near_zero, factors, weights) if near_zero else 0.0
         return Score(
