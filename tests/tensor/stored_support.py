@@ -56,7 +56,7 @@ class HeldDataset:
         options = precedence.options_of_add("taps", InputOptions.for_new_job(options), InputOptions(), None)
         self.record = DatasetRecord(name="taps", id="dataset-0", options=options)
         threads = SimpleNamespace(compute=_at_once, quick=_at_once)
-        self.host = SimpleNamespace(me=ME, disk=self, threads=threads)
+        self.host = SimpleNamespace(me=ME, disk=self, threads=threads, pools=None)
         self.threads, self.epoch, self.scope, self.silence_s = threads, EPOCH, None, 3.0
         self.store = self.peers = self.cluster = self
         self.opened = SimpleNamespace(keepers=(), copies=2)
@@ -79,7 +79,7 @@ class HeldDataset:
         schema = schemas.for_adding(schema, self.record.schema, 0) if self.record.exists else schema
         pieces = [(at, piece) for at, file in enumerate(files) for piece in range(file.pieces)]
         form = stored_form(schema, 0, count, len(pieces), sum(file.rows for file in files))
-        builders = [BlockBuilder(form, block) for block in range(count)]
+        builders = [BlockBuilder(form, block, pool=self.pool) for block in range(count)]
         for number, (at, piece) in enumerate(pieces):
             read = reading.read_piece(files[at], piece, schema, options, lambda _: None)
             for block, chunk in split(of_piece(read, number, piece), form).items():
@@ -179,7 +179,7 @@ class HeldDataset:
             return 0.0
         return await (self._handlers | {GetParts: self._parts.get})[type(request)](_sent(request))
 
-    insist = call
+    insist = call_or_report = call
 
     async def calls(self, calls):
         return [await self.call(*call) for call in calls]

@@ -6,7 +6,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from elastic_cp.protocol.changes import rewriter
 from elastic_cp.tensor.stored import writing
 from elastic_cp.tensor.stored.file_format import Index
 from tests.tensor.feeds import MONDAY
@@ -25,30 +24,6 @@ def taps(folder, week, cards=100):
     }
     pq.write_table(pa.table(columns), path := folder / f"{week}.parquet")
     return path
-
-
-def held_labels(monkeypatch, folder, weeks):
-    """The longest list that the last add of a dataset with long keys has in memory."""
-    held, make = [], rewriter.Rewriter
-
-    def noting(plan, new, files, *rest):
-        made = make(plan, new, files, *rest)
-        held.append(max(map(len, made._lists.values())))
-        return made
-
-    monkeypatch.setattr(rewriter, "Rewriter", noting)
-    dataset = HeldDataset(modes=["card", "time"], key=["card", "transaction"])
-    for week in range(weeks):
-        dataset.add([taps(folder, week)], 1)
-    return held[-1]
-
-
-def test_long_keys_are_gathered_in_no_list(monkeypatch, tmp_path):
-    assert held_labels(monkeypatch, tmp_path, weeks=1) < ROWS
-
-
-def test_an_add_does_not_hold_the_long_keys_of_all_weeks(monkeypatch, tmp_path):
-    assert held_labels(monkeypatch, tmp_path, weeks=5) < 3 * ROWS
 
 
 def test_one_cards_week_is_cut_into_tiles(monkeypatch, tmp_path):

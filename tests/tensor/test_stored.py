@@ -85,7 +85,7 @@ def all_labels(dataset):
         data = dataset.files[tiles.file.name]
         index = Index.decode(data[-tiles.index_bytes :])
         spans = [(index.span(HEADS, range(len(index.tiles))), index.long_column)]
-        spans += ((index.span_of_list(at), own) for at, own in enumerate(index.columns) if own.coding)
+        spans += ((index.span_of_list(at), own) for at, own in enumerate(index.columns) if own.has_list)
         for span, column in spans:
             for part in span.split(data[span.offset :][: sum(span.sizes)]):
                 found.update((column.name, label) for label in unpacked_heads(part, column).labels.to_list())

@@ -30,7 +30,7 @@ from elastic_cp.tensor.stored.rows import bounds
 NEW_ROW_WEIGHT = 16
 """A new row is unpacked while it waits, and takes as much memory as so many stored ones."""
 HELD_SHARE, MOST_HELD_BYTES = 0.1, 256 << 20
-"""Of a node's memory, for files that are being written."""
+"""Of a node's memory, for files that are being written, and again for those that are being read."""
 
 
 class Rewriting:
@@ -105,6 +105,10 @@ class Rewriting:
             )
 
         rows = rows_between((own.tiles for own in located), *ends)
+        read_bytes = sum(
+            file.index.bytes_between(own, *ends) for file, own in zip(files, columns, strict=True)
+        )
+        rows = max(rows, PORTION_ROWS * read_bytes / held_bytes)
         saved: list[TileFile] = []
         saving = asyncio.create_task(every(map(save, ())))
         try:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.stored.file_format import HEADER, PART, Index, Span, checksum
+from elastic_cp.tensor.stored.file_format import PART, Index, Span, checksum
 
 MOST_PLACES = 10
 """Under one checksum, where the copies differ. Further ones are joined with their nearest neighbours."""
@@ -17,8 +17,9 @@ def pieced(copies: Sequence[Array], size: int, expected: int, index: Span | None
     """A file of tiles has an `index`, with a checksum for each part. So it bears far more damage."""
     if index is None or (end := _piece(copies, index.offset, index.sizes[0], index.checksums[0])) is None:
         return _piece(copies, 0, size, expected)
-    parts, offset = [np.frombuffer(HEADER, np.uint8)], len(HEADER)
-    for part_size, part_checksum, *_ in np.frombuffer(Index.decode(end).part_table, PART).tolist():
+    decoded = Index.decode(end)
+    parts, offset = [decoded.header], len(decoded.header)
+    for part_size, part_checksum, *_ in np.frombuffer(decoded.part_table, PART).tolist():
         if (part := _piece(copies, offset, part_size, part_checksum)) is None:
             return None
         parts.append(part)

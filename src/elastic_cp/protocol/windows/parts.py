@@ -1,13 +1,16 @@
 """A node's reading of parts of a dataset's files, from its own disk or from their holders."""
 
+import asyncio
 import contextlib
 import weakref
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Sequence
+from functools import partial
 
 import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.paging.pool import Pool
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.peers import Peers
@@ -17,7 +20,7 @@ from elastic_cp.protocol.storage.fetching import Fetch
 from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows.shared import SharedWindows
-from elastic_cp.tensor.scatter.row_format import Coding
+from elastic_cp.tensor.stored import long_keys
 from elastic_cp.tensor.stored.file_format import HEADS, Index, Span
 from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile, Portion, unpacked_heads
 
@@ -59,6 +62,7 @@ class Parts:
     def __init__(self, host: Host, peers: Peers, store: Store) -> None:
         self._host, self._peers, self._store = host, peers, store
         self._small = weakref.WeakValueDictionary[tuple[str, int], Array]()
+        self._repacking = asyncio.Lock()
         self.shared = SharedWindows(host)
         store.on_dataset_sweep = self.shared.forget
 
@@ -87,14 +91,30 @@ class Parts:
         yield
         held.clear()
 
-    async def open(self, located: LocatedTiles, columns: Iterable[int]) -> OpenFile:
+    async def open(self, located: LocatedTiles, columns: Collection[int]) -> OpenFile:
         index = Index.decode(*await self._read(located, span_of_index(located.tiles)))
-        coded = [column for column in columns if index.columns[column].coding != Coding.PLAIN]
+        coded = [column for column in columns if index.columns[column].has_list]
         parts = await every(self._read(located, index.span_of_list(column)) for column in coded)
         lists = {
             at: unpacked_heads(own, index.columns[at]).labels for at, (own,) in zip(coded, parts, strict=True)
         }
-        return OpenFile(index, lists, await self.cancelled(located))
+        keyed, repacked = index.long_key_column, None
+        if index.format == 1 and keyed is not None and keyed in columns:
+            repacked = await self._repacked_keys(located, index, keyed)
+        return OpenFile(index, lists, await self.cancelled(located), repacked)
+
+    async def _repacked_keys(
+        self, located: LocatedTiles, index: Index, column: int
+    ) -> Callable[[range], list[Array]]:
+        """A list is unpacked whole, so the files take turns."""
+        pool = self._host.pools.of("long keys") if self._host.pools else Pool()
+        async with self._repacking:
+            (listed,) = await self._read(located, index.span_of_list(column))
+            codes = await self._read(located, index.span(column, range(len(index.tiles))))
+            pages = await self._host.threads.compute(
+                lambda: long_keys.repacked(index, column, listed, codes, pool)
+            )
+        return lambda tiles: pool.fetch(pages[tiles.start : tiles.stop])()
 
     async def cancelled(self, located: LocatedTiles) -> Array:
         return (await self._store.load(located.cancelled, Cancelled)).rows() if located.cancelled else NO_ROWS
@@ -103,8 +123,13 @@ class Parts:
         self, located: LocatedTiles, file: OpenFile, columns: Sequence[int], low: int, high: int
     ) -> Portion:
         tiles, sections = file.index.tiles_between(low, high), [HEADS, *columns]
-        parts = [await self._read(located, file.index.span(section, tiles)) for section in sections]
-        return Portion(file, tiles, dict(zip(sections, parts, strict=True)))
+
+        async def parts(section: int) -> list[Array]:
+            if file.repacked_keys and section == file.index.long_key_column:
+                return await self._host.threads.compute(partial(file.repacked_keys, tiles))
+            return await self._read(located, file.index.span(section, tiles))
+
+        return Portion(file, tiles, {section: await parts(section) for section in sections})
 
     async def _read(self, located: LocatedTiles, span: Span) -> list[Array]:
         if not any(span.sizes):

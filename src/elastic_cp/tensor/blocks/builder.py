@@ -24,6 +24,7 @@ from elastic_cp.tensor.layout.needs import LANE_BYTES, SHARE_FOR_LANES, Extent
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.tiles.lanes import Lanes
+from elastic_cp.tensor.tiles.long_keys import LanesWithLongKeys
 from elastic_cp.tensor.tiles.tile import Tile
 from elastic_cp.tensor.tiles.waiting import Bucket, WaitingTiles
 
@@ -44,7 +45,8 @@ class BlockBuilder:
         self._block = block
         self._binary = binary
         self._lock = threading.Lock()
-        self._lanes = Lanes(form)
+        field = form.long_key_field
+        self._lanes = Lanes(form) if field is None else LanesWithLongKeys(form, field)
         self._pool = pool or Pool()
         self._tiles = WaitingTiles(self._lanes.buckets, self._pool)
         self._opened: Opened | None = None

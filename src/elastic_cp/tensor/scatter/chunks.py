@@ -202,7 +202,7 @@ def _body(rows: _Rows, form: RowFormat) -> Iterator[Column]:
     for at in form.key_columns("integer"):
         yield Column(_numbered(batch.keys[at])[0])
     if columns := [decoded(batch.keys[at]) for at in form.key_columns("text")]:
-        yield from text_ids(plain_text(_joined(columns))).fields
+        yield from text_ids(plain_text(_joined(columns)), digests=form.long_key_field is None).fields
 
 
 def _label_column(column: pa.Array, field: Field, form: RowFormat) -> Column:

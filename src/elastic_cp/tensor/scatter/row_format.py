@@ -128,6 +128,12 @@ class RowFormat(msgspec.Struct, frozen=True, eq=False, dict=True):
         fields += [Field("key", coding) for coding in _ID if self.key_columns("text")]
         return tuple(fields)
 
+    @property
+    def long_key_field(self) -> int | None:
+        """Of the body, where long keys travel as text. Only a dataset needs that, to compare spellings."""
+        field = Field("key", Coding.TEXTS)
+        return self.body.index(field) if self.is_stored and field in self.body else None
+
     def field_of(self, mode: Mode) -> int:
         """The field of the body that a mode is made from."""
         at = self._first_of_its_column(mode) if mode.time_part else self.schema.modes.index(mode)

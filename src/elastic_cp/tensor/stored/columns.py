@@ -25,9 +25,18 @@ _MOST_PACKED_BITS = 56
 class Column(msgspec.Struct, frozen=True, array_like=True):
     role: Literal["value", "void", "file", "label", "quarter", "second", "key"]
     coding: Coding = Coding.PLAIN
-    """Unless it is plain, the numbers are places in a list of labels."""
+    """If it `has_list`, the numbers are places in a list of such labels."""
     name: str = ""
     """Of the dataset's column that it is a part of."""
+
+    @property
+    def has_long_keys(self) -> bool:
+        """Its numbers are 0, and the rows have the texts."""
+        return self.role == "key" and self.coding == Coding.TEXTS
+
+    @property
+    def has_list(self) -> bool:
+        return self.coding != Coding.PLAIN and not self.has_long_keys
 
     def no_labels(self) -> Labels:
         return NO_TEXTS if self.coding == Coding.TEXTS else Labels(np.empty(0, np.int64))

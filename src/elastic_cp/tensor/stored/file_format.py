@@ -8,6 +8,7 @@ last section has a part for each column, with its list of labels. Every part has
 
 import functools
 import struct
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -20,13 +21,14 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored.columns import Column
 
-FORMAT = 1
-HEADER = struct.pack("<4sI", b"ECPT", FORMAT)
+FORMAT = 2
+"""Format 1 has the long keys in a list, as if they were labels."""
 HEADS = -1
 """The sections of the columns have their numbers."""
 
 TILE = np.dtype([(name, "<i8") for name in ("first_hash", "last_hash", "rows", "value_type")])
 PART = np.dtype([("size", "<i8"), ("checksum", "<u8"), ("least", "<i8"), ("greatest", "<i8")])
+_HEADER = struct.Struct("<4sI")
 _LABELS = struct.Struct("<QQ")
 """Their number, and the size before compression."""
 
@@ -55,9 +57,17 @@ class Index(msgspec.Struct, frozen=True, dict=True):
 
     @staticmethod
     def decode(data: Array) -> "Index":
-        if (number := msgspec.msgpack.decode(data.data, type=_Numbered).format) != FORMAT:
-            raise ElasticError(f"a dataset's file has format {number}; this release reads format {FORMAT}")
+        if (number := msgspec.msgpack.decode(data.data, type=_Numbered).format) not in (1, FORMAT):
+            raise ElasticError(f"a dataset's file has format {number}; this release reads 1 and {FORMAT}")
         return msgspec.msgpack.decode(data.data, type=Index)
+
+    @property
+    def header(self) -> Array:
+        return np.frombuffer(_HEADER.pack(b"ECPT", self.format), np.uint8)
+
+    @functools.cached_property
+    def long_key_column(self) -> int | None:
+        return next((at for at, column in enumerate(self.columns) if column.has_long_keys), None)
 
     @functools.cached_property
     def tiles(self) -> Array:
@@ -85,10 +95,15 @@ class Index(msgspec.Struct, frozen=True, dict=True):
         tiles = self.tiles_between(low, high)
         return int(self.tiles["rows"][tiles.start : tiles.stop].sum())
 
+    def bytes_between(self, columns: Iterable[int], low: int, high: int) -> int:
+        """At most."""
+        tiles = self.tiles_between(low, high)
+        return sum(int(self.parts(column)["size"][tiles.start : tiles.stop].sum()) for column in columns)
+
     def span(self, section: int, tiles: range) -> Span:
         first = (section + 1) * len(self.tiles) + tiles.start
         own, offset = self._parts[first : first + len(tiles)], int(self._parts["size"][:first].sum())
-        return Span(len(HEADER) + offset, tuple(own["size"].tolist()), tuple(own["checksum"].tolist()))
+        return Span(_HEADER.size + offset, tuple(own["size"].tolist()), tuple(own["checksum"].tolist()))
 
     def span_of_list(self, column: int) -> Span:
         return self.span(len(self.columns), range(column, column + 1))

@@ -15,7 +15,7 @@ _DIGITS = np.frombuffer(b"0123456789ABCDEF0123456789abcdef", np.uint8)
 _LONG_FORM = 255
 
 
-def keys_of(form: RowFormat, file: OpenFile, cut: Cut) -> list[pa.Array]:
+def keys_of(form: RowFormat, _file: OpenFile, cut: Cut) -> list[pa.Array]:
     """For each column of the key, the cells of all the cut's rows."""
     stored = compared_columns(columns_of(form), has_key=True)
     integers, texts = form.key_columns("integer"), form.key_columns("text")
@@ -23,14 +23,14 @@ def keys_of(form: RowFormat, file: OpenFile, cut: Cut) -> list[pa.Array]:
     for at, column in zip(integers, stored, strict=False):
         cells[at] = as_arrow(each(cut.numbers(column), cut.size))
     if texts:
-        joined = _texts(cut, ids := stored[len(integers) :], file.lists[ids[1]])
+        joined = _texts(cut, stored[len(integers) :])
         cells |= {at: own.to_arrow() for at, own in zip(texts, _parted(joined, len(texts)), strict=True)}
     return [cells[at] for at in range(len(form.schema.key))]
 
 
-def _texts(cut: Cut, columns: list[int], long_texts: Labels) -> Labels:
+def _texts(cut: Cut, columns: list[int]) -> Labels:
     """`native/blocks/ids.h` has the format."""
-    forms, codes, *words = (each(cut.numbers(column), cut.size) for column in columns)
+    forms, _, *words = (each(cut.numbers(column), cut.size) for column in columns)
     (lengths, alphabets), is_long = np.divmod(forms, _ALPHABETS), forms == _LONG_FORM
     lengths[is_long] = 0
     plain = np.stack(words, axis=1).view(np.uint8).reshape(cut.size, ID_WORDS, 8)
@@ -38,8 +38,9 @@ def _texts(cut: Cut, columns: list[int], long_texts: Labels) -> Labels:
     letters = _DIGITS[digits + 16 * (alphabets == _LOWER_HEX).view(np.uint8)[:, None]]
     letters[alphabets == _BYTES, : 8 * ID_WORDS] = plain.reshape(cut.size, -1)[alphabets == _BYTES]
     short = Labels(offsets_of(lengths), letters[np.arange(letters.shape[1]) < lengths[:, None]])
-    rows = np.where(is_long, cut.size + np.cumsum(is_long) - 1, np.arange(cut.size))
-    return Labels.concatenate([short, long_texts.take(codes[is_long])]).take(rows)
+    if (long := cut.long_keys()) is None:
+        return short
+    return Labels.concatenate([short, long]).take(np.arange(cut.size) + cut.size * is_long)
 
 
 def _parted(joined: Labels, count: int) -> list[Labels]:

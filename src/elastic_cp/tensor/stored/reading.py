@@ -1,6 +1,6 @@
 """The parts of a file that have been read, and the rows that they hold for any range of hashes."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -9,6 +9,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import Coding
+from elastic_cp.tensor.stored import long_keys
 from elastic_cp.tensor.stored.columns import Column, Numbers, described, unpack
 from elastic_cp.tensor.stored.file_format import HEADS, Heads, Index
 from elastic_cp.tensor.stored.rows import prefixes
@@ -23,6 +24,8 @@ class OpenFile:
     """Of the coded columns that are to be read."""
     cancelled: Array
     """Rising."""
+    repacked_keys: Callable[[range], list[Array]] | None = None
+    """Of a file in format 1: gives some tiles' parts of long keys, as format 2 has them. It may block."""
 
 
 class Cut(NamedTuple):
@@ -38,6 +41,12 @@ class Cut(NamedTuple):
     """By column. Valid while its portion is kept."""
     is_live: Array | None
     """For each row, unless none is cancelled."""
+    packed_keys: tuple[Array, int] | None = None
+    """The tile's part of long keys if that was read, and the cut's first row there."""
+
+    def long_keys(self, rows: Array | None = None) -> Labels | None:
+        keys = long_keys.unpack(*self.packed_keys, self.size) if self.packed_keys else None
+        return keys if keys is None or rows is None else keys.take(rows)
 
     def numbers(self, column: int, rows: Array | None = None) -> Numbers:
         return unpack(self.packed[column], self.size if rows is None else rows)
@@ -66,9 +75,12 @@ class Portion:
                 for column, parts in self._sections.items()
                 if column != HEADS
             }
+            keys = None
+            if (column := self._file.index.long_key_column) in packed:
+                packed[column], keys = described(NO_ROWS, 0, 0, 0), (self._sections[column][tile], start)
             first_row = int(self._file.index.first_rows[self._tiles[tile]]) + start
             own = heads.labels.slice(first, end), heads.lengths[first:end]
-            yield Cut(*own, size, first_row, value_type, packed, self._live(first_row, size))
+            yield Cut(*own, size, first_row, value_type, packed, self._live(first_row, size), keys)
 
     def _heads(self, tile: int) -> tuple[int, Heads, Array, Array]:
         if self._unpacked is None or self._unpacked[0] != tile:

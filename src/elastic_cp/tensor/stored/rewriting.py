@@ -165,7 +165,7 @@ class Rewriter:
         self._lists: dict[int, Labels] = {}
         self._codes: list[dict[int, Array]] = [{} for _ in files]
         for index, column in enumerate(self._columns):
-            if column.coding != Coding.PLAIN:  # The new rows' labels come first, so their codes stay.
+            if column.has_list:  # The new rows' labels come first, so their codes stay.
                 own = new.labels_of(self._fields[index]) if new else column.no_labels()
                 stored = (file.lists.get(index, column.no_labels()) for file in files)
                 self._lists[index], (_, *codes) = common_codes([own, *stored])
@@ -194,10 +194,9 @@ class Rewriter:
         """By week, the hash at which its next file's range begins."""
 
     def files_needed(self, high: int) -> list[int]:
+        fields = [None if field == self._plan.form.long_key_field else field for field in self._fields]
         while not (self._waiting and self._waiting[-1].end >= high) and (bucket := next(self._buckets, None)):
-            self._waiting.append(
-                self._with_dates(self._matcher.settled(Rows.of_tiles(bucket[1], self._fields)))
-            )
+            self._waiting.append(self._with_dates(self._matcher.settled(Rows.of_tiles(bucket[1], fields))))
         others = self._files[self._replaced :]
         candidates = [self._matcher.candidates(rows, others) for rows in self._waiting] if others else []
         met = (
@@ -337,7 +336,7 @@ class Rewriter:
         origins = matching.stored_origins(
             file, cut.first_row + (np.arange(cut.size) if rows is None else rows)
         )
-        return Rows(labels, lengths, len(origins), [*columns, origins], cut.value_type)
+        return Rows(labels, lengths, len(origins), [*columns, origins], cut.value_type, cut.long_keys(rows))
 
     def _sifted(self, rows: Rows) -> Rows:
         def erased(is_kept: Array | int) -> Rows:

@@ -8,10 +8,11 @@ import numpy as np
 
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.bindings import MOST_FIELDS, call
+from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored.columns import VALUE, Numbers, at, widened
-from elastic_cp.tensor.tiles.tile import Tile
+from elastic_cp.tensor.stored.long_keys import or_blank
+from elastic_cp.tensor.tiles.tile import Tile, unpack_fields
 
 HASHES = 1 << 32
 """Ranges are of the hashes' upper 32 bits."""
@@ -35,9 +36,12 @@ class Rows(NamedTuple):
     size: int
     columns: list[Numbers]
     value_type: int
+    long_keys: Labels | None = None
+    """For each row its key's text, which is empty if its words hold it. None stands for all empty."""
 
     @staticmethod
-    def of_tiles(tiles: Sequence[Tile], fields: Sequence[int]) -> "Rows":
+    def of_tiles(tiles: Sequence[Tile], fields: Sequence[int | None]) -> "Rows":
+        """A column without a field is 0."""
         labels, lengths, places = _merged([(tile.labels, tile.lengths, tile.rows) for tile in tiles])
         size, value_type = sum(tile.rows for tile in tiles), max(int(tile.ranges[1]) for tile in tiles)
 
@@ -45,14 +49,11 @@ class Rows(NamedTuple):
             ends = {end for tile in tiles for end in tile.ranges[2 + 2 * field : 4 + 2 * field].tolist()}
             return int(ends.pop()) if len(ends) == 1 else np.empty(size, np.int64)
 
-        columns, addresses = list(map(column, fields)), np.zeros(MOST_FIELDS, np.int64)
-        addresses[fields] = [0 if isinstance(own, int) else address(own) for own in columns]
-        described = [
-            (address(tile.ranges), address(tile.records), address(own), tile.rows)
-            for tile, own in zip(tiles, places, strict=True)
-        ]
-        call("stored_columns", np.array(described, np.int64), len(tiles), size, addresses)
-        return Rows(labels, lengths, size, columns, value_type)
+        columns = [0 if field is None else column(field) for field in fields]
+        pairs = zip(fields, columns, strict=True)
+        unpack_fields(tiles, places, {field or 0: own for field, own in pairs if not isinstance(own, int)})
+        keys = _placed_keys([(tile.long_keys, tile.rows) for tile in tiles], places)
+        return Rows(labels, lengths, size, columns, value_type, keys)
 
     @staticmethod
     def union(parts: Sequence["Rows"]) -> "Rows":
@@ -79,18 +80,28 @@ class Rows(NamedTuple):
         return int(prefixes(self.labels.slice(len(self.labels) - 1, len(self.labels)))[0]) + 1
 
     def between(self, low: int, high: int) -> "Rows":
-        first, end = np.searchsorted(prefixes(self.labels), (low, high)).tolist()
+        return self.of_labels(*np.searchsorted(prefixes(self.labels), (low, high)).tolist())
+
+    def of_labels(self, first: int, end: int) -> "Rows":
         start, size = int(self.lengths[:first].sum()), int(self.lengths[first:end].sum())
         columns = [at(own, slice(start, start + size)) for own in self.columns]
-        return Rows(self.labels.slice(first, end), self.lengths[first:end], size, columns, self.value_type)
+        keys = self.long_keys and self.long_keys.slice(start, start + size)
+        return Rows(
+            self.labels.slice(first, end), self.lengths[first:end], size, columns, self.value_type, keys
+        )
 
     def only(self, wanted: Array | int) -> "Rows":
         """Takes a truth for each row, or one for all."""
         if np.all(wanted):
             return self
         rows = np.flatnonzero(wanted)
-        labels, lengths = holding(self.labels, self.lengths, rows)
-        return Rows(labels, lengths, len(rows), [at(own, rows) for own in self.columns], self.value_type)
+        return self._taken(*holding(self.labels, self.lengths, rows), rows)
+
+    def _taken(self, labels: Labels, lengths: Array, rows: Array) -> "Rows":
+        keys = self.long_keys and self.long_keys.take(rows)
+        return Rows(
+            labels, lengths, len(rows), [at(own, rows) for own in self.columns], self.value_type, keys
+        )
 
     def split(self, kinds: Array) -> Iterator[tuple[int, "Rows"]]:
         """By a number for each row. NumPy sorts those of up to 16 bits in linear time."""
@@ -108,15 +119,15 @@ class Rows(NamedTuple):
             found.tolist(), itertools.pairwise([*firsts.tolist(), len(lengths)]), strict=True
         ):
             rows = order[starts[first] : starts[end]]
-            columns = [at(own, rows) for own in self.columns]
-            yield (
-                kind,
-                Rows(labels.slice(first, end), lengths[first:end], len(rows), columns, self.value_type),
-            )
+            yield kind, self._taken(labels.slice(first, end), lengths[first:end], rows)
 
     def equals(self, compared: Sequence[int]) -> tuple[Array, Array]:
-        """The rows that equal an earlier row of their label in these columns, and for each the first such."""
+        """The rows that equal an earlier row of their label in these columns, and for each the first such.
+
+        Long keys are compared too.
+        """
         varying = [own for index in compared if not isinstance(own := self.columns[index], int)]
+        varying += [self.long_keys.encode()[1].astype(np.int64)] if self.long_keys else []
         marks = np.empty(8 * int(self.lengths.max(initial=1)), np.uint32)
         pairs, found = np.empty((self.size, 2), np.int64), np.zeros(1, np.int64)
         columns = np.array(list(map(address, varying)), np.int64), len(varying)
@@ -148,7 +159,21 @@ def _placed(parts: Sequence[Rows], labels: Labels, lengths: Array, places: Seque
             numbers[where] = own
         return numbers
 
-    return Rows(labels, lengths, size, list(map(column, range(len(parts[0].columns)))), value_type)
+    keys = _placed_keys([(part.long_keys, part.size) for part in parts], places)
+    return Rows(labels, lengths, size, list(map(column, range(len(parts[0].columns)))), value_type, keys)
+
+
+def _placed_keys(
+    parts: Sequence[tuple[Labels | None, int]], places: Sequence[Array | slice]
+) -> Labels | None:
+    """Takes each part's long keys with its number of rows."""
+    if not any(keys for keys, _ in parts):
+        return None
+    joined, end = Labels.concatenate(list(itertools.starmap(or_blank, parts))), 0
+    order = np.empty(len(joined), np.int64)
+    for (_, size), where in zip(parts, places, strict=True):
+        order[where] = np.arange(end, end := end + size)
+    return joined.take(order)
 
 
 def merged_labels(lists: Sequence[Labels]) -> tuple[Labels, Array]:

@@ -10,13 +10,16 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Page, Pool, Writer
 from elastic_cp.tensor.bindings import call, fresh_bytes
-from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.stored.columns import FILE, Column, Numbers, each, pack, range_of
-from elastic_cp.tensor.stored.file_format import FORMAT, HEADER, PART, TILE, Heads, Index, checksum
+from elastic_cp.tensor.labelling.labels import Labels, offsets_of
+from elastic_cp.tensor.stored import long_keys
+from elastic_cp.tensor.stored.columns import FILE, Column, Numbers, bits_for, each, pack, range_of
+from elastic_cp.tensor.stored.file_format import FORMAT, PART, TILE, Heads, Index, checksum
 from elastic_cp.tensor.stored.rows import Rows, prefixes
 
 TILE_ROWS = 1 << 15
-"""What a tile has at least, unless it is its file's last."""
+"""So many rows wait for a tile, unless it is its file's last."""
+TILE_KEY_BYTES = 1 << 20
+"""Rows with more in their keys make several tiles, since an add holds a tile of each stored file at once."""
 
 
 class _Part(NamedTuple):
@@ -66,7 +69,7 @@ class FileWriter:
     def add(self, rows: Rows) -> None:
         self._waiting.append(rows)
         if sum(own.size for own in self._waiting) >= TILE_ROWS:
-            self._make_tile()
+            self._make_tiles()
 
     def spill(self, pool: Pool, pages: Writer) -> None:
         """Nothing is lost if the disk refuses."""
@@ -80,7 +83,7 @@ class FileWriter:
 
     def finish(self) -> Written:
         if self._waiting:
-            self._make_tile()
+            self._make_tiles()
         lists = {at: self._used_labels(at) for at in self._lists}
         none = np.empty(0, np.uint8)
         packed = (Heads(lists[at], none).pack() if at in lists else none for at in range(len(self._columns)))
@@ -89,14 +92,22 @@ class FileWriter:
         entries = np.array([entry for own in sections for entry in own.entries], PART)
         tiles = np.array(self._tiles, TILE)
         index = Index(FORMAT, self._long_column, self._columns, tiles.tobytes(), entries.tobytes())
-        header, end = (np.frombuffer(own, np.uint8) for own in (HEADER, msgspec.msgpack.encode(index)))
+        end = np.frombuffer(msgspec.msgpack.encode(index), np.uint8)
         bodies = (self._pool.fetch(own.spilled)() + own.held for own in sections)
-        pieces = [header, *itertools.chain(*bodies), end]
+        pieces = [index.header, *itertools.chain(*bodies), end]
         data = np.concatenate(pieces, out=fresh_bytes(sum(map(len, pieces))))
         return Written(data, len(end), checksum(end), int(tiles["rows"].sum()), lists, sorted(self._files))
 
-    def _make_tile(self) -> None:
+    def _make_tiles(self) -> None:
         rows, self._waiting = Rows.concatenate(self._waiting), []
+        words = (own for column, own in zip(self._columns, rows.columns, strict=True) if column.role == "key")
+        key_bytes = rows.size * sum(bits_for(*range_of(own)) for own in words) // 8
+        count = 1 + (key_bytes + long_keys.text_bytes(rows.long_keys)) // TILE_KEY_BYTES
+        ends = offsets_of(rows.lengths).searchsorted(np.arange(count + 1) * rows.size // count)
+        for first, end in itertools.pairwise(np.unique(ends).tolist()):
+            self._make_tile(rows.of_labels(first, end))
+
+    def _make_tile(self, rows: Rows) -> None:
         hashes = prefixes(rows.labels.take(np.array([0, len(rows.labels) - 1])))
         self._tiles.append((int(hashes[0]), int(hashes[1]), rows.size, rows.value_type))
         first, last = range_of(files := rows.columns[FILE])
@@ -104,7 +115,11 @@ class FileWriter:
             [first] if first == last else (first + np.flatnonzero(np.bincount(files - first))).tolist()
         )
         parts = [_Part.of(Heads(rows.labels, rows.lengths).pack())]
-        parts += (_Part.of(*pack(self._renumbered(at, own))) for at, own in enumerate(rows.columns))
+        for at, column in enumerate(self._columns):
+            if column.has_long_keys:
+                parts.append(_Part.of(long_keys.pack(rows.long_keys)))
+            else:
+                parts.append(_Part.of(*pack(self._renumbered(at, rows.columns[at]))))
         for section, part in zip(self._sections, parts, strict=True):
             section.entries.append(part.entry)
             section.held.append(part.data)

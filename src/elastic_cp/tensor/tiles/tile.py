@@ -4,9 +4,14 @@ A bucket is a range of the hashes of the slice mode's labels, and so a range of 
 its own dictionary of those labels, so it can be made, moved and dropped without the others.
 """
 
+from collections.abc import Mapping, Sequence
+
 import msgspec
 import numpy as np
 
+from elastic_cp.libraries import address
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.bindings import MOST_FIELDS, call
 from elastic_cp.tensor.labelling.labels import Labels
 
 
@@ -20,3 +25,17 @@ class Tile(msgspec.Struct, frozen=True, eq=False):
     """int64: the `Ranges` of `native/blocks/rows.h`, which say how the records are packed."""
     records: np.ndarray
     """uint8: the rows' bodies, label by label. Other labels are codes, which all of a block's tiles share."""
+    long_keys: Labels | None = None
+    """In an add that has any: each row's, or an empty text. Their codes in the records mean nothing."""
+
+
+def unpack_fields(tiles: Sequence[Tile], places: Sequence[Array], columns: Mapping[int, Array]) -> None:
+    """Puts each tile's rows at their places (uint32) in the columns (int64), which are by field."""
+    addresses = np.zeros(MOST_FIELDS, np.int64)
+    addresses[list(columns)] = list(map(address, columns.values()))
+    described = [
+        (address(tile.ranges), address(tile.records), address(own), tile.rows)
+        for tile, own in zip(tiles, places, strict=True)
+    ]
+    rows = sum(tile.rows for tile in tiles)
+    call("stored_columns", np.array(described, np.int64), len(tiles), rows, addresses)

@@ -2,6 +2,7 @@
 
 import itertools
 from collections.abc import Callable, Iterator
+from typing import Any
 
 import numpy as np
 
@@ -90,25 +91,27 @@ class WaitingTiles:
             bucket.held, bucket.pages = [], []
 
 
-def _arrays(tile: Tile) -> list[Array]:
+def _arrays(tile: Tile) -> list[Array | None]:
     """The widest types first, so that each is aligned."""
-    text = tile.labels.text
-    return [tile.ranges, tile.labels.values, tile.lengths, tile.records, *([] if text is None else [text])]
+    offsets, keys = (tile.long_keys.values, tile.long_keys.text) if tile.long_keys else (None, None)
+    return [tile.ranges, tile.labels.values, offsets, tile.lengths, tile.records, tile.labels.text, keys]
 
 
 def _bytes(tile: Tile) -> int:
-    return sum(each.nbytes for each in _arrays(tile))
+    return sum(each.nbytes for each in _arrays(tile) if each is not None)
 
 
 def packed(tile: Tile) -> Array:
-    arrays, head = _arrays(tile), np.zeros(_HEAD_BYTES // 8, np.int64)
-    head[: 2 + len(arrays)] = tile.rows, len(arrays), *(each.nbytes for each in arrays)
-    return np.concatenate([each.view(np.uint8) for each in (head, *arrays)])
+    arrays = _arrays(tile)
+    head = np.array([tile.rows, *(-1 if each is None else each.nbytes for each in arrays)], np.int64)
+    return np.concatenate([each.view(np.uint8) for each in (head, *arrays) if each is not None])
 
 
 def _unpacked(data: Array) -> Tile:
-    rows, count, *sizes = data[:_HEAD_BYTES].view(np.int64).tolist()
+    rows, *sizes = data[:_HEAD_BYTES].view(np.int64).tolist()
     end = _HEAD_BYTES
-    ranges, values, lengths, records, *text = (data[end : (end := end + size)] for size in sizes[:count])
-    labels = Labels(values.view(np.int64), *text)
-    return Tile(labels, lengths.view(np.uint32), rows, ranges.view(np.int64), records)
+    arrays: list[Any] = [None if size < 0 else data[end : (end := end + size)] for size in sizes]
+    ranges, values, offsets, lengths, records, text, keys = arrays
+    labels = Labels(values.view(np.int64), text)
+    long_keys = None if keys is None else Labels(offsets.view(np.int64), keys)
+    return Tile(labels, lengths.view(np.uint32), rows, ranges.view(np.int64), records, long_keys)

@@ -36,6 +36,8 @@ _CACHED_BATCH_ROWS = 1 << 18
 """Numbers are used while they are in the cache. Text needs larger batches, over which its labels repeat."""
 _BATCH_COLUMNS = 8
 """A batch of more has fewer rows. The check for repeats reads all that a file has."""
+_BATCH_TEXT_BYTES = 24 << 20
+"""Nor does one have more text than this, since it is copied several times on its way."""
 _READ_BUFFER_BYTES = 1 << 16
 """The system reads ahead in proportion, so with 1 MiB a look at the first rows read the whole file."""
 _CODED_BYTES_A_ROW = 4
@@ -124,6 +126,10 @@ class ParquetTable(Table):
         is_native = self._decodes_natively and not (small or are_short)
         chunks = self._described(groups, [name for name in names if is_native or is_text(self.types[name])])
         coded = [name for name in chunks if self._is_coded_text(name, chunks[name])]
+        texts = [own for name, own in chunks.items() if is_text(self.types[name]) and name not in coded]
+        if not small:
+            halvings = int(_row_bytes(texts) * BATCH_ROWS / _BATCH_TEXT_BYTES).bit_length()
+            size = min(size, max(BATCH_ROWS >> halvings, _SMALL_BATCH_ROWS))
         read = partial(self._by_pages, chunks) if is_native else self._by_arrow
         with (
             damage.reported(self.path, lambda: f"damaged at or after row {start + 1:,}"),
@@ -268,6 +274,12 @@ def _read_footer(path: str, int96_unit: str | None) -> tuple[pq.FileMetaData, pa
     unknown = pa.struct([("Int128, or another type that Arrow lacks", pa.binary())])
     fields = [f.with_type(unknown) if pa.types.is_fixed_size_binary(f.type) else f for f in file.schema_arrow]
     return file.metadata, pa.schema(fields, file.schema_arrow.metadata)
+
+
+def _row_bytes(columns: Sequence[Described]) -> float:
+    chunks = [chunk for column in columns for chunk in column]
+    size, cells = sum(own.total_uncompressed_size for own in chunks), sum(own.num_values for own in chunks)
+    return float(len(columns) * size / max(1, cells))
 
 
 def _place(start: int, row: int) -> str:

@@ -2,7 +2,8 @@
  * numbers are.
  *
  * FORM is 3 times the length, plus the alphabet. The words hold two hexadecimal digits a byte, or else the bytes.
- * A text that they cannot hold has the form LONG_FORM, and is a label of the field LONG_TEXT. */
+ * A text that they cannot hold has the form LONG_FORM, and is a label of the field LONG_TEXT. A fit's key of that
+ * form has its digest in the words instead. */
 #pragma once
 
 #include "common.h"

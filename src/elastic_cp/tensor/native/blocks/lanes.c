@@ -73,6 +73,15 @@ Status lanes_empty(Lanes *lanes) {
     return OK;
 }
 
+/* In empty lanes, forgets the codes of a field of TEXTS, except those of its vocabulary. */
+Status lanes_forget_texts(Lanes *lanes, int64_t field, const Labels *vocabulary) {
+    Coder *coder = &lanes->coders[field];
+    table_close(&coder->table);
+    coder->known = 0;
+    TRY(table_open(&coder->table, true));
+    return learn(coder, vocabulary);
+}
+
 /* Slabs grow with the lanes, so that a small block gets no huge pages. */
 static Status find_room(Lanes *lanes, size_t bytes, Slab **found) {
     bytes = (bytes + 7) & -8;
