@@ -42,7 +42,7 @@ SPLIT = pytest.mark.xfail(
 
 @pytest.mark.parametrize(
     "how",
-    [{"ridge": 1e-6}, {"grid": [1, 1, 2, 1]}, pytest.param({"grid": [1, 2, 1, 1]}, marks=SPLIT)],
+    [{"ridge": 1e-6}, {"grid": [1, 1, 2, 1]}, {"grid": [1, 2, 1, 1]}],
     ids=["ridge", "split hours", "split stations"],
 )
 def test_a_station_that_was_observed_for_a_fiftieth_reaches_its_level(cluster, how):
@@ -55,6 +55,17 @@ def test_a_station_that_was_observed_for_a_fiftieth_reaches_its_level(cluster, h
     later = fit(taps, cluster=cluster, warm_start=earlier, unknown=listed, **how)
     level = expected(later, ["station"])["expected"][0].as_py()
     assert level == pytest.approx(50 * (taps.station == "Stop 00").sum(), rel=0.15)
+
+
+@SPLIT
+def test_a_station_that_was_observed_for_a_morning_reaches_its_level_on_a_split_grid(cluster):
+    before, outage = (
+        week(0).query("station != 'Stop 00' or index % 2 == 0"),
+        Outage("Stop 00", at(7, 8), at(14)),
+    )
+    earlier, how = fit(before, 3, cluster=cluster, modes=MODES), {"grid": [1, 2, 2, 1], "cluster": cluster}
+    later = fit(outage.taken_from(week(1)), warm_start=earlier, unknown=outage.listed, **how)
+    assert expected(later, ["station"])["expected"][0].as_py() == pytest.approx(6100, rel=0.05)
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/a-rare-new-label-lands-on-other-cards.md")

@@ -79,18 +79,21 @@ def bounded_filling(
     return np.asarray(np.minimum(counts, most), np.float32)
 
 
-def hasten_levels(counts: Array, rows: Array, seen: Array, model: Array, observed: Array) -> None:
+def hasten_levels(
+    counts: Array, rows: Array, seen: Array, model: Array, observed: Array, *, is_whole: bool = True
+) -> None:
     """Corrects some mostly dark `rows` of a mode's counts, which are those `seen` and the model's filling.
 
     With those, EM moves a row's level only by the share that was observed. So the filling is made to follow
-    what was seen of the row. Each column keeps its sum.
+    what was seen of the row. Each column keeps its sum, if the block has the whole of it.
     """
     sums, expected = column_sums(counts), (model * observed).sum(axis=1) + 1e-300
     shares = expected / (model.sum(axis=1) + 1e-300)
     parts = (LEAST_PACE - shares).clip(0) / (1 - shares.clip(max=LEAST_PACE))
     added = (parts * (seen.sum(axis=1) / expected - 1))[:, None] * model * (1 - observed)
     counts[rows] = (counts[rows] + added).clip(0)
-    counts *= (sums / (column_sums(counts) + 1e-300)).astype(np.float32)
+    if is_whole:
+        counts *= (sums / (column_sums(counts) + 1e-300)).astype(np.float32)
 
 
 def lost_mass(mask: Mask, factors: Sequence[Array]) -> float:

@@ -305,15 +305,17 @@ class PoissonReplica:
                     self._unit,
                     is_warm=self._problem.warm,
                 )
-        # That is free of bias only where all blocks lack the same cells.
-        if self._block.slice_mode not in mask.modes and all(self._problem.grid[n] == 1 for n in mask.modes):
+        # That is free of bias only where all of a row's blocks lack the same cells.
+        is_whole = all(self._problem.grid[n] == 1 for n in mask.modes)
+        if self._block.slice_mode not in mask.modes and (is_whole or len(mask.modes) == 1):
             for n, lifts in zip(map(self._shared_modes.index, mask.modes), mask.lifts, strict=True):
                 if len(dark := np.flatnonzero(mask.observed < LEAST_PACE * lifts)):
                     # A ridge leaves the model short of the counts, as if more had been observed.
                     short = (mass / (self._sums(full[n]) + TINY)).clip(1e-6, 1) if self._ridge else 1.0
                     model = start.shared[n][dark] * (mass / short / (start.sums[n] + 1e-30))
                     shares = observed[n][dark] * short + (1 - short)
-                    hasten_levels(full[n], dark, counts[n][dark] * np.float64(scale), model, shares)
+                    seen = counts[n][dark] * np.float64(scale)
+                    hasten_levels(full[n], dark, seen, model, shares, is_whole=is_whole)
         return full
 
     def _load_slices(self, start: Start, own: Array | None, inner: Inner) -> None:
