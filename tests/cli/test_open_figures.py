@@ -91,7 +91,6 @@ def test_inspect_shows_no_dates_of_a_time_that_each_rider_has_once():
     assert not inspect(taps, modes=["card", "station", "signed_up:hour"]).rows_by_day
 
 
-@still("a deleted job leaves no record of how long it took")
 def test_the_weekly_job_shows_its_time_left_after_the_last_was_deleted(cluster, monkeypatch):
     (job := cluster.submit(week(0), 3, modes=MODES, name="weekly")).wait()
     next_week = replace(job.status(), job="next", ended=False, state="running", fit_seconds=0.0)

@@ -31,7 +31,7 @@ from elastic_cp.client.wording import in_natural_order
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.dataset_states import DatasetState
-from elastic_cp.protocol.core.records import SUCCEEDED
+from elastic_cp.protocol.core.records import SUCCEEDED, Timing
 
 REFRESH_S = 2
 ANSWER_WITHIN_S = 9.0
@@ -76,6 +76,7 @@ class Snapshot:
     """By job, of the step under way."""
     notes: Sequence[str] = ()
     """What needs the operator, as `status` says it."""
+    deleted: Sequence[Timing] = ()
 
     @property
     def fits_left(self) -> dict[str, float]:
@@ -83,6 +84,7 @@ class Snapshot:
         earlier, left = [job for job in reversed(self.jobs) if job.state == "converged"], {}
         for job in (job for job in self.jobs if job.state == "running"):
             took_s = next((each.fit_seconds for each in earlier if _are_alike(job, each)), None)
+            took_s = took_s or next((own.seconds for own in self.deleted[::-1] if _was_alike(job, own)), None)
             if took_s and job.fit_seconds is not None and took_s > job.fit_seconds:
                 left[job.job] = took_s - job.fit_seconds
         return left
@@ -125,6 +127,7 @@ def take_snapshot(cluster: Cluster, paces: dict[str, TimeLeft] | None = None) ->
     details, nodes, machines, datasets, trouble = [], [], [], [], None
     left: dict[str, float | None] = {}
     notes: list[str] = []
+    deleted: list[Timing] = []
     with ThreadPoolExecutor(5) as pool:  # Side by side, since each may wait seconds for vanished nodes.
         all_jobs, overview = pool.submit(cluster.jobs), pool.submit(cluster.overview)
         all_nodes, all_machines = pool.submit(cluster.nodes), pool.submit(cluster.machines)
@@ -142,9 +145,10 @@ def take_snapshot(cluster: Cluster, paces: dict[str, TimeLeft] | None = None) ->
         notes = list(map(without_paths, overview.result()[1]))
         nodes = sorted(all_nodes.result(), key=lambda node: (node.alive, in_natural_order(node.id)))
         machines, datasets = all_machines.result(), all_datasets.result()
+        deleted = cluster.timings() if any(job.state == "running" for job in jobs) else []
     except ElasticError as error:
         trouble = str(error)
-    return Snapshot(time.time(), jobs, details, nodes, trouble, machines, datasets, left, notes)
+    return Snapshot(time.time(), jobs, details, nodes, trouble, machines, datasets, left, notes, deleted)
 
 
 def _seconds_left(jobs: Sequence[Status], paces: dict[str, TimeLeft]) -> dict[str, float | None]:
@@ -160,6 +164,12 @@ def _seconds_left(jobs: Sequence[Status], paces: dict[str, TimeLeft]) -> dict[st
 def _are_alike(one: Status, other: Status) -> bool:
     kind = attrgetter("name", "submitter", "modes", "ranks", "loss_name", "method")
     return kind(one) == kind(other) and math.isclose(one.nnz or 0, other.nnz or 0, rel_tol=0.25)
+
+
+def _was_alike(job: Status, deleted: Timing) -> bool:
+    kind = len(job.modes or ()), job.ranks, job.loss_name, job.method
+    is_as_large = math.isclose(job.nnz or 0, deleted.nnz, rel_tol=0.25)
+    return is_as_large and kind == (deleted.modes, deleted.ranks, deleted.loss, deleted.method)
 
 
 def _detail(cluster: Cluster, status: Status) -> Detail:
