@@ -1,0 +1,40 @@
+"""Figures for which the input does not say enough. Each has a proof in journal/bugs/."""
+
+import pytest
+
+from elastic_cp import anomalies, fit
+from tests.cli.alike_weeks import MODES, Outage, at, week
+from tests.client.test_report import what_changed
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+def still(entry):
+    return pytest.mark.xfail(strict=True, reason=f"journal/bugs/{entry}.md", raises=AssertionError)
+
+
+@still("weekdays-from-sunday-are-misnamed")
+def test_weekdays_that_are_numbered_from_sunday_are_not_misnamed(cluster):
+    before, after = (week(n).assign(weekday=lambda own: (own.time.dt.day_of_week + 1) % 7) for n in (0, 1))
+    first = fit(before, 1, cluster=cluster, modes=["card", "station", "weekday"])
+    later = fit(after.query("weekday != 1 or index % 2 == 0"), cluster=cluster, warm_start=first)
+    assert "Tuesday" not in what_changed(later)
+
+
+@still("a-filter-can-empty-an-unnamed-end")
+def test_a_last_day_that_a_filter_has_emptied_is_in_the_period(cluster):
+    taps = Outage("Stop 00", at(6), at(7)).taken_from(week(0))
+    assert len(fit(taps, 1, cluster=cluster, modes=MODES, where="station=Stop 00").summary.dates) == 7
+
+
+def test_a_stray_row_that_a_filter_leaves_out_is_no_day(cluster):
+    taps = week(0)
+    taps.loc[len(taps)] = ["C1", "Stop 01", at(7, 9), "pass"]
+    assert len(fit(taps, 1, cluster=cluster, modes=MODES, where="station=Stop 00").summary.dates) == 7
+
+
+@still("an-amount-called-count")
+def test_cents_in_a_column_called_count_give_no_anomalies(cluster):
+    before, after = (week(number).assign(count=250) for number in (0, 1))
+    result = fit(before, 3, cluster=cluster, modes=MODES, value="count")
+    assert len(anomalies(result, after, ["station", "hour-of-week"], earlier=before)) == 0
