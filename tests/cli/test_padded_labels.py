@@ -25,7 +25,6 @@ def test_filters_match_padded_cells(cluster, tmp_path, listed):
         assert fit(path, 1, cluster=cluster, modes=FITTED, exact_labels=True, **option).summary.total == LEFT
 
 
-@pytest.mark.xfail(strict=True, reason="only the list is trimmed")
 def test_an_outage_matches_padded_cells(cluster, tmp_path):
     outages = write(tmp_path / "out.csv", [{"station": "Ash".ljust(12), "start": day(0), "end": day(1)}])
     path, dark = write(tmp_path / "a.csv", ROWS), sum(row["station"] == "Ash" for row in taps(0))

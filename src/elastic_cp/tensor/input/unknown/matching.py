@@ -16,13 +16,13 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, text_array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
 from elastic_cp.tensor.days.calendar import TIME_PARTS
 from elastic_cp.tensor.input.columns import cells, dating, timestamps
 from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, UNNAMED, WHOLE, Rows
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.forms import canonical
-from elastic_cp.tensor.labelling.spellings import as_read
+from elastic_cp.tensor.labelling.spellings import as_read, trimmed_if_padded
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
 
 
@@ -102,9 +102,10 @@ def places(labels: pa.Array, among: pa.Array) -> Array:
     if pa.types.is_integer(labels.type):
         coded = labels.dictionary_encode()
         return places(coded.dictionary.cast(pa.string()), among).take(as_numpy(coded.indices))
-    return as_numpy(
-        pc.index_in(labels, among.cast(labels.type)).fill_null(as_arrow(np.array([-1], np.int32))[0])
-    )
+    found = pc.index_in(labels, among := among.cast(labels.type))
+    if is_text(labels.type) and any(trimmed_if_padded(own) is not None for own in (labels, among)):
+        found = pc.coalesce(found, pc.index_in(*map(pc.utf8_trim_whitespace, (labels, among))))
+    return as_numpy(found.fill_null(as_arrow(np.array([-1], np.int32))[0]))
 
 
 def modes_of_time(schema: Schema) -> list[int]:
