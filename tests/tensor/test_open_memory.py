@@ -1,34 +1,32 @@
-"""Input that can still exceed `--memory`. See journal/bugs/memory-is-still-exceeded.md."""
+"""Input that can still exceed `--memory`. Each reason names its file in journal/bugs."""
 
-from datetime import timedelta
-
-import pyarrow as pa
-import pyarrow.parquet as pq
+import numpy as np
 import pytest
 
-from elastic_cp.tensor.stored import writing
-from elastic_cp.tensor.stored.file_format import Index
-from tests.tensor.feeds import MONDAY
-from tests.tensor.stored_support import HeldDataset
-
-ROWS = 1000
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="these are held whole")
-
-
-def taps(folder, week, cards=100):
-    numbers = range(week * ROWS, (week + 1) * ROWS)
-    columns = {
-        "card": [number % cards for number in numbers],
-        "transaction": [f"urn:example:tap:{number:032}" for number in numbers],
-        "time": [MONDAY + timedelta(weeks=week, seconds=number) for number in numbers],
-    }
-    pq.write_table(pa.table(columns), path := folder / f"{week}.parquet")
-    return path
+from elastic_cp.cluster.storage.spills import SpillFolder
+from elastic_cp.tensor.stored import rewriting
+from tests.simulation.spills import small_pool
+from tests.tensor.reading_support import write
+from tests.tensor.test_giant_slices import BUDGET, ROWS, builder_of
+from tests.tensor.test_long_keys import peak_bytes
+from tests.tensor.test_stored_giants import spilling, taps
 
 
-def test_one_cards_week_is_cut_into_tiles(monkeypatch, tmp_path):
-    monkeypatch.setattr(writing, "TILE_ROWS", ROWS // 10)
-    dataset = HeldDataset(modes=["card", "time"])
-    dataset.add([taps(tmp_path, 0, cards=1)], 1)
-    (file,) = dataset.record.tile_files
-    assert Index.decode(dataset.files[file.file.name][-file.index_bytes :]).tiles["rows"].max() < ROWS
+def is_open(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=name)
+
+
+@is_open("a-giant-slice-exceeds-the-memory.md")
+def test_one_cards_week_is_cut_into_files(monkeypatch, tmp_path):
+    monkeypatch.setattr(rewriting, "FILE_BYTES", 10_000)
+    dataset = spilling(modes=["card", "stop", "time"])
+    dataset.add([taps(tmp_path / "taps.parquet", 30_000)], 1)
+    assert max(map(len, dataset.files.values())) < 3 * rewriting.FILE_BYTES
+
+
+@is_open("a-giant-slice-exceeds-the-memory.md")
+def test_the_rows_of_one_cell_are_opened_within_the_budget(tmp_path):
+    columns = {name: np.arange(ROWS) // (ROWS - 1) for name in ("card", "stop", "line")}
+    pool = small_pool(BUDGET, disk=SpillFolder(tmp_path))
+    builder = builder_of(write(tmp_path / "taps.parquet", columns), pool, modes=list(columns))
+    assert peak_bytes(builder.sort) < BUDGET

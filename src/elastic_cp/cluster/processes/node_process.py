@@ -81,7 +81,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
                 log.info("%s (incarnation %s) listens on %s", me.id, me.incarnation, me.address)
                 on_ready()
                 assert host.pools is not None
-                trimming = keep_within(me.memory_bytes, host.pools.are_spilling)
+                trimming = keep_within(me.memory_bytes, host.pools.are_in_use)
                 await every([node.run(), _note_mounts(host), trimming])
 
     uvloop.run(main())

@@ -12,7 +12,7 @@ from elastic_cp.cluster.processes.own_memory import resident_bytes
 
 TRIMMED_SHARE = 0.85
 """Of the node's memory. The rest is for what it takes between two looks."""
-BUSY_S, IDLE_S = 0.05, 1.0
+BUSY_S, IDLE_S = 0.05, 0.5
 _SIZES = Path("/proc/self/statm")
 
 

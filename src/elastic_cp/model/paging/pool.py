@@ -213,5 +213,5 @@ class Pools:
     def of(self, job: str) -> Pool:
         return self._by_job.setdefault(job, self._new())
 
-    def are_spilling(self) -> bool:
-        return any(pool.spilled_bytes for pool in self._by_job.values())
+    def are_in_use(self) -> bool:
+        return bool(self._by_job)

@@ -132,13 +132,11 @@ async def stored_cells(
 
     def unpacked(portions: Sequence[Portion], low: int, high: int) -> dict[int | None, list[pa.Array]]:
         rows: dict[int | None, list[list[pa.Array]]] = {long_mode: [], None: []}
-        for file, portion in zip(files, portions, strict=True):
+        for portion in portions:
             for cut in portion.cuts(low, high):
                 rows[long_mode] += [[cut.labels.to_arrow()]] if long_mode in wanted else []
                 if None in wanted:
-                    rows[None].append(
-                        [*keys_of(form, file, cut), as_arrow(each(cut.numbers(FILE), cut.size))]
-                    )
+                    rows[None].append([*keys_of(form, cut), as_arrow(each(cut.numbers(FILE), cut.size))])
         return {at: list(map(pa.concat_arrays, zip(*own, strict=True))) for at, own in rows.items() if own}
 
     if long_mode in wanted or None in wanted:

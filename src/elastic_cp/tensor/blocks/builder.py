@@ -25,7 +25,6 @@ from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.tiles.lanes import Lanes
 from elastic_cp.tensor.tiles.long_keys import LanesWithLongKeys
-from elastic_cp.tensor.tiles.tile import Tile
 from elastic_cp.tensor.tiles.waiting import Bucket, WaitingTiles
 
 
@@ -83,11 +82,11 @@ class BlockBuilder:
                 self._superseded = opener.finish()
             return self._superseded
 
-    def take_tiles(self) -> tuple[Callable[[int], Labels], Iterator[tuple[int, list[Tile]]]]:
+    def take_tiles(self) -> tuple[Callable[[int], Labels], Iterator[Bucket]]:
         """In place of `sort`, for rows to store: a field's labels by code, and the buckets that have rows."""
         with self._lock:
             self._seal()
-            return self._lanes.labels, ((bucket, list(tiles)) for bucket, tiles in self._buckets())
+            return self._lanes.labels, (tiles for _, tiles in self._buckets())
 
     def adopt(self, opened: Opened) -> None:
         """In place of `add` and `sort`, for a block that was opened from a dataset's tiles."""

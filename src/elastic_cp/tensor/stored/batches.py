@@ -16,7 +16,7 @@ from elastic_cp.tensor.source import Batch, Mode
 from elastic_cp.tensor.stored.columns import VALUE, as_values, each
 from elastic_cp.tensor.stored.file_format import HEADS, Index, Span
 from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion, unpacked_heads
-from elastic_cp.tensor.stored.rows import HASHES
+from elastic_cp.tensor.stored.rows import HASHES, prefixes
 from elastic_cp.tensor.stored.window import Question, Window
 
 ALL_HASHES = range(1 << 64)
@@ -70,12 +70,18 @@ def coded_batches(
     cuts: list[Cut] = []
     for cut in portion.cuts(*prefixes):
         is_full = sum(own.size for own in cuts) >= BATCH_ROWS
-        if cuts and (is_full or cut.value_type != cuts[0].value_type):
+        if cuts and (is_full or cut.value_type != cuts[0].value_type or _goes_on(cuts[-1], cut)):
             yield Coded(question, window, cuts)
             cuts = []
         cuts.append(cut if hashes == ALL_HASHES else _within(cut, hashes))
     if cuts:
         yield Coded(question, window, cuts)
+
+
+def _goes_on(cut: Cut, following: Cut) -> bool:
+    """A giant label has several tiles."""
+    last = cut.labels.slice(len(cut.labels) - 1, len(cut.labels))
+    return bool(prefixes(last) == prefixes(following.labels.slice(0, 1)))
 
 
 def _within(cut: Cut, hashes: range) -> Cut:

@@ -8,14 +8,14 @@ from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import ID_WORDS, RowFormat
 from elastic_cp.tensor.stored.columns import columns_of, each
 from elastic_cp.tensor.stored.matching import compared_columns
-from elastic_cp.tensor.stored.reading import Cut, OpenFile
+from elastic_cp.tensor.stored.reading import Cut
 
 _BYTES, _UPPER_HEX, _LOWER_HEX, _ALPHABETS = range(4)
 _DIGITS = np.frombuffer(b"0123456789ABCDEF0123456789abcdef", np.uint8)
 _LONG_FORM = 255
 
 
-def keys_of(form: RowFormat, _file: OpenFile, cut: Cut) -> list[pa.Array]:
+def keys_of(form: RowFormat, cut: Cut) -> list[pa.Array]:
     """For each column of the key, the cells of all the cut's rows."""
     stored = compared_columns(columns_of(form), has_key=True)
     integers, texts = form.key_columns("integer"), form.key_columns("text")

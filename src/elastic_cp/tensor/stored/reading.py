@@ -13,6 +13,7 @@ from elastic_cp.tensor.stored import long_keys
 from elastic_cp.tensor.stored.columns import Column, Numbers, described, unpack
 from elastic_cp.tensor.stored.file_format import HEADS, Heads, Index
 from elastic_cp.tensor.stored.rows import prefixes
+from elastic_cp.tensor.tiles.dealing import runs_of_rows
 
 NO_ROWS = np.empty(0, np.int64)
 
@@ -43,6 +44,13 @@ class Cut(NamedTuple):
     """For each row, unless none is cancelled."""
     packed_keys: tuple[Array, int] | None = None
     """The tile's part of long keys if that was read, and the cut's first row there."""
+
+    def pieces(self, at_once: int) -> Iterator["Cut"]:
+        for first, rows, labels, lengths in runs_of_rows(self.labels, self.lengths, at_once):
+            packed = {at: (own[0], own[1] + first, own[2], own[3]) for at, own in self.packed.items()}
+            is_live = None if self.is_live is None else self.is_live[first : first + rows]
+            keys = self.packed_keys and (self.packed_keys[0], self.packed_keys[1] + first)
+            yield Cut(labels, lengths, rows, self.first_row + first, self.value_type, packed, is_live, keys)
 
     def long_keys(self, rows: Array | None = None) -> Labels | None:
         keys = long_keys.unpack(*self.packed_keys, self.size) if self.packed_keys else None

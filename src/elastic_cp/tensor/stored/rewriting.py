@@ -4,8 +4,10 @@ Each file has rows of one week, from Monday on, so that a window reads and a dro
 """
 
 import contextlib
+import itertools
+import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -20,7 +22,7 @@ from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding, RowFormat
-from elastic_cp.tensor.stored import matching
+from elastic_cp.tensor.stored import giants, matching
 from elastic_cp.tensor.stored.columns import (
     FILE,
     VOID,
@@ -35,9 +37,10 @@ from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.matching import ORIGIN, Matcher
 from elastic_cp.tensor.stored.overlaps import Overlap
 from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion, common_codes, steps
-from elastic_cp.tensor.stored.rows import Rows, holding
+from elastic_cp.tensor.stored.rows import Rows, holding, prefixes
 from elastic_cp.tensor.stored.writing import FileWriter, Written
-from elastic_cp.tensor.tiles.tile import Tile
+from elastic_cp.tensor.tiles import dealing
+from elastic_cp.tensor.tiles.waiting import Bucket
 
 QUARTERS_A_DAY = 96
 FILE_BYTES = 24 << 20
@@ -132,7 +135,7 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
 
 class NewRows(NamedTuple):
     labels_of: Callable[[int], Labels]
-    buckets: Iterator[tuple[int, list[Tile]]]
+    buckets: Iterator[Bucket]
 
 
 class Ended(NamedTuple):
@@ -189,14 +192,19 @@ class Rewriter:
         self._buckets = new.buckets if new else iter(())
         self._waiting: deque[Rows] = deque()
         """New rows, a bucket at a time."""
+        self._giants: dict[int, giants.Dealt] = {}
+        """The new rows of labels that have more than `_most_rows`, by hash."""
+        self._most_rows = giants.most_rows(pool)
         self._writers: dict[int, FileWriter] = {}
         self._begun: dict[int, int] = defaultdict(lambda: low)
         """By week, the hash at which its next file's range begins."""
 
     def files_needed(self, high: int) -> list[int]:
-        fields = [None if field == self._plan.form.long_key_field else field for field in self._fields]
         while not (self._waiting and self._waiting[-1].end >= high) and (bucket := next(self._buckets, None)):
-            self._waiting.append(self._with_dates(self._matcher.settled(Rows.of_tiles(bucket[1], fields))))
+            if (rows := self._without_giants(bucket)).size:
+                self._waiting.append(self._settled(rows))
+        if any(giant < high for giant in self._giants):
+            return list(range(len(self._files)))
         others = self._files[self._replaced :]
         candidates = [self._matcher.candidates(rows, others) for rows in self._waiting] if others else []
         met = (
@@ -209,7 +217,7 @@ class Rewriter:
             while start < stop:
                 new = self._waiting[0] if self._waiting else None
                 end = min(stop, new.end) if new else stop
-                self._step(new and new.between(start, end), portions, start, end)
+                self._step(new, portions, start, end)
                 if new and end == new.end:
                     self._waiting.popleft()
                 start = end
@@ -219,17 +227,21 @@ class Rewriter:
 
         Those of many weeks are spilled while they grow. Only without a disk for that do they end early.
         """
-        if self._is_full() and self._pool.has_disk and not is_last:
-            with contextlib.suppress(SpillError):
-                for writer in self._writers.values():
-                    if writer.size_bytes < self._file_bytes:
-                        writer.spill(self._pool, self._pages)
+        if not is_last:
+            self._spill(self._file_bytes)
         least_bytes, ended, size_bytes = 0 if is_last or self._is_full() else self._file_bytes, [], 0
         for week, writer in sorted(self._writers.items()):
             if writer.size_bytes >= least_bytes and size_bytes < self._most_bytes / 2:
                 size_bytes += writer.size_bytes
                 ended.append(self._end(week, high))
         return ended
+
+    def _spill(self, below_bytes: float) -> None:
+        if self._is_full() and self._pool.has_disk:
+            with contextlib.suppress(SpillError):
+                for writer in self._writers.values():
+                    if writer.size_bytes < below_bytes:
+                        writer.spill(self._pool, self._pages)
 
     def _is_full(self) -> bool:
         return sum(writer.held_bytes for writer in self._writers.values()) >= self._most_bytes
@@ -290,33 +302,94 @@ class Rewriter:
         self._passed_over += rows.size - wanted.size
         return wanted
 
+    def _settled(self, new: Rows) -> Rows:
+        return self._with_dates(self._matcher.settled(new))
+
+    def _without_giants(self, bucket: Bucket) -> Rows:
+        """Their rows are dealt, and wait for their turn."""
+        fields = [None if field == self._plan.form.long_key_field else field for field in self._fields]
+        heads, most, rest = ((tile.labels, tile.lengths) for tile in bucket), self._most_rows, []
+        if bucket.rows <= most or not (found := giants.among(heads, most)):
+            return Rows.of_tiles(list(bucket), fields)
+        self._giants |= {giant: self._no_rows() for giant in found}
+        for piece in (piece for tile in bucket for piece in dealing.pieces(tile, most)):
+            rows = Rows.of_tiles([piece], fields)
+            for giant in found:
+                self._giants[giant].add(rows.between(giant, giant + 1))
+            rest.append(rows.only(np.repeat(~np.isin(prefixes(rows.labels), found), rows.lengths)))
+        return Rows.union(rest)
+
+    def _no_rows(self) -> giants.Dealt:
+        """Equal rows may differ in their seconds, and in the type of their values."""
+        columns = [at for at in self._matcher.compared if self._columns[at].role not in ("second", "value")]
+        return giants.Dealt(columns, self._pool)
+
     def _step(self, new: Rows | None, portions: Mapping[int, Portion], low: int, high: int) -> None:
+        new = new and new.between(low, high)
+        cuts = [(file, cut) for file, portion in portions.items() for cut in portion.cuts(low, high)]
+        found = [giant for giant in self._giants if low <= giant < high]
+        if sum(cut.size for _, cut in cuts) > self._most_rows:
+            found += giants.among(((cut.labels, cut.lengths) for _, cut in cuts), self._most_rows)
+
+        def rivals(hashes: Array) -> list[Rows]:
+            return [
+                self._rows(file, cut, self._matched, matching.rows_of_labels(cut.labels, cut.lengths, hashes))
+                for file, cut in cuts
+            ]
+
+        if not found:
+            self._merge(new, rivals if portions else None, self._replaced_rows(cuts))
+        elif high - low == 1:
+            self._merge_in_parts(new, self._giants.pop(low, self._no_rows()), cuts)
+        else:
+            for own in itertools.pairwise(sorted({low, high, *found, *(giant + 1 for giant in found)})):
+                self._step(new, portions, *own)
+
+    def _replaced_rows(self, cuts: Iterable[tuple[int, Cut]]) -> Iterator[Rows]:
+        columns = range(len(self._columns))
+        return (self._rows(file, cut, columns, None) for file, cut in cuts if file < self._replaced)
+
+    def _merge_in_parts(self, few: Rows | None, new: giants.Dealt, cuts: Sequence[tuple[int, Cut]]) -> None:
+        """A giant's new rows are either `few`, which are settled, or already dealt."""
+        stored, replaced, are_settled = self._no_rows(), self._no_rows(), not new.sizes.any()
+        cuts = [(file, piece) for file, cut in cuts for piece in cut.pieces(self._most_rows)]
+        if few:
+            new.add(few)
+        for file, cut in cuts if new.sizes.any() else ():
+            stored.add(self._rows(file, cut, self._matched, None))
+        for rows in self._replaced_rows(cuts):
+            replaced.add(rows)
+
+        def merge(parts: range) -> None:
+            own = Rows.union(pieces) if (pieces := new.rows(parts)) else None
+            pieces.clear()
+            own = own if own is None or are_settled else self._settled(own)
+            self._merge(own, (lambda _: stored.rows(parts)) if cuts else None, replaced.rows(parts))
+
+        for parts in giants.groups([new, stored, replaced], self._most_rows):
+            merge(parts)
+            self._spill(math.inf)
+
+    def _merge(
+        self, new: Rows | None, rivals: Callable[[Array], list[Rows]] | None, replaced: Iterable[Rows]
+    ) -> None:
+        """`rivals` gives the stored rows of the labels with some hashes."""
         parts, gone = [], np.empty(0, np.int64)
         if new and new.size and self._plan.again:
             new = self._still_wanted(new)
         if new and new.size:
-            if portions and (candidates := self._matcher.candidates(new, self._files)).size:
-                hashes = candidates.labels.hashes()
-                stored = [
-                    self._rows(
-                        file, cut, self._matched, matching.rows_of_labels(cut.labels, cut.lengths, hashes)
-                    )
-                    for file, portion in portions.items()
-                    for cut in portion.cuts(low, high)
-                ]
+            if rivals and (candidates := self._matcher.candidates(new, self._files)).size:
                 new, cancelled = self._matcher.meet(
-                    new, Rows.union([*stored, _bare(candidates, self._matched)])
+                    new, Rows.union([*rivals(candidates.labels.hashes()), _bare(candidates, self._matched)])
                 )
                 self._count(cancelled, -1)
                 gone = each(cancelled.columns[ORIGIN], cancelled.size)
             self._count(new, 1)
             parts.append(new)
-        for file in range(self._replaced):
-            for cut in portions[file].cuts(low, high):
-                whole = self._rows(file, cut, range(len(self._columns)), None)
-                if self._plan.refiles:
-                    self._count(whole := self._with_dates(whole), 1)
-                parts.append(matching.without(whole, gone))
+        for whole in replaced:
+            if self._plan.refiles:
+                self._count(whole := self._with_dates(whole), 1)
+            parts.append(matching.without(whole, gone))
         if parts:
             self._write(
                 self._sifted(Rows.union([own._replace(columns=own.columns[:ORIGIN]) for own in parts]))

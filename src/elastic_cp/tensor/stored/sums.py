@@ -79,7 +79,7 @@ def add_cut(sums: Array, form: RowFormat, file: OpenFile, cut: Cut) -> None:
             cells.append(
                 (labels.as_text() if mode.kind == "text" else labels).take(numbers(column)).to_arrow()
             )
-    keys = keys_of(form, file, cut) if form.schema.key else []
+    keys = keys_of(form, cut) if form.schema.key else []
     hashes = _hashes([*cells, *keys], as_values(numbers(VALUE), cut.value_type))
     if keys:
         hashes = np.where(numbers(VOID), _hashes(keys), hashes)

@@ -1,7 +1,7 @@
 """Makes one file of tiles, from rows that come in the order of their hashes."""
 
 import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -93,13 +93,21 @@ class FileWriter:
         tiles = np.array(self._tiles, TILE)
         index = Index(FORMAT, self._long_column, self._columns, tiles.tobytes(), entries.tobytes())
         end = np.frombuffer(msgspec.msgpack.encode(index), np.uint8)
-        bodies = (self._pool.fetch(own.spilled)() + own.held for own in sections)
-        pieces = [index.header, *itertools.chain(*bodies), end]
-        data = np.concatenate(pieces, out=fresh_bytes(sum(map(len, pieces))))
+        data, filled = fresh_bytes(len(index.header) + int(entries["size"].sum()) + len(end)), 0
+        for piece in itertools.chain([index.header], *map(self._pieces, sections), [end]):
+            data[filled : (filled := filled + len(piece))] = piece
         return Written(data, len(end), checksum(end), int(tiles["rows"].sum()), lists, sorted(self._files))
 
+    def _pieces(self, section: _Section) -> Iterator[Array]:
+        for page in section.spilled:
+            yield from self._pool.fetch([page])()
+        yield from section.held
+
     def _make_tiles(self) -> None:
-        rows, self._waiting = Rows.concatenate(self._waiting), []
+        share_a_label = len({own.end for own in self._waiting}) < len(
+            self._waiting
+        )  # A giant comes in parts.
+        rows, self._waiting = (Rows.union if share_a_label else Rows.concatenate)(self._waiting), []
         words = (own for column, own in zip(self._columns, rows.columns, strict=True) if column.role == "key")
         key_bytes = rows.size * sum(bits_for(*range_of(own)) for own in words) // 8
         count = 1 + (key_bytes + long_keys.text_bytes(rows.long_keys)) // TILE_KEY_BYTES

@@ -8,7 +8,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Pool, Writer
 from elastic_cp.tensor.bindings import PADDING_BYTES, call
-from elastic_cp.tensor.labelling.labels import offsets_of
+from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.tiles.tile import Tile
 from elastic_cp.tensor.tiles.waiting import Bucket, packed
 
@@ -28,6 +28,21 @@ def numbers(tile: Tile, by_row: ByRow, at_once: int) -> Iterator[Array]:
             return found
 
         yield of_rows(np.repeat(np.arange(len(tile.lengths)), np.diff(starts.clip(first, end))), field)
+
+
+def pieces(tile: Tile, at_once: int) -> Iterator[Tile]:
+    stride = _stride(tile)
+    for first, rows, labels, lengths in runs_of_rows(tile.labels, tile.lengths, at_once):
+        keys = tile.long_keys and tile.long_keys.slice(first, first + rows)
+        yield Tile(labels, lengths, rows, tile.ranges, tile.records[first * stride :], keys)
+
+
+def runs_of_rows(labels: Labels, lengths: Array, at_once: int) -> Iterator[tuple[int, int, Labels, Array]]:
+    """For each run of so many rows: its first, their number, their labels, and the rows of each."""
+    starts = offsets_of(lengths)
+    for first, end in itertools.pairwise([*range(0, starts[-1], at_once), int(starts[-1])]):
+        used = np.flatnonzero(own := np.diff(starts.clip(first, end)).astype(np.uint32))
+        yield first, end - first, labels.take(used), own[used]
 
 
 def dealt(

@@ -1,0 +1,97 @@
+"""The rows of a label that has too many to be unpacked at once, as a cash card has.
+
+They are dealt into parts by the columns in which rows are compared, so a row's rivals are all in its part.
+"""
+
+import contextlib
+from collections.abc import Iterable, Iterator, Sequence
+
+import msgspec
+import numpy as np
+
+from elastic_cp.model.block import Array
+from elastic_cp.model.paging.pool import Page, Pool, SpillError, Writer
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.stored import long_keys
+from elastic_cp.tensor.stored.columns import described, pack, unpack
+from elastic_cp.tensor.stored.file_format import Heads
+from elastic_cp.tensor.stored.rows import Rows, prefixes
+from elastic_cp.tensor.tiles.waiting import most_opened_rows
+
+PARTS = 128
+UNPACKED_WEIGHT = 4
+"""A row that is being changed takes as much memory as so many that are being opened."""
+
+
+def most_rows(pool: Pool) -> int:
+    return int(min(most_opened_rows(pool) / UNPACKED_WEIGHT, 1 << 62))
+
+
+def among(heads: Iterable[tuple[Labels, Array]], most: int) -> list[int]:
+    """The rising hashes that have more than so many rows. Takes labels with the rows of each."""
+    hashes, lengths = zip(*((prefixes(labels), own.copy()) for labels, own in heads), strict=True)
+    found, places = np.unique(np.concatenate(hashes), return_inverse=True)
+    return list(found[np.bincount(places, np.concatenate(lengths)) > most].tolist())
+
+
+class _Packed(msgspec.Struct, array_like=True):
+    heads: bytes
+    has_texts: bool
+    columns: list[tuple[bytes, int, int]]
+    value_type: int
+    keys: bytes
+
+    @staticmethod
+    def of(rows: Rows) -> "_Packed":
+        columns = [(data.tobytes(), least, greatest) for data, least, greatest in map(pack, rows.columns)]
+        heads, keys = Heads(rows.labels, rows.lengths).pack(), long_keys.pack(rows.long_keys)
+        return _Packed(
+            heads.tobytes(), rows.labels.text is not None, columns, rows.value_type, keys.tobytes()
+        )
+
+    def rows(self) -> Rows:
+        labels, lengths = Heads.unpack(np.frombuffer(self.heads, np.uint8), is_text=self.has_texts)
+        size = int(lengths.sum())
+        columns = [
+            unpack(described(np.frombuffer(data, np.uint8), 0, *ends), size) for data, *ends in self.columns
+        ]
+        keys = long_keys.unpack(np.frombuffer(self.keys, np.uint8), 0, size)
+        return Rows(labels, lengths, size, columns, self.value_type, keys)
+
+
+class Dealt:
+    """Rows that wait on the disk, by part."""
+
+    def __init__(self, columns: Sequence[int], pool: Pool) -> None:
+        """Rows that are equal in `columns` and in their long keys get the same part."""
+        self.sizes = np.zeros(PARTS, np.int64)
+        self._columns, self._pool, self._writer = columns, pool, Writer(pool)
+        self._pages: list[list[Page]] = [[] for _ in range(PARTS)]
+
+    def add(self, rows: Rows) -> None:
+        if not rows.size:
+            return
+        hashes, pages = long_keys.or_blank(rows.long_keys, rows.size).hashes(), []
+        for column in self._columns:
+            hashes = Labels(hashes.view(np.int64) ^ rows.columns[column]).hashes()
+        for part, own in rows.split((hashes % PARTS).astype(np.uint8)):
+            pages.append(Page(np.frombuffer(msgspec.msgpack.encode(_Packed.of(own)), np.uint8)))
+            self._pages[part].append(pages[-1])
+            self.sizes[part] += own.size
+        with contextlib.suppress(SpillError):  # Then they wait in memory.
+            self._writer.spill(pages)
+
+    def rows(self, parts: range) -> list[Rows]:
+        pages = self._pool.fetch([page for part in parts for page in self._pages[part]])()
+        return [msgspec.msgpack.decode(own.data, type=_Packed).rows() for own in pages]
+
+
+def groups(dealt: Sequence[Dealt], most: int) -> Iterator[range]:
+    """Neighbouring parts that together have at most so many rows, or else single ones."""
+    first = rows = 0
+    for part, size in enumerate(np.sum([own.sizes for own in dealt], axis=0).tolist()):
+        if rows and rows + size > most:
+            yield range(first, part)
+            first, rows = part, 0
+        rows += size
+    yield range(first, PARTS)
