@@ -5,7 +5,6 @@ import pandas as pd
 import pytest
 
 from elastic_cp import anomalies, assign, expected, fit
-from elastic_cp.model.search.newcomers import has_newcomers
 from tests.cli.alike_weeks import MODES, Outage, at, period, week
 from tests.client.handmade import write_result
 
@@ -68,6 +67,19 @@ def test_a_station_that_was_observed_for_a_morning_reaches_its_level_on_a_split_
     assert expected(later, ["station"])["expected"][0].as_py() == pytest.approx(6100, rel=0.05)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/a-rare-new-label-lands-on-other-cards.md")
-def test_a_rare_new_label_is_a_newcomer():
-    assert has_newcomers(np.array([[1.0], [np.nan]]), np.array([996, 4]), True)
+@pytest.mark.xfail(strict=True, reason="a small share is misjudged")
+def test_a_new_fare_of_six_cards_is_put_on_those_cards(cluster):
+    taps, cards = week(1), [f"C{3 * number}" for number in range(6)]
+    taps.loc[taps.card.isin(cards), "fare"] = "new"
+    later = fit(taps, cluster=cluster, warm_start=fit(week(0), 4, cluster=cluster, modes=MODES))
+    counts = later.to_pandas("card") @ (later.to_pandas("fare").loc["new"] * later.weights)
+    assert counts[cards].sum() > 0.5 * counts.sum()
+
+
+@pytest.mark.xfail(strict=True, reason="a small share is misjudged")
+def test_thinned_stations_do_not_raise_the_rank_that_huber_keeps(cluster):
+    random = np.random.default_rng(0)
+    means = 2 * np.einsum("ir,jr,kr->ijk", *(random.gamma(1, 1, (size, 3)) for size in (30, 12, 14)))
+    means[:, :4] /= 8
+    listed = [{"mode2": station, "weight": 1 / 8} for station in range(4)]
+    assert fit(random.poisson(means), [3, 5], cluster=cluster, loss="huber", unknown=listed).rank == 3
