@@ -3,7 +3,7 @@
 Status: open.
 Cases: none
 
-It is fixed under a ridge, and on grids that leave the masked modes whole.
+It is fixed except where a list names two modes, such as stations and times, and the grid splits one of them.
 
 **Found by** a review of this journal (model-run). Our first trial, with nine hours observed, had shown nothing. A station that doubles while a fiftieth of it is observed does.
 
@@ -18,6 +18,16 @@ It is fixed under a ridge, and on grids that leave the masked modes whole.
 | `--grid` splits the hours | 0.60, 172,185 | 0.98, 172,170 |
 | `--grid` splits the stations | 0.60, 172,185 | 1.22, 172,197 |
 
-**Why the last is open.** It overshoots to a higher loss, so it is not used there. We guess that is because each block keeps its own columns' sums. A mask on the slice mode was not tried.
+The last overshot because each block kept its own columns' sums. A block with part of a column no longer does, which gives 1.00 and 172,172 on three grids. A mask on the slice mode, in a table without cards, was not tried.
 
-**Test.** `tests/cli/test_small_shares.py`, where split stations are expected to fail.
+**What is open.** With an outage from Monday 08:00, a station's blocks lack different cells. The truth is 6,000, and a grid that splits only cards gives 6,121 at a loss of 172,949. One run each:
+
+| Level and loss | Split stations | Split hours |
+|---|---|---|
+| No remedy, as now | 5,155, 172,951 | 5,162, 172,951 |
+| Each block by its own share | 5,819, 172,955 | 5,724, 172,952 |
+| All of a row's blocks by its overall share (`experiments/levels_across_blocks.patch`) | 5,662, 172,954 | 22,987, 173,043 |
+
+The second raises the loss, and a block that saw nothing of the row pulls it down. We guessed that the third was free of bias, since the blocks' corrections cancel at the optimum. They did not, probably because a block's counts cannot go below zero. A sound remedy needs the row's counts from all its blocks.
+
+**Tests.** `tests/cli/test_small_shares.py`, where the morning on a split grid is expected to fail.

@@ -1,12 +1,15 @@
-# The dashboard has no time left for a weekly job whose last run was deleted
+# The dashboard had no time left for a weekly job whose last run was deleted
 
-Status: open.
+Status: fixed.
 Cases: none
 
-**Found by** independent testing (model-run). The page says why it cannot tell, and shows no wrong figure.
+**Found by** independent testing (model-run). The manual's weekly script deletes its job, so its fits never had an estimate.
 
-**Cause.** The estimate needs an earlier job of the same name, submitter and modes, and [`delete` removes those](delete-left-names-in-the-ledger.md).
+**Cause.** The estimate needed an earlier job of the same name, submitter and modes, and [`delete` removes those](delete-left-names-in-the-ledger.md).
 
-**No fix was built.** A digest of them in the ledger could be guessed. The dashboard could remember jobs itself, but it looks only when it is asked, and a script deletes its job within seconds of the end.
+**Fix.** A deleted fit's record keeps its seconds beside its ranks, loss, method, nonzeros and number of modes. Where no kept job is alike, the dashboard goes by the latest deleted one that agrees in those.
+A digest of the names would match more closely, but could be guessed. The dashboard cannot remember jobs itself, since it looks only when it is asked.
 
-**Test.** An expected failure in `tests/cli/test_open_figures.py`.
+**Cost.** Six values in each deleted fit's record, and one more listing of the jobs for a snapshot while one runs.
+
+**Test.** `test_the_weekly_job_shows_its_time_left_after_the_last_was_deleted` in `tests/cli/test_open_figures.py`.

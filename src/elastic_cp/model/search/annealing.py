@@ -20,6 +20,7 @@ from elastic_cp.model.search.agglomeration import COMPARED_ROWS, merged_down
 from elastic_cp.model.search.alternating import AlternatingSearcher
 from elastic_cp.model.search.gaps import GapFillingKernel
 from elastic_cp.model.search.grouping import Grouping
+from elastic_cp.model.search.newcomers import with_own_component
 from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample, scale_of_trials
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.model.solvers.drowning import hubs_hide_patterns
@@ -88,6 +89,7 @@ class AnnealingSearcher:
         if parent is None:
             counts = oven.train(oven.random_counts(rank, random), MEMORIES, trial.heat, stopped)
         else:
+            parent = with_own_component(parent, self._plain.shares) if trial.heat else parent
             pairs = zip(parent, self._plain.shares, strict=True)
             counts = oven.rows.summed([np.where(np.isnan(rows), share, rows) for rows, share in pairs])
         counts, misfits, gain = oven.surveyed(counts)
