@@ -23,6 +23,6 @@ Status: fixed.
 
 The last form would have left the sampled zeros as they were, and was the first guess. No form is exact: a robust mean depends on the counts' skew, which thinning changes.
 With a `δ` of 0.25 the estimate is nearly a median, and the chosen form gave 0.35 to 1.23 at a mean of 1.5, and 0.90 to 0.99 at the other means.
-The folds that choose a rank on a small dense table, and the scale of its predictive fit, still weigh cells in the old way.
+The folds that choose a rank [now weigh cells so too](thinned-cells-raised-hubers-rank.md).
 
 **Test.** `test_sparse_counts_are_filled_in_to_the_level_of_the_complete_data`.

@@ -67,7 +67,6 @@ def test_a_station_that_was_observed_for_a_morning_reaches_its_level_on_a_split_
     assert expected(later, ["station"])["expected"][0].as_py() == pytest.approx(6100, rel=0.05)
 
 
-@pytest.mark.xfail(strict=True, reason="a small share is misjudged")
 def test_a_new_fare_of_six_cards_is_put_on_those_cards(cluster):
     taps, cards = week(1), [f"C{3 * number}" for number in range(6)]
     taps.loc[taps.card.isin(cards), "fare"] = "new"
@@ -76,7 +75,6 @@ def test_a_new_fare_of_six_cards_is_put_on_those_cards(cluster):
     assert counts[cards].sum() > 0.5 * counts.sum()
 
 
-@pytest.mark.xfail(strict=True, reason="a small share is misjudged")
 def test_thinned_stations_do_not_raise_the_rank_that_huber_keeps(cluster):
     random = np.random.default_rng(0)
     means = 2 * np.einsum("ir,jr,kr->ijk", *(random.gamma(1, 1, (size, 3)) for size in (30, 12, 14)))

@@ -58,5 +58,7 @@ def test_sweeps_come_to_the_optimum_of_the_weighed_loss_with_its_ridge(name):
     for _ in range(200):
         factors = table.swept(data, weights, factors)
     slopes = weights * loss_named(name).derivative(data, full(factors))
+    if name == "huber":  # A cell costs f(w x, w m) / w.
+        slopes = loss_named(name).derivative(weights * data, weights * full(factors))
     for component in (full([rows[:, [r]] for rows in factors]) for r in range(2)):
         assert -(slopes * component).sum() == pytest.approx(2 * ridge * (component**2).sum(), rel=0.02)

@@ -73,8 +73,10 @@ def held_out_deviances(
                 m = np.clip(
                     m, loss.model_for(-_ceilings(-filled)[held]), loss.model_for(_ceilings(filled)[held])
                 )
+            seen = known[held] if loss.robust else 1.0  # Its threshold is for what was observed.
             sums += [
-                deviances(loss, x[held], each) @ known[held] for each in (m, loss.model_for(means[held]))
+                deviances(loss, seen * x[held], seen * each) @ (known[held] / seen**2)
+                for each in (m, loss.model_for(means[held]))
             ]
     return float(sums[0]), float(sums[1])
 

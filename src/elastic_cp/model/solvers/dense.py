@@ -61,7 +61,10 @@ class Table:
         loss, rows = self._loss, factors[mode]
         assert isinstance(loss, FreeLoss)
         m = rows @ rest.T
-        slopes = (weights * loss.derivative(x, m)) @ rest + self._ridge_slopes(mode, factors)
+        if loss.robust:  # Its threshold is for what was observed, as in `of_entries`.
+            x, m = weights * x, weights * m
+        slopes = loss.derivative(x, m) * (1 if loss.robust else weights)
+        slopes = slopes @ rest + self._ridge_slopes(mode, factors)
         bends = weights * loss.curvature(x, m)
         if self._prior:
             self._prior.begin(self._shared(factors))
