@@ -11,11 +11,10 @@ from tests.simulation.world import World
 
 
 def let_a_block_need(monkeypatch, building, fitting):
-    memory = needs.Memory(0, int(building * MEMORY), 10**9, 0, int(fitting * MEMORY))
+    memory = needs.Memory(0, int(building * MEMORY), 100, 0, int(fitting * MEMORY))
     monkeypatch.setattr(needs, "block_memory", lambda *_: memory)
 
 
-@pytest.mark.xfail(strict=True, reason="every block counts as being built")  # FIX
 @pytest.mark.parametrize("are_stored", [False, True])
 @pytest.mark.parametrize(("losses", "restarts"), [(1, 0), (2, 0), (2, 1)])
 def test_a_survivor_needs_room_to_build_only_one_block(monkeypatch, losses, restarts, are_stored):

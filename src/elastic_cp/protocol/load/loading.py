@@ -135,18 +135,20 @@ async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[i
     """For blocks of which no copy is left.
 
     Those that have all their rows get an epoch of their own, or failures could keep them from being stored.
+    So does each turn of those that there is no room to build at once.
     """
     drafts = shuffling.drafted(view)[layout.grid]
     filled = [b for b in blocks if (own := drafts[b].get(view.blocks[b])) and own.are_complete()]
+    due = room.to_build_at_once(view, layout.memory, filled or blocks)
     if not filled:
-        await fill_again(view, inputs, layout.grid, blocks)
+        await fill_again(view, inputs, layout.grid, due)
     inputs = _as_loaded(view, inputs)
     schema = replace(inputs.schema, same_dates=layout.schema.same_dates)
     tensor = Loaded(
         schema, layout.problem, layout.sharding, layout.dictionaries, layout.layer_sizes, layout.days
     )
     unobserved = (await masking(view, tensor._replace(day_shares=layout.day_shares))).unobserved
-    placed, hashes = by_node(view.blocks, filled or blocks), dict(enumerate(layout.content_hashes))
+    placed, hashes = by_node(view.blocks, due), dict(enumerate(layout.content_hashes))
 
     def request(node: Member) -> m.Rebuild:
         own = {
@@ -162,7 +164,7 @@ async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[i
         )
 
     await view.each(placed, request)
-    if 0 < len(filled) < len(blocks):
+    if len(due) < len(blocks):
         raise Recover
 
 

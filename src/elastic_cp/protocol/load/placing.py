@@ -4,6 +4,7 @@ Rules:
 - Blocks are first placed evenly, and near their copies. Only those that lack room there are moved.
 - If no placing of a load's blocks fits, the tensor is cut anew: for all workers, or for those of the hosts
   that had room. Only when no such cut is left to try is the job too large.
+- Once a job is loaded, a node needs room to build only one block, since it can build lost ones in turn.
 - A disk that is full, or has refused spills, is avoided until it is emptied, but only if the others have
   ample room. Else the job waits for it, and fills no further disks.
 """
@@ -12,6 +13,8 @@ import heapq
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
 
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member
@@ -37,6 +40,18 @@ def spillable_bytes(blocks: Sequence[needs.Memory], *, is_loaded: bool) -> int:
     """The least that they take of a host's memory and disk together."""
     fitting = sum(each.kept * is_loaded + each.rows_mb * 1e6 / 2 for each in blocks)
     return int(max(fitting, LEAST_TILE_SHARE * 1e6 * sum(each.tiles_mb for each in blocks)))
+
+
+def least_bytes(nodes: Sequence[Sequence[needs.Memory]], has_bytes: int, *, in_turn: bool) -> int:
+    """The peak of a host's nodes if they spill all they can. `in_turn`: each builds one block at a time."""
+
+    def of(blocks: Sequence[needs.Memory]) -> list[needs.Memory]:
+        least = sorted((each.least() for each in blocks), key=lambda each: -each.building)
+        if in_turn:
+            least[1:] = (replace(each, building=min(each.building, each.kept)) for each in least[1:])
+        return least
+
+    return needs.host_bytes(list(map(of, nodes)), has_bytes)
 
 
 def is_begun(view: View) -> bool:
@@ -199,9 +214,10 @@ class _Hosts:
             return True
         host, by_node = placed[0][0].host, defaultdict(list)
         for node, block in placed:
-            by_node[node.id].append(self._by_block[block].least())
+            by_node[node.id].append(self._by_block[block])
         has, idle = self._memory[host], self._nodes[host] - len(by_node)
-        return needs.host_bytes([*by_node.values(), *[()] * idle], has) <= has
+        is_loaded = self._view.writer.record.layout is not None
+        return least_bytes([*by_node.values(), *[()] * idle], has, in_turn=is_loaded) <= has
 
     def _holds(self, node: Member, block: int) -> bool:
         opened = self._view.opened[node]

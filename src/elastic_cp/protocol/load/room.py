@@ -11,7 +11,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.records import KEPT_VERSIONS, Layout, Manifest
 from elastic_cp.protocol.epochs.messages import Opened
-from elastic_cp.protocol.epochs.view import Hindrance, View
+from elastic_cp.protocol.epochs.view import Hindrance, View, by_node
 from elastic_cp.protocol.load import placing
 from elastic_cp.protocol.load.placing import host_memory
 from elastic_cp.tensor.layout import needs
@@ -52,7 +52,7 @@ def memory_shortage(view: View, by_block: Sequence[needs.Memory], *, spills: boo
     for host, has in host_memory(view).items():
         wanted = least = needs.host_bytes(by_host[host], has)
         if wanted > has and spills:
-            least = needs.host_bytes([[each.least() for each in node] for node in by_host[host]], has)
+            least = placing.least_bytes(by_host[host], has, in_turn=view.writer.record.layout is not None)
         if least > has and any(by_host[host]):
             return f"it needs {_amount(least)} of memory on {host}, which has {_amount(has, math.floor)}"
         reserved[host] = min(wanted, has)
@@ -64,6 +64,14 @@ def find_room(view: View, by_block: Sequence[needs.Memory]) -> str | None:
     """As `memory_shortage`, once the blocks that lack room have been placed where there is some."""
     view.blocks = placing.best(view, by_block)
     return memory_shortage(view, by_block)
+
+
+def to_build_at_once(view: View, by_block: Sequence[needs.Memory], lost: Sequence[int]) -> list[int]:
+    """Of the `lost` blocks. On a host that has no room to build all of its own, each node takes one."""
+    by_host, memory = _by_host(view, by_block), host_memory(view).items()
+    short = {host for host, has in memory if placing.least_bytes(by_host[host], has, in_turn=False) > has}
+    due = by_node(view.blocks, lost).items()
+    return sorted(block for node, own in due for block in (own[:1] if node.host in short else own))
 
 
 def cut_for_spilling(
@@ -194,8 +202,7 @@ def _is_short_with_all(view: View, by_block: Sequence[needs.Memory]) -> bool:
     part, nodes = len(set(view.blocks)) / len(everyone), Counter(node.host for node in everyone)
     most = max(node.memory_bytes for node in everyone)
     return any(
-        part * needs.host_bytes([[each.least() for each in node] for node in by_host[host]], has)
-        > most * nodes[host]
+        part * placing.least_bytes(by_host[host], has, in_turn=False) > most * nodes[host]
         for host, has in host_memory(view).items()
         if len(by_host[host]) == nodes[host]
     )

@@ -15,7 +15,7 @@ from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs import durability
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, by_node
 from elastic_cp.protocol.listing.readers import check_readers, note_blind, readers
-from elastic_cp.protocol.load import copies, loading
+from elastic_cp.protocol.load import copies, loading, room
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.train.restoring import lost_labels, lost_version
 from elastic_cp.protocol.windows.versions import job_inputs
@@ -51,6 +51,8 @@ async def _from_input(view: View, layout: Layout, inputs: Inputs) -> Folder:
     for source in () if layout.grid.in_hash_order else inputs.sources:
         readers(view, source)
     await copies.place_blocks(view, layout)
+    if len(room.to_build_at_once(view, layout.memory, range(layout.grid.blocks))) < layout.grid.blocks:
+        raise Stall("too few nodes are left to read all of it at once")
     if not lost_version(view):  # Memory may not hold the blocks twice, but their workers' rows go with them.
         await view.each(view.members, lambda _: m.FetchBlocks(view.epoch, {}))
     await loading.fill_again(view, inputs, layout.grid, range(layout.grid.blocks))
