@@ -137,24 +137,25 @@ class Session:
         """Spills as much of the blocks as the fit needs."""
         note_size(self.opened.party, problem.totals.nnz)
         pool, blocks = self.pool, [held.block for held in self.blocks.values()]
-        room = budgeting.room_for_fitting(pool, problem, blocks)
+        if (room := budgeting.room_for_fitting(pool, problem, blocks)) == math.inf:
+            pool.room = room
+        else:
+            await self.scope.once(("room", *self.blocks), functools.partial(self.spill_blocks, room))
+
+    async def spill_blocks(self, room: float) -> None:
+        """Leaves at most `room` bytes of their entries in memory."""
+        pool = self.pool
 
         def in_pages(block: Block) -> Block:
             rows = rows_a_page(pool, block.indices)
             return replace(block, indices=paged(pool, block.indices), values=paged(pool, block.values, rows))
 
-        async def spill() -> None:
-            pool.room = 0  # A plain block is in memory while it is cut up.
-            for index, held in list(self.blocks.items()):
-                block = await self.threads.compute(functools.partial(in_pages, held.block))
-                self.blocks[index] = replace(held, block=block)
-            pool.room = room
-            await self.threads.compute(pool.make_room)
-
-        if room == math.inf:
-            pool.room = room
-        else:
-            await self.scope.once(("room", *self.blocks), spill)
+        pool.room = 0  # A plain block is in memory while it is cut up.
+        for index, held in list(self.blocks.items()):
+            block = await self.threads.compute(functools.partial(in_pages, held.block))
+            self.blocks[index] = replace(held, block=block)
+        pool.room = room
+        await self.threads.compute(pool.make_room)
 
     @property
     def epoch(self) -> Epoch:

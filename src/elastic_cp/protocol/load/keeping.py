@@ -1,6 +1,7 @@
 """A node's part in storing its blocks, and in bringing them back."""
 
 import copy
+import math
 from collections.abc import Sequence
 from functools import partial
 from typing import Never
@@ -55,6 +56,8 @@ class Keeping:
         for index, files in request.blocks.items():
             if files is not None:
                 blocks[index] = await (self._fetch_runs(files) if files[1:] else self._fetch(files[0]))
+        if request.spills and self._session.pool.budget < math.inf:
+            await self._session.scope.once("spill", partial(self._session.spill_blocks, 0))
 
     async def _fetch(self, file: Located) -> HeldBlock:
         stored = await self._session.store.load(file, StoredBlock)

@@ -139,7 +139,7 @@ async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[i
     """
     drafts = shuffling.drafted(view)[layout.grid]
     filled = [b for b in blocks if (own := drafts[b].get(view.blocks[b])) and own.are_complete()]
-    due = room.to_build_at_once(view, layout.memory, filled or blocks)
+    due = await _make_room_to_build(view, layout, filled or blocks)
     if not filled:
         await fill_again(view, inputs, layout.grid, due)
     inputs = _as_loaded(view, inputs)
@@ -166,6 +166,15 @@ async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[i
     await view.each(placed, request)
     if len(due) < len(blocks):
         raise Recover
+
+
+async def _make_room_to_build(view: View, layout: Layout, blocks: Sequence[int]) -> list[int]:
+    """Returns those that can now be built at once."""
+    due = by_node(view.blocks, blocks)
+    short = room.building_in_turn(view, layout.memory).intersection(node.host for node in due)
+    spilling = m.FetchBlocks(view.epoch, dict.fromkeys(range(layout.grid.blocks)), spills=True)
+    await view.each((node for node in view.members if node.host in short), lambda _: spilling)
+    return sorted(block for node, own in due.items() for block in (own[:1] if node.host in short else own))
 
 
 async def fill_again(view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int]) -> None:

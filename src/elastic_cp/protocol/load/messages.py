@@ -260,6 +260,8 @@ class FetchBlocks(Request[None], frozen=True):
     epoch: Epoch
     blocks: dict[int, tuple[Located, ...] | None]
     """The files of each one's runs of slices."""
+    spills: bool = False
+    """Whether their entries then go to the disk, so that another block can be built."""
 
 
 class SaveBlock(Request[dict[int, Stored]], frozen=True):

@@ -11,7 +11,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.records import KEPT_VERSIONS, Layout, Manifest
 from elastic_cp.protocol.epochs.messages import Opened
-from elastic_cp.protocol.epochs.view import Hindrance, View, by_node
+from elastic_cp.protocol.epochs.view import Hindrance, View
 from elastic_cp.protocol.load import placing
 from elastic_cp.protocol.load.placing import host_memory
 from elastic_cp.tensor.layout import needs
@@ -66,12 +66,10 @@ def find_room(view: View, by_block: Sequence[needs.Memory]) -> str | None:
     return memory_shortage(view, by_block)
 
 
-def to_build_at_once(view: View, by_block: Sequence[needs.Memory], lost: Sequence[int]) -> list[int]:
-    """Of the `lost` blocks. On a host that has no room to build all of its own, each node takes one."""
+def building_in_turn(view: View, by_block: Sequence[needs.Memory]) -> set[str]:
+    """The hosts that have no room to build all their blocks at once."""
     by_host, memory = _by_host(view, by_block), host_memory(view).items()
-    short = {host for host, has in memory if placing.least_bytes(by_host[host], has, in_turn=False) > has}
-    due = by_node(view.blocks, lost).items()
-    return sorted(block for node, own in due for block in (own[:1] if node.host in short else own))
+    return {host for host, has in memory if placing.least_bytes(by_host[host], has, in_turn=False) > has}
 
 
 def cut_for_spilling(

@@ -51,7 +51,7 @@ async def _from_input(view: View, layout: Layout, inputs: Inputs) -> Folder:
     for source in () if layout.grid.in_hash_order else inputs.sources:
         readers(view, source)
     await copies.place_blocks(view, layout)
-    if len(room.to_build_at_once(view, layout.memory, range(layout.grid.blocks))) < layout.grid.blocks:
+    if room.building_in_turn(view, layout.memory):
         raise Stall("too few nodes are left to read all of it at once")
     if not lost_version(view):  # Memory may not hold the blocks twice, but their workers' rows go with them.
         await view.each(view.members, lambda _: m.FetchBlocks(view.epoch, {}))
