@@ -22,4 +22,6 @@ A slow copy gets a second machine beside it after a second, or after as long as 
 
 The record still names two holders of a version's file, since its size is budgeted so. A copy in a returned zone is entered at once: if the first zone is lost next, there may be no leader to count.
 
+A job that has not said `loaded` has not promised to outlive two machines. Its versions [wait for a third copy only while there are more machines to ask](bugs/one-hung-disk-of-three-held-up-a-fit.md).
+
 A dataset's change needs two copies, as D1 says, and waits for its third only briefly.

@@ -23,7 +23,6 @@ def fewest_copies(world, manifest):
     return min(len(holders(world, name)) for name in manifest.shards.saved())
 
 
-@pytest.mark.xfail(strict=True, reason="it waits for the third copy")  # FIX3
 def test_a_job_that_is_not_loaded_does_not_wait_for_a_hung_third_disk():
     async def story(world):
         resume = followers(world)[0].platter.hang()
@@ -56,7 +55,6 @@ def test_versions_that_did_not_wait_have_three_copies_before_the_job_is_loaded(s
     play(story, World(seed, 3))
 
 
-@pytest.mark.xfail(strict=True, reason="only writing and scoring are looked at")  # FIX3
 def test_a_loaded_job_soon_names_the_hung_disk_and_ends_once_that_is_drained():
     async def story(world):
         job, place = await loaded(world, exchanges=40), followers(world)[0]
@@ -71,7 +69,6 @@ def test_a_loaded_job_soon_names_the_hung_disk_and_ends_once_that_is_drained():
     play(story, World(0, 3))
 
 
-@pytest.mark.xfail(strict=True, reason="the patience stays doubled")  # FIX3
 def test_a_disk_that_has_been_quick_since_its_last_hang_is_not_awaited_longer():
     async def story(world):
         job, place = await loaded(world, exchanges=10**6, period_ms=2000), followers(world)[0]
@@ -86,7 +83,6 @@ def test_a_disk_that_has_been_quick_since_its_last_hang_is_not_awaited_longer():
     play(story, World(0, 3))
 
 
-@pytest.mark.xfail(strict=True, reason="an old refusal is paired with the new room")  # FIX4
 @pytest.mark.parametrize("full_s", [12, 25, 50])
 def test_a_job_that_spills_goes_on_when_all_but_one_of_the_full_disks_are_emptied(full_s):
     async def story(world):
@@ -104,9 +100,9 @@ def test_a_job_that_spills_goes_on_when_all_but_one_of_the_full_disks_are_emptie
     play(story, spilling(World(2)))
 
 
-@pytest.mark.xfail(strict=True, reason="only refused files fail a change")  # FIX5
 def test_an_add_without_room_for_its_spills_holds_up_no_later_change():
     async def story(world):
+        await users.assembled(world)
         for place in world.places:
             place.platter.full = True
         job = await taps.add(list(taps.feed.files))
@@ -118,10 +114,9 @@ def test_an_add_without_room_for_its_spills_holds_up_no_later_change():
         await finished(world, await taps.add(list(taps.feed.files)))
 
     taps = Taps(world := spilling(World(0)))
-    play(story, world)
+    world.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="one live copy is taken for enough")  # FIX6
 @pytest.mark.parametrize("options", [{"ridge": SLIGHTLY}, {"ranks": 3}], ids=["best", "ranks"])
 def test_an_earlier_version_has_two_copies_when_it_is_committed_again(options):
     async def story(world):

@@ -43,6 +43,10 @@ class Watchdog:
             self._raised_s = self._first_patience_s
         return self._raised_s
 
+    def relax(self) -> None:
+        """The caller has seen that work is quick again."""
+        self._raised_s = self._first_patience_s
+
     def overdue(self) -> list[tuple[str, float]]:
         """The steps that are still under way after their deadlines: their names, and how late they are."""
         time = now()

@@ -92,6 +92,9 @@ class Lessons:
     """The number of blocks, by the workers for which the tensor was cut."""
     failed_spills: dict[str, int] = field(default_factory=dict)
     """The nodes whose disks have refused them, each with the least that it has had free since."""
+    free_bytes: dict[str, int] = field(default_factory=dict)
+    epoch: int = 0
+    """The latest that was learned from. `free_bytes` are those at its start, by node."""
 
 
 class Listed:

@@ -14,12 +14,12 @@ from collections.abc import Iterable, Mapping, Sequence
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import Scope, Signal, first
 from elastic_cp.protocol.core.zones import only_zone
 from elastic_cp.protocol.epochs.view import Recover, View
-from elastic_cp.protocol.storage.inventory import InTurn, copy_to, folders_of, scattered
+from elastic_cp.protocol.storage.inventory import InTurn, Inventory, copy_to, folders_of, scattered
 from elastic_cp.protocol.storage.messages import AwaitCopies, CountCopies, Located
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, is_saved
 
@@ -58,19 +58,39 @@ async def secured(view: View, folder: Folder, senders: Sequence[Member] = (), to
     return replace(folder, files=tuple((folder.saved() | new.with_more_holders()).values()))
 
 
+async def secure_again(view: View, folder: Folder) -> None:
+    """Before an earlier version is committed under a new number. It may have lost copies since."""
+    if (found := await view.take_inventory()).missing(folder):
+        raise Recover("a saved version has lost its last copy")
+    files = NewFiles(view, folder.saved(), found=found)
+    if not files.are_saved():
+        await files.copy()
+    if not files.are_saved():
+        raise Refused("disk", "no other machine takes a copy of an earlier version")
+
+
 class NewFiles:
     """Files that the view's nodes have saved, and that the ledger is about to name."""
 
     def __init__(
-        self, view: View, files: Mapping[str, Stored], senders: Sequence[Member] = (), took_s: float = 0.0
+        self,
+        view: View,
+        files: Mapping[str, Stored],
+        senders: Sequence[Member] = (),
+        took_s: float = 0.0,
+        found: Inventory | None = None,
     ) -> None:
         """With the `senders` that saved them, in `took_s`, they also get their third copies first.
 
-        Those are waited for until every machine that was asked has refused.
+        A loaded job waits for those until every machine that was asked has refused. Any other waits only
+        while there are more machines to ask. Files that were saved earlier are where they were `found`.
         """
         self._view, self._members, self._files = view, view.cluster.members, files
         self._senders, self._patience_s = senders, max(SLOW_COPY_S, took_s)
-        self._holders = {name: frozenset(map(view.by_id.__getitem__, f.holders)) for name, f in files.items()}
+        self._holders = {
+            name: frozenset(found.of(name) if found else map(view.by_id.__getitem__, file.holders))
+            for name, file in files.items()
+        }
         self._sent_to: dict[str, set[str]] = defaultdict(set)
         self._tried: dict[str, set[str]] = defaultdict(set)
         """By file, the machines that its sender has asked, and those that were asked from here."""
@@ -91,6 +111,13 @@ class NewFiles:
 
     async def secure(self) -> None:
         """Ends the epoch if another zone can be used and takes no copy. The next one has keepers there."""
+        await self.copy()
+        if not self.are_saved():
+            raise Recover("a second zone can be used again, and has not taken its copies")
+        if zone := only_zone(self._members.usable()):
+            await note_zones(self._view, zone)
+
+    async def copy(self) -> None:
         scope = Scope()
         try:
             if self._wanting(self._files):
@@ -101,10 +128,6 @@ class NewFiles:
                 await self._view.confirm()
         finally:
             scope.close()
-        if not self.are_saved():
-            raise Recover("a second zone can be used again, and has not taken its copies")
-        if zone := only_zone(self._members.usable()):
-            await note_zones(self._view, zone)
 
     def _wanting(self, names: Iterable[str]) -> list[str]:
         copies = placement.copy_count(self._members.usable()) if self._senders else SAVED_AT_COPIES
@@ -140,12 +163,16 @@ class NewFiles:
         members = self._members
         generation, usable = members.generation, members.usable()
         names = sorted(self._wanting(self._files), key=lambda name: len(self._tried[name]))[:FILES_AT_ONCE]
+        view, under_way = self._view, self._under_way
         for name in names:
             if target := self._target(name, usable):
                 self._tried[name].add(target.machine)
                 self._under_way += 1
                 scope.spawn(self._copy(name, target))
         if not (self._under_way or self._are_sending):
+            return False
+        if self._under_way == under_way and not view.is_insured and self.are_saved():
+            view.short_version = (view.writer.record.version or 0) + 1
             return False
         waits = [self._lose_patience(), members.changed.until(lambda: members.generation != generation)]
         if self._under_way:

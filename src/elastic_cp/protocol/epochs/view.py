@@ -277,6 +277,10 @@ class View:
         self.changed = Signal()
         self.second_calls = itertools.count()
         """Numbers the late calls that are made twice, so that nodes take them in turn."""
+        self.is_insured = bool(writer.record.layout and writer.record.layout.loaded)
+        """The job has said that it is loaded, or is about to. Versions then wait for their third copies."""
+        self.short_version = 0
+        """The latest that was let through without them."""
         self._under_way: dict[object, Sequence[tuple[Member, Request[Any]]]] = {}
 
     @property

@@ -25,7 +25,7 @@ from elastic_cp.protocol.epochs.view import (
     View,
 )
 from elastic_cp.protocol.listing.readers import note_blind
-from elastic_cp.protocol.load import copies, loading
+from elastic_cp.protocol.load import copies, loading, room
 from elastic_cp.protocol.search import searching
 from elastic_cp.protocol.train import predicting, ranks, restoring, resuming
 from elastic_cp.protocol.train.relabelling import make_lost_labels
@@ -110,10 +110,12 @@ class Attempt:
             async with self._past_blind_machines():
                 return await self._changing.finish()
         if ranks.are_fitted(writer.record):
+            await durability.secure_again(view, writer.record.finals[writer.record.rank].shards)
             return await ranks.conclude(writer)
         if writer.record.layout:
             await make_lost_labels(view, writer.record.layout)
         if writer.record.setbacks > ranks.MOST_SETBACKS + 1 and writer.record.latest:
+            await durability.secure_again(view, writer.record.latest.shards)
             return await ranks.end_given_up(writer)
         if writer.record.setbacks > ranks.MOST_SETBACKS:
             earned = "stopped"
@@ -141,7 +143,7 @@ class Attempt:
     async def _search_and_train(
         self, stored: Layout, deal: dealing.Deal | None, earned: State | None, on_running: Callable[[], None]
     ) -> None:
-        """The owners need what a search finds. Neither they nor a search under way wait for lost blocks."""
+        """The owners need what a search finds. Neither they nor a search with room wait for lost blocks."""
         view, layout = self.view, deal.layout if deal else stored
         is_due, blocks_back = searching.is_due(view, layout), asyncio.Event()
         resumed: Start | None = None
@@ -162,7 +164,7 @@ class Attempt:
 
         async def fit() -> None:
             if is_due:
-                if deal:
+                if deal or room.building_in_turn(view, layout.memory):
                     await blocks_back.wait()
                 self._is_searching = True
                 await searching.search(view, layout, blocks_back)

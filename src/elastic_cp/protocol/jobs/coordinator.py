@@ -335,6 +335,8 @@ class Coordinator:
             self._has_extra_readers = True
             return None
         self._has_extra_readers = False
+        if await self._fail_change_without_room(view, str(stall)):
+            return None
         await self._writer.set_state("stalled", str(stall))
         self._cluster.allocation.step_aside(self._claim)
         if isinstance(stall, Hindrance):
@@ -398,14 +400,18 @@ class Coordinator:
         await self._writer.set_state("stalled", reason)
         room = await refuges.measure(view.down, self._cluster.members)
         if not view.turn_to(room):
-            if (
-                view.spec.change and os.strerror(errno.ENOSPC) in reason
-            ):  # It would hold up every later change.
-                await self._fail(claims.without_room(view.spec.change, reason), bad_input=False)
+            if await self._fail_change_without_room(view, reason):
                 return None
             return await self._stall(Hindrance(reason), refuges.on_two_machines(room))
         self._stalls.note(reason, refuges.on_two_machines(room))
         return reason
+
+    async def _fail_change_without_room(self, view: View, reason: str) -> bool:
+        """For its files or its spills. It would hold up every later change, also a drop that makes room."""
+        if not (view.spec.change and os.strerror(errno.ENOSPC) in reason):
+            return False
+        await self._fail(claims.without_room(view.spec.change, reason), bad_input=False)
+        return True
 
     async def _set_back(self) -> None:
         def change(record: JobRecord) -> JobRecord:

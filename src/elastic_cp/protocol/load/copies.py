@@ -122,7 +122,7 @@ async def bring_back(view: View, layout: Layout, skipped: Collection[int] = ()) 
     async def store_the_others() -> None:
         await fetch(node for node in changing if node not in builders)
         fetched.set()
-        if _has_failed(view):
+        if _has_failed(view) and not room.building_in_turn(view, layout.memory):
             await _store(view, [block for block, node in enumerate(view.blocks) if block in wanted[node]])
         await asyncio.Event().wait()
 
@@ -291,7 +291,9 @@ async def _say_loaded(view: View) -> None:
     )
     keepers = view.share.keepers
     while True:
-        files = fixed | (latest.shards.saved() if (latest := view.writer.record.latest) else {})
+        seen, files = view.writer.record, dict(fixed)
+        for manifest in filter(None, (seen.latest, *seen.finals.values())):
+            files |= manifest.shards.saved()
         holders = {holder for file in files.values() for holder in file.holders}
         # A warm start was sent before the job had its nodes, so its copies may lie on others.
         others = [node for node in members.alive() if node.id in holders and node.id not in view.by_id]
@@ -304,8 +306,12 @@ async def _say_loaded(view: View) -> None:
             members.patience_s,
             view.topology,
         )
-        if complete:
+        view.is_insured |= complete
+        if complete and (seen.version or 0) >= view.short_version:
             break
+        if complete:  # A newer version has not waited for its third copies.
+            await asyncio.sleep(durability.SLOW_COPY_S)
+            continue
         free, size = await refuges.measure(peers, members), max(file.size for file in files.values())
         if len({node.machine for node in keepers if free.get(node, 0) >= size}) < placement.copy_count(
             keepers

@@ -4,7 +4,7 @@ Rules:
 - Blocks are first placed evenly, and near their copies. Only those that lack room there are moved.
 - If no placing of a load's blocks fits, the tensor is cut anew: for all workers, or for those of the hosts
   that had room. Only when no such cut is left to try is the job too large.
-- Once a job is loaded, a node needs room to build only one block, since it can build lost ones in turn.
+- Once a job is loaded, a node needs room to build only one block. It spills the others meanwhile.
 - A disk that is full, or has refused spills, is avoided until it is emptied, but only if the others have
   ample room. Else the job waits for it, and fills no further disks.
 """
@@ -48,7 +48,7 @@ def least_bytes(nodes: Sequence[Sequence[needs.Memory]], has_bytes: int, *, in_t
     def of(blocks: Sequence[needs.Memory]) -> list[needs.Memory]:
         least = sorted((each.least() for each in blocks), key=lambda each: -each.building)
         if in_turn:
-            least[1:] = (replace(each, building=min(each.building, each.kept)) for each in least[1:])
+            least[1:] = (replace(each, building=0) for each in least[1:])
         return least
 
     return needs.host_bytes(list(map(of, nodes)), has_bytes)
@@ -117,13 +117,18 @@ def _ids(nodes: Iterable[Member]) -> frozenset[str]:
 
 
 def _lessons(view: View) -> Lessons:
+    """A refusal is reported an epoch late, so it is judged by the room that the disk had then."""
     lessons = view.cluster.allocation.lessons(view.epoch.job)
-    failed = lessons.failed_spills
+    if lessons.epoch == view.epoch.number:
+        return lessons
+    lessons.epoch, failed = view.epoch.number, lessons.failed_spills
     for node, opened in view.opened.items():
+        free = opened.free_bytes
         if opened.could_not_spill or node.id in failed:
-            failed[node.id] = min(opened.free_bytes, failed.get(node.id, opened.free_bytes))
-            if refuges.has_grown(opened.free_bytes, failed[node.id]) and not opened.could_not_spill:
+            failed[node.id] = min(free, failed.get(node.id, free), lessons.free_bytes.get(node.id, free))
+            if refuges.has_grown(free, failed[node.id]):
                 del failed[node.id]
+        lessons.free_bytes[node.id] = free
     return lessons
 
 

@@ -13,6 +13,7 @@ A rank's fit never ends on a version whose objective is above an earlier one's:
 import asyncio
 import itertools
 import math
+from collections.abc import Iterable, Sequence
 from typing import Never
 
 import numpy as np
@@ -28,7 +29,7 @@ from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
 from elastic_cp.protocol.dealing.deal import Deal, is_scored_whole
 from elastic_cp.protocol.epochs import durability, thin_links
 from elastic_cp.protocol.epochs.fairness import SHARE_BESIDE_PRIORITY
-from elastic_cp.protocol.epochs.messages import Confirm
+from elastic_cp.protocol.epochs.messages import Confirm, GetRoom
 from elastic_cp.protocol.epochs.view import REPEATED_ANSWER_S, View, some
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.messages import AwaitCopies
@@ -50,6 +51,7 @@ SAVE_AGAIN_S = 1.0
 SLOWEST_SAVE_BYTES_PER_S = 0.25e6
 """Of a host's rows. They cross its link twice, which other jobs may be filling."""
 SLOWEST_SAVE_BASE_S = 20.0
+SILENT_DISK_S = 3.0
 SAME_REST = 0.005
 """Objectives within this part of the gain on the null model belong to one optimum. "Converged" allows 1%."""
 NOISE_IN_STANDARD_ERRORS = 2.0
@@ -117,16 +119,40 @@ class Versions:
             look_at_s, has_had_time = spent_s + SLOWEST_SAVE_BASE_S, own_s >= allowed_s
             late = await view.laggards(WRITING + SCORING if has_had_time else WRITING)
             slow = sorted(set(await every(self._holding_up(machine, pin) for machine in late)))
+            slow = slow or sorted({keeper.machine for keeper in await self._awaited(view.owners, pin)})
             if slow or (has_had_time and not self._overdue):
-                whom = f": waiting for {some(slow)}" if slow else ""
-                self._overdue = f"saving a version is taking too long{whom}"
+                self._overdue = _too_long(slow)
+
+    async def _name_hung_disks(self, pin: Pin) -> Never:
+        """A copy may only be on a full link, which is no stall. But then its keeper can tell its room."""
+        view, hung = self._view, list[str]()
+        while True:
+            await asyncio.sleep(durability.SLOW_COPY_S)
+            keepers = await self._awaited(view.owners, pin)
+            free = await every(
+                ask(view.cluster.peers, each.address, GetRoom(), SILENT_DISK_S) for each in keepers
+            )
+            before, hung = (
+                hung,
+                sorted({each.machine for each, its in zip(keepers, free, strict=True) if its is None}),
+            )
+            if hung or before:
+                self._overdue = _too_long(hung) if hung else None
+
+    async def _awaited(self, senders: Iterable[Member], pin: Pin) -> list[Member]:
+        """The keepers to which their copies are on the way."""
+        view, asking = self._view, AwaitCopies((self._path(pin),), at_once=True)
+        answers = await every(
+            ask(view.down, node.address, asking, REPEATED_ANSWER_S) for node in dict.fromkeys(senders)
+        )
+        return [
+            view.by_id[keeper] for keeper in sorted({keeper for each in answers for keeper in each or ()})
+        ]
 
     async def _holding_up(self, machine: str, pin: Pin) -> str:
         """The late machine itself, unless it only waits for its copies in another zone."""
-        view, asking = self._view, AwaitCopies((self._path(pin),), at_once=True)
-        nodes = [node for node in view.members if node.machine == machine]
-        answers = await every(ask(view.down, node.address, asking, REPEATED_ANSWER_S) for node in nodes)
-        awaited = [view.by_id[keeper] for answer in answers for keeper in answer or ()]
+        nodes = [node for node in self._view.members if node.machine == machine]
+        awaited = await self._awaited(nodes, pin)
         is_one = len({keeper.machine for keeper in awaited}) == 1
         return awaited[0].machine if is_one and awaited[0].zone != nodes[0].zone else machine
 
@@ -209,7 +235,9 @@ class Versions:
             held_out_score = await rank_scores.held_out_score(view, layout, pin.step, score.loss)
         # The job depends on a version from its commit on, so that waits for the third copies too.
         began = now()
-        shards = await durability.secured(view, shards, view.owners, took_s)
+        shards = await first(
+            durability.secured(view, shards, view.owners, took_s), self._name_hung_disks(pin)
+        )
         self._idle_s = now() - began
         latest, found = view.writer.record.latest, view.writer.record.searches.get(len(sums[0]), Found())
         return Manifest(
@@ -291,6 +319,8 @@ class Versions:
         )
         if best.predictive_fit is None and best.rough_predictive_fit is None:  # It did not wait for one.
             again = replace(again, rough_predictive_fit=manifest.merit)
+        if self._earned or best is not record.latest:
+            await durability.secure_again(self._view, best.shards)
         if self._earned:
             return await self._commit(again, state)
         if best is not record.latest:
@@ -323,6 +353,10 @@ class Versions:
             return ranks.with_final(writer, record, manifest, final)
 
         await writer.write(change)
+
+
+def _too_long(machines: Sequence[str]) -> str:
+    return "saving a version is taking too long" + (f": waiting for {some(machines)}" if machines else "")
 
 
 def _gap_s(save_s: float, least_s: float) -> float:
