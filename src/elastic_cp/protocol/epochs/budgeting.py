@@ -12,8 +12,9 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid
 
-OBSERVED_COPIES = 2
-"""Of the size of the private rows, where each has its own observed shares. They cannot be spilled."""
+OBSERVED_COPIES, LISTED_COPIES = 2, 3
+"""Of the private rows, where each has its own observed shares, and again of those that the mask may list.
+They cannot be spilled."""
 LEAST_ROOM = 1 / 16
 """Of a node's budget, so that a small job never touches the disk."""
 ROOM_WHILE_LOADING = 0.75
@@ -63,8 +64,9 @@ def _memory(block: Block, grid: Grid, problem: Problem) -> needs.Memory:
     memory = needs.block_memory(_extent(block), grid, problem.settings)
     if not (block.mask and block.slice_mode in block.mask.modes):
         return memory
-    shares = OBSERVED_COPIES * 4 * problem.settings.rank * block.sizes[block.slice_mode]
-    return replace(memory, fitting=memory.fitting + shares)
+    slices = block.sizes[block.slice_mode]
+    rows = OBSERVED_COPIES * slices + LISTED_COPIES * min(slices, len(block.mask.cells))
+    return replace(memory, fitting=memory.fitting + 4 * problem.settings.rank * rows)
 
 
 def _extent(block: Block) -> needs.Extent:
