@@ -46,7 +46,6 @@ def test_a_period_does_not_ask_about_dates_that_would_add_no_row(stored, cluster
     assert result.summary.total == (taps.time >= at(7)).sum()
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="every fit with a period is asked")
 def test_nor_does_a_fit_by_the_hours_of_the_week_ask_about_any(stored, cluster):
     taps = two_weeks()
     data = stored(taps.assign(issued=at(8).date(), uploaded=taps.time + pd.Timedelta(days=3)))

@@ -44,7 +44,7 @@ def window_of(
     else:
         schema = schemas.for_job(name, read.schema, options)
         dating.require_outages_dated(schema, read.schema, dataset.options, given.dated_by)
-    if is_fit and dating.looks_at_unfitted(replace(given, dated_by=options.dated_by)):
+    if is_fit and dating.looks_at_unfitted(schema, replace(given, dated_by=options.dated_by)):
         schema = dating.with_unfitted(schema, read.schema)
     margin = options.day_starts_s != read.options.day_starts_s
     first, last = day_of(options.since or date.min) - margin, day_of(options.until or date.max) + margin

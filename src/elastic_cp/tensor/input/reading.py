@@ -166,7 +166,7 @@ def _with_others(
         and names.count(name) == 1
         and not (pa.types.is_nested(kind) or doubts.INDEX_NAME.fullmatch(name))
     )
-    if dating.looks_at_unfitted(options):
+    if dating.looks_at_unfitted(schema, options):
         schema = replace(schema, unfitted_dates=tuple(dates_among(table, others, options)))
     cells = cells or (_first_cells(table) if others else {})
     numbering = (name.lower() for name, own in cells.items() if samples.counts_rows(own, table.stored.files))

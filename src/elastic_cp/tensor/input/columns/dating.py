@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.days.calendar import TIME_PARTS
 from elastic_cp.tensor.input.columns.selection import within_period
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.source import NO_MODE, InputOptions, Mode, Schema, Seen
@@ -57,14 +58,18 @@ def settled(schema: Schema, options: InputOptions) -> Schema:
     return replace(schema, rival_dates=tuple(mode.name for mode in dated_columns(schema).values())[1:])
 
 
-def looks_at_unfitted(options: InputOptions) -> bool:
+def looks_at_unfitted(schema: Schema, options: InputOptions) -> bool:
+    """Whoever fits a column's hours or weekdays has said that the rows happen then."""
+    own = schema.dated_mode
+    if not own or any(TIME_PARTS.get(m.time_part or "") for m in schema.modes if m.source == own.source):
+        return False
     return bool(options.since or options.until) and not options.dated_by and options.reader_edition >= 7
 
 
 def with_unfitted(schema: Schema, columns: Schema) -> Schema:
     """Of a job on a dataset with these `columns`."""
     others = (own for own in dated_columns(columns).values() if own.source.lower() in schema.others)
-    return replace(schema, unfitted_dates=tuple(others)) if schema.dated_mode else schema
+    return replace(schema, unfitted_dates=tuple(others))
 
 
 def compared(own: np.ndarray, other: Mode, seconds: np.ndarray, options: InputOptions) -> Seen:
