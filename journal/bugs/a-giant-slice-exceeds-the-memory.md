@@ -1,6 +1,6 @@
 # One giant card took a fit over `--memory`
 
-Status: fixed for files. Open for a dataset, and where one cell has millions of rows.
+Status: open. It is fixed for files and for a dataset's unpacked rows. A card's packed rows and one cell's rows are still held whole.
 
 Found by independent testing (model-run). Two fifths of the cards of 100 million taps were renamed `CASH`. With `--memory 2GB` the four nodes' peak was 2,695 MB, against 1,322 without that card. The result was right.
 
@@ -26,11 +26,20 @@ Rows of one key may be of different cells. So with a key the rows are first deal
 A node's peak in training fell from 720 to 488 MB, and the whole fit takes 946 of its 1,100. A faint table's rows were solved all at once in float64, and are now solved 16,384 at a time.
 That gain is not measured: a faint table of 600,000 rows at rank 32 was still in its first refit after five minutes, whatever `--time-limit` said.
 
+**In a dataset,** a change unpacked all of a card's rows, new and stored, at over 100 bytes each. It now deals them into 128 spilled parts by the columns in which rows are compared, and merges a few parts at a time.
+With two fifths of the taps on one card, a key, two nodes and `--memory 1100MB`, one run each:
+
+| | Before | After |
+|---|---|---|
+| An add of 30 million | 1,808 MB, 8.5 s | 771 MB, 14.4 s |
+| Then one of 3 million | 1,729 MB, 4.4 s | 553 MB, 5.6 s |
+| A fit | 561 MB | 582 MB |
+
 **What is left.**
 
-- A stored tile has all of a card's rows for one week, and an add and an opening hold it whole.
-- The rows of one cell are not split.
+- Files and portions are ranges of hashes, so a card's packed rows are held whole while they are written or read, with a key those of all weeks. Cutting them needs ranges within one hash in the ledger, which was not built. The search for a key in two spellings still unpacks a card's keys together.
+- The rows of one cell are not split: 4 million took 52 MB. Parts would have to merge their last and first entries, which was not built.
 - The kernel sees one slice's nonzeros whole, at about 7 bytes each. The other modes' sizes bound their number.
-- A list with more cells than the long mode has labels still takes the five copies.
+- A list with more cells than the long mode has labels still takes the five copies, for which [room is left](long-lists-of-outages-were-not-estimated.md).
 
-**Tests.** `tests/tensor/test_giant_slices.py` and `tests/model/test_paged_special_cases.py`.
+**Tests.** `tests/tensor/test_giant_slices.py`, `tests/tensor/test_stored_giants.py` and `tests/model/test_paged_special_cases.py`. `tests/tensor/test_open_memory.py` has two expected failures.

@@ -13,8 +13,10 @@ from msgspec.structs import replace
 from elastic_cp.protocol.changes import rewriter
 from elastic_cp.tensor.blocks import builder
 from elastic_cp.tensor.input import small_files
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter import row_format
 from elastic_cp.tensor.stored import long_keys, rewriting, writing
+from elastic_cp.tensor.stored.file_format import Heads
 from tests.simulation.spills import small_pool
 from tests.tensor import feeds, test_keys
 from tests.tensor.stored_support import ME, HeldDataset
@@ -68,6 +70,15 @@ def test_a_dataset_has_what_duckdb_finds(tmp_path, monkeypatch, seed):
         dataset.add([paths.pop() for _ in range(rng.randint(1, len(paths)))], rng.randint(1, 3))
     for cells in (dataset.opened_cells(2, **feed.options), dataset.read_cells(**feed.options)):
         assert test_keys.as_text(cells) == test_keys.as_text(feed.entries)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_list_of_format_1_gives_each_tiles_keys(seed):
+    rng, texts = np.random.default_rng(seed), ["", *map(TRANSACTIONS["of any length"], range(3000))]
+    tiles = [rng.integers(0, end, rng.choice([1, 900])) for end in rng.integers(1, len(texts) + 1, 6)]
+    listed = Heads(Labels.from_strings(texts), np.empty(0, np.uint8)).pack()
+    found = [own.to_list() for own in long_keys.from_list(listed, lambda: tiles)]
+    assert found == [[texts[code] for code in codes] for codes in tiles]
 
 
 def taps(folder, week, rows):

@@ -106,7 +106,7 @@ class Parts:
     async def _repacked_keys(
         self, located: LocatedTiles, index: Index, column: int
     ) -> Callable[[range], list[Array]]:
-        """A list is unpacked whole, so the files take turns."""
+        """A list is read whole, so the files take turns."""
         pool = self._host.pools.of("long keys") if self._host.pools else Pool()
         async with self._repacking:
             (listed,) = await self._read(located, index.span_of_list(column))

@@ -7,8 +7,9 @@ last section has a part for each column, with its list of labels. Every part has
 """
 
 import functools
+import itertools
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -144,6 +145,16 @@ class Heads(NamedTuple):
         offsets = offsets_of(plain[: 4 * count].view(np.uint32))
         end = 4 * count + int(offsets[-1])
         return Heads(Labels(offsets, plain[4 * count : end]), plain[end:].copy().view(np.uint32))
+
+
+def texts_in_runs(listed: Array, ends: Iterable[int]) -> Iterator[Labels]:
+    """Unpacks a list of texts from each of these rising places to the next. The first is 0."""
+    count, _ = _LABELS.unpack_from(listed.data)
+    with pa.CompressedInputStream(pa.BufferReader(listed.data[_LABELS.size :]), "zstd") as stream:
+        lengths = np.frombuffer(stream.read(4 * count), np.uint32)
+        for first, end in itertools.pairwise(ends):
+            offsets = offsets_of(lengths[first:end])
+            yield Labels(offsets, np.frombuffer(stream.read(int(offsets[-1])), np.uint8))
 
 
 def checksum(part: Array) -> int:

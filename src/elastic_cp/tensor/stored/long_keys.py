@@ -7,6 +7,7 @@ A tile without long keys has an empty part.
 
 import contextlib
 import itertools
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 
@@ -14,7 +15,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Page, Pool, SpillError, Writer
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored import columns
-from elastic_cp.tensor.stored.file_format import Heads, Index
+from elastic_cp.tensor.stored.file_format import Heads, Index, texts_in_runs
 
 RUN_ROWS = 512
 _NOTHING = np.empty(0, np.uint8)
@@ -48,13 +49,31 @@ def unpack(part: Array, first_row: int, rows: int) -> Labels | None:
 
 def repacked(index: Index, column: int, listed: Array, codes: list[Array], pool: Pool) -> list[Page]:
     """Each tile's part, from a file in format 1: from its list of long keys, and each tile's packed codes."""
-    keys, writer, pages = Heads.unpack(listed, is_text=True).labels, Writer(pool), []
-    for part, entry, rows in zip(
-        codes, index.parts(column).tolist(), index.tiles["rows"].tolist(), strict=True
-    ):
-        places = columns.unpack(columns.described(part, 0, *entry[2:]), rows)
-        pages.append(page := Page(pack(keys.take(columns.each(places, rows)) if text_bytes(keys) else None)))
+
+    def codes_by_tile() -> Iterator[Array]:
+        for part, entry, rows in zip(
+            codes, index.parts(column).tolist(), index.tiles["rows"].tolist(), strict=True
+        ):
+            yield columns.each(columns.unpack(columns.described(part, 0, *entry[2:]), rows), rows)
+
+    writer, pages = Writer(pool), []
+    for keys in from_list(listed, codes_by_tile):
+        pages.append(page := Page(pack(keys)))
         if pool.has_disk and page.size:
             with contextlib.suppress(SpillError):
                 writer.spill([page])
     return pages
+
+
+def from_list(listed: Array, codes_by_tile: Callable[[], Iterable[Array]]) -> Iterator[Labels]:
+    """Each tile's keys. The list is unpacked only as far as they reach, and those that recur are kept."""
+    ends, recurring = [0], []
+    for codes in codes_by_tile():
+        recurring.append(np.unique(codes[codes < ends[-1]]))
+        ends.append(max(ends[-1], int(codes.max()) + 1))
+    kept_codes, kept = np.unique(np.concatenate(recurring)), or_blank(None, 0)
+    for codes, first, run in zip(codes_by_tile(), ends, texts_in_runs(listed, ends), strict=False):
+        places = np.where(codes < first, kept_codes.searchsorted(codes), len(kept) + codes - first)
+        yield Labels.concatenate([kept, run]).take(places)
+        own = kept_codes[len(kept) : kept_codes.searchsorted(first + len(run))]
+        kept = Labels.concatenate([kept, run.take(own - first)])
