@@ -8,57 +8,45 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
-| [A baseline without the dark mode crashes `anomalies`](a-baseline-without-the-dark-mode-crashes-anomalies.md) |  |
-| [A correction of one tap at hh:mm:00 was refused](a-correction-on-the-minute-was-refused.md) |  |
+| [Fifty clients at once wait minutes for small jobs on weak machines](a-burst-of-clients-waits-for-minutes.md) | cluster 21 |
 | [A damaged copy counts as a copy until it is read](a-damaged-copy-counts-until-it-is-read.md) | cluster 9 |
-| [A change waited for ever, and a late machine passed for a second restore](a-datasets-operator-was-misled.md) |  |
-| [A dataset's outage is spread over all days in a fit by its column of dates](a-datasets-outage-is-spread-over-a-column-of-dates.md) |  |
-| [On full links, a machine that loses its large packets shows after more than 5 s](a-fault-on-full-links-shows-late.md) | cluster 6 |
 | [A file from which an erased rider was removed is refused as changed](a-file-without-its-erased-rider-is-refused.md) |  |
-| [A filter's hash of a rider outlives the rider's erasure](a-filters-hash-outlives-an-erasure.md) |  |
-| [A fit's only dated mode tells the date](a-fits-only-dated-mode-tells-the-date.md) | erasures-9 |
-| [A fit's own filter is lost on another dataset](a-fits-own-filter-is-lost-on-another-dataset.md) |  |
+| [A last day that `--where` has emptied is not in an unnamed period](a-filter-can-empty-an-unnamed-end.md) |  |
+| [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
 | [One giant card took a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
 | [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
-| [A ledger that goes back while no node runs can pass unseen](a-ledger-that-goes-back-can-pass-unseen.md) | cluster 11 |
-| [Under a log link, the sample misses clusters that have no anchor](a-log-links-sample-misses-clusters.md) |  |
-| [A lone ledger host with a wrong bit in a key says that the record does not exist](a-lone-ledger-host-has-no-checksum-of-keys.md) | cluster 29 |
+| [One ledger host that loses its large packets can stop the whole ledger](a-ledger-host-that-loses-large-packets-stops-the-ledger.md) |  |
+| [A loaded job is not cut anew when no survivor can train two blocks](a-loaded-job-is-not-cut-anew.md) |  |
+| [A log link diverges where a slice has far more cells than the tensor has nonzeros](a-log-link-diverges-on-vast-slices.md) |  |
 | [Under `huber`, a lone slice of outliers takes components](a-lone-slice-of-outliers-takes-components.md) |  |
-| [Data that is moved after a crash needs the operator's word](a-move-after-a-crash-is-refused.md) |  |
 | [A part of the input passed for the whole](a-part-passed-for-the-whole-input.md) |  |
 | [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
+| [A rarely observed row stays near its warm start's level](a-rarely-observed-row-stays-low.md) |  |
+| [A release's adds recorded too little for two checks](a-releases-adds-recorded-too-little.md) |  |
 | [A restore brings back riders who were erased after the backup](a-restore-brings-back-erased-riders.md) | cluster 24 |
-| [A result hands on what no longer holds](a-result-hands-on-what-no-longer-holds.md) | erasures-5, erasures-8 |
-| [A right fit of steep patterns with a billion counts ends as `stopped`](a-right-fit-of-steep-patterns-ends-stopped.md) | losses-6 |
-| [A stripped copy forgets a station that was wholly dark](a-stripped-copy-forgets-a-dark-station.md) |  |
-| [A warm start of a table by week renumbered its patterns](a-table-by-week-renumbered-its-patterns.md) |  |
-| [An add's filter made dates count as missing](an-adds-filter-made-dates-missing.md) |  |
-| [An unload after `--lose-history` bars a later, whole version](an-unload-barred-a-later-version.md) |  |
-| [`beta` drifts down on very sparse noise](beta-drifts-down-on-sparse-noise.md) |  |
+| [A person's name that ten riders share is shown in a column called `station`](a-shared-name-cannot-be-told-from-a-station.md) |  |
+| [`huber:0.25` fills in thinned counts at 0.3 of their level](a-small-threshold-fills-in-too-low.md) |  |
+| [Cents in a column called `count` are taken for counts](an-amount-called-count.md) |  |
+| [An erasure fails on full disks](an-erasure-needs-room.md) |  |
+| [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
-| [Beyond `poisson`, a faint table's pass ignores the time limit](faint-steps-finish-their-pass.md) |  |
-| [Figures that are still wrong](figures-that-are-still-wrong.md) |  |
 | [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
-| [`huber` with a small threshold drifts where cells are unknown](huber-drifts-with-unknown-cells.md) | losses-5 |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
+| [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
 | [A dataset misread or refused files that were written otherwise than its first](later-adds-were-misread.md) | model 40 |
 | [Lost notes stopped erasures and drops](lost-notes-stopped-erasures.md) | cluster 14 |
 | [A dataset is lost if machines vanish faster than their files are copied](machines-can-go-faster-than-the-repair.md) | cluster 2 |
-| [Long keys and a dataset's giant card still exceed `--memory`](memory-is-still-exceeded.md) | loader-10c, review-7 |
-| [Telephone numbers that many riders share are shown in a column called `line`](numbers-that-many-riders-share-are-shown.md) | analyst-19 |
-| [Restoring one ledger host beside two without nodes reports a rollback](one-restored-host-beside-two-without-nodes.md) |  |
+| [New cards without habits count as growth of the old patterns](new-cards-without-habits-count-as-growth.md) |  |
 | [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
-| [Regular riders of an undated dataset are refused as a copy](regular-riders-are-refused-as-a-copy.md) |  |
 | [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
+| [With fsyncs of 1.4 s, a command can use up its 30 s](slow-fsyncs-change-the-ledgers-leader.md) | cluster 28 |
 | [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
 | [Small misreadings and false refusals from the records](small-silent-misreadings.md) | input-24 |
 | [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
-| [With a vanished leader and no successor, the gauges blamed the ledger](the-gauges-blamed-the-ledger.md) | upkeep-11 |
 | [Of several ranks, the wrong one can be kept](the-wrong-rank-can-be-kept.md) |  |
 | [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
-| [Under a log link, `ElasticCP.transform` of a sample depended on the other samples](transform-depended-on-the-batch.md) | connectors-7a, connectors-7b |
-| [Beside very uneven hubs in two modes, a small table converges far from the planted deviance](uneven-hubs-converge-far-from-the-planted-deviance.md) |  |
+| [A column `weekday` that counts from Sunday is misnamed](weekdays-from-sunday-are-misnamed.md) |  |
 
 ## Fixed
 
@@ -67,11 +55,15 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A backup beside an add restored a dataset without its files](a-backup-beside-an-add-lost-the-dataset.md) | upkeep-1a, upkeep-1b, upkeep-2 |
 | [A backup of a bare mount point replaced the good one](a-backup-of-a-bare-folder-replaced-the-good-one.md) |  |
 | [Old data under a bare mount point could replace the good backup](a-bare-mount-point-replaced-the-backup.md) | cluster 12 |
+| [`anomalies` took a baseline in dollars beside cents](a-baseline-in-dollars-passed-beside-cents.md) |  |
+| [A baseline without the dark mode crashes `anomalies`](a-baseline-without-the-dark-mode-crashes-anomalies.md) |  |
 | [In the simulator, a borrowed file was called changed](a-borrowed-file-was-called-changed.md) |  |
 | [Disks that were full for a moment, before the first version, failed a job as too large](a-briefly-full-disk-failed-a-job-as-too-large.md) |  |
 | [A broken connection began an uploaded file anew](a-broken-connection-began-an-upload-anew.md) |  |
 | [A busy card in the sample made estimates overshoot](a-busy-card-in-the-sample.md) |  |
 | [An `on_status` that asked the cluster anything hung the export, and so did closing a Cluster under another thread](a-callback-hung-the-export.md) | clients-6 |
+| [An add that was cancelled during its upload kept the upload on record](a-cancelled-add-kept-its-upload.md) |  |
+| [A cleaned export was refused for lack of a filter's column](a-cleaned-export-was-refused.md) | erasures-8 |
 | [After a local cluster was restored, an open client worked on the ledger that had been moved aside](a-client-wrote-to-a-local-ledger-that-was-moved-aside.md) |  |
 | [A clone of a ledger host voted under the original's id](a-clone-of-a-ledger-host-voted-under-its-id.md) | operator-13 |
 | [With `--modes`, a column of counts was passed over](a-column-of-counts-was-passed-over.md) |  |
@@ -79,12 +71,17 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A table beside its converted copy counted twice](a-converted-copy-counted-twice.md) | loader-7 |
 | [A coordinator built on a record that had gone back within its epoch](a-coordinator-wrote-on-a-record-that-had-gone-back.md) |  |
 | [A copy of a running local cluster joined the original](a-copy-of-a-local-cluster-joined-the-original.md) | operator-5a, operator-5b |
+| [A correction of one tap at hh:mm:00 was refused](a-correction-on-the-minute-was-refused.md) |  |
 | [A damaged Parquet footer lost rows, or aborted the process](a-damaged-footer-lost-rows-or-aborted.md) |  |
 | [A damaged page header lost its rows in silence](a-damaged-page-header-lost-its-rows.md) |  |
 | [A dark label hid real closures, and had questions refused](a-dark-label-hid-closures-and-refused-questions.md) |  |
 | [A dataset outgrew its ledger value](a-dataset-outgrew-its-ledger-value.md) | scale-2a, scale-2b |
+| [A dataset's fit said `loaded` on three machines while its tiles were on two](a-datasets-fit-was-loaded-on-two-copies.md) |  |
+| [A change waited for ever, and a late machine passed for a second restore](a-datasets-operator-was-misled.md) |  |
+| [A dataset's outage is spread over all days in a fit by its column of dates](a-datasets-outage-is-spread-over-a-column-of-dates.md) |  |
 | [One machine's dead data disk failed every new job](a-dead-data-disk-failed-every-job.md) |  |
 | [One dead data folder blocked reading from the others](a-dead-data-folder-blocked-the-others.md) | storage-13 |
+| [If nobody could call the leader's machine, a job took over a minute](a-deaf-leaders-neighbour-took-the-lease.md) | cluster 27 |
 | [Two nodes of a machine that nobody could call passed the lease between them](a-deaf-machines-nodes-passed-the-lease-between-them.md) |  |
 | [After a restore, each deleted dataset had a note that never ended](a-deleted-dataset-got-a-note-after-a-restore.md) |  |
 | [An upload went on after its job was deleted](a-deleted-upload-went-on.md) |  |
@@ -95,13 +92,19 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A failed `assign --cluster` left its job and the uploaded cards](a-failed-assign-left-its-cards.md) | restore-13 |
 | [A machine whose share failed to mount can stall jobs that could go on](a-failed-share-can-stall-jobs.md) |  |
 | [A long faint table overran `--time-limit` by minutes](a-faint-table-overran-its-time.md) |  |
+| [On full links, a machine that lost its large packets showed after more than 5 s](a-fault-on-full-links-shows-late.md) | cluster 6 |
 | [A block that came back from its copy forgot its unknown cells](a-fetched-block-forgot-its-unknown-cells.md) | core-1a, core-1b |
 | [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
 | [A file that was sent again was skipped](a-file-that-was-sent-again-was-skipped.md) | datasets-7, review-6, record-1a, record-1b |
 | [One file without seconds let a repeated day into a dataset](a-file-without-seconds-let-a-repeated-day-in.md) | datasets-3a, datasets-3b |
+| [The filling of a dark station was reported as a component's fall](a-filled-station-was-taken-off-a-component.md) |  |
+| [A filter's hash of a rider outlives the rider's erasure](a-filters-hash-outlives-an-erasure.md) |  |
+| [A finalizer deadlocked a node, and an add hung with no fault](a-finalizer-deadlocked-a-node.md) |  |
 | [A fit converged two passes after a recovery, while its loss was rising](a-fit-converged-on-a-rising-loss-after-a-recovery.md) |  |
 | [A `fit --cluster` that began while the ledger had no majority ignored `--stall-timeout`](a-fit-that-began-without-the-ledger-ignored-its-timeout.md) |  |
 | [A fit went back to a version that was lost](a-fit-went-back-to-a-lost-version.md) | core-5 |
+| [A fit's only dated mode tells the date](a-fits-only-dated-mode-tells-the-date.md) | erasures-9 |
+| [A fit's own filter is lost on another dataset](a-fits-own-filter-is-lost-on-another-dataset.md) |  |
 | [A forked child that exited deleted its parent's only copy of a fit, or hung](a-forked-child-deleted-its-parents-fit.md) | clients-5 |
 | [A former ledger host kept the others from being safe to stop](a-former-ledger-host-blocked-drains.md) | upkeep-10 |
 | [A frozen data disk silenced its node](a-frozen-disk-silenced-its-node.md) | storage-12 |
@@ -116,6 +119,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [With a dead name in the roster, a job that could never fit stalled](a-job-that-could-never-fit-stalled.md) |  |
 | [A job that gave way to one with priority was called stalled](a-job-that-gave-way-was-called-stalled.md) |  |
 | [A job failed as bad input when only its own share of the machines lacked a file](a-jobs-share-was-taken-for-all-machines.md) |  |
+| [`--key` beside an outage of a station was refused](a-key-beside-an-outage-was-refused.md) |  |
 | [A key's time missed its correction, or met another row](a-keys-time-missed-its-corrections.md) | loader-3, loader-15 |
 | [Kills for lack of memory failed a job that was not using the node](a-lack-of-memory-was-blamed-on-a-bystander.md) |  |
 | [A late block ends a dense table's fit short](a-late-block-ends-a-dense-table-short.md) |  |
@@ -126,14 +130,20 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A request that landed late opened an export to object storage again](a-late-request-opened-an-export-again.md) |  |
 | [One S3 request that landed late destroyed or mixed results, and the export ended with 0](a-late-s3-request-destroyed-results.md) | clients-1 |
 | [A late trial gathered samples after its search had ended, and met an internal error](a-late-trial-gathered-samples-after-its-search.md) |  |
+| [A refused add advised options that only the first add may give](a-later-add-advised-options-of-the-first.md) |  |
 | [A leader that outlived a restore of the ledger deleted restored files, and ran no job that had gone back](a-leader-outlived-a-ledger-that-went-back.md) | restore-4, operator-9, history-8 |
 | [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) | operator-11 |
 | [The manual's replacement began with a drain, which a ledger host without nodes refuses](a-ledger-host-without-nodes-had-no-steps-for-its-replacement.md) |  |
+| [A ledger that went back while no node ran could pass unseen](a-ledger-that-goes-back-can-pass-unseen.md) | cluster 11 |
 | [A loaded job did not outlive two machines just after a save](a-loaded-job-did-not-outlive-two-machines.md) | cluster 23 |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
 | [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
 | [Under a log link, `predictive_fit` was 0.1 to 0.4 too low on real trips](a-log-links-predictive-fit-was-far-too-low.md) |  |
+| [Under a log link, the sample missed clusters that had no anchor](a-log-links-sample-misses-clusters.md) |  |
+| [A lone ledger host with a wrong bit in a key said that the record did not exist](a-lone-ledger-host-has-no-checksum-of-keys.md) | cluster 29 |
 | [Ledger hosts whose disks were not mounted founded a new ledger](a-lone-ledger-host-without-its-disk-founds-a-ledger.md) |  |
+| [A station read `(withheld)` from the second week of its closure](a-long-closure-hid-the-stations-name.md) |  |
+| [A report compared no days where the hours were the longest mode](a-long-mode-of-hours-was-not-compared.md) |  |
 | [A lost greeting hid which machine was cut off](a-lost-greeting-hid-a-cut.md) |  |
 | [A heartbeat that a full queue dropped four times cost a healthy node](a-lost-heartbeat-backed-off.md) | cluster 20 |
 | [A machine that was started on another cluster's data directory joined this one](a-machine-joined-on-another-clusters-directory.md) |  |
@@ -146,7 +156,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A missing mount was forgotten, or excused whatever it had been](a-missing-mount-was-excused-whatever-it-had-been.md) |  |
 | [A column called `station` or `line` showed riders' addresses and numbers](a-modes-name-showed-riders-own-labels.md) | analyst-3 |
 | [A stall of a moment let a later large job take the place of one that was running](a-moments-stall-reordered-the-queue.md) |  |
+| [Data that was moved after a crash needed the operator's word](a-move-after-a-crash-is-refused.md) |  |
 | [Data that was moved off a full disk was refused](a-move-off-a-full-disk-was-refused.md) |  |
+| [A move that e85b66e had seen stopped the first add after the upgrade](a-move-that-the-release-saw-stopped-the-next-add.md) |  |
 | [A moved folder lost its corrections, and an unloaded week was fitted](a-moved-folder-lost-its-corrections.md) | cluster 3 |
 | [With `--absent unknown`, a new label got a tenth of its level](a-new-labels-level-followed-its-cells.md) | answers-9 |
 | [`changes` credits a new pattern's counts to the earlier components](a-new-pattern-is-credited-to-old-ones.md) |  |
@@ -157,13 +169,16 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A pause was taken for slowness, and a starved leader for a quick one](a-pause-was-taken-for-slowness.md) |  |
 | [A process that was paused within a write held up a local cluster](a-paused-writer-holds-up-a-local-cluster.md) |  |
 | [A `cluster resume` that lost nothing said that erasures were undone](a-plain-resume-reported-a-rollback.md) |  |
+| [After a power cut just after `cluster replace`, the hosts waited for the replaced one](a-power-cut-after-a-replacement-waited-for-the-old-host.md) | cluster 25 |
 | [A job with priority waited for the jobs that stood still for it](a-priority-job-waited-for-those-it-stopped.md) | core-4 |
 | [With `https_proxy` set, the ledger never served](a-proxy-setting-stopped-the-ledger.md) |  |
 | [With all nodes down, a queued job was not shown as `stalled`](a-queued-job-without-nodes-was-not-stalled.md) |  |
 | [A rank without a predictive fit paid its whole error, and one that was never measured counted as 0](a-rank-without-a-figure-paid-its-whole-error.md) |  |
+| [A warm start put a rare new label on other cards](a-rare-new-label-lands-on-other-cards.md) |  |
 | [An add failed as "deleted or changed" when neither was so](a-read-error-failed-an-add-as-deleted.md) | review-17, record-3 |
 | [A refusal named the node's copy of an uploaded file](a-refusal-named-the-nodes-copy-of-an-upload.md) |  |
 | [A refusal for size could say that 2.1 GB does not fit in 2.1 GB](a-refusal-said-that-x-does-not-fit-in-x.md) |  |
+| [A release's dataset kept that release's readers](a-releases-dataset-kept-its-readers.md) |  |
 | [A hung share that is mounted anew keeps a job stalled for minutes](a-remount-is-noticed-late.md) |  |
 | [A dataset's repair stood still while its machines vanished](a-repair-stood-still-while-machines-vanished.md) |  |
 | [A replaced ledger host took its old member id, never served, and blocked every later replacement](a-replaced-host-took-its-old-id.md) |  |
@@ -173,9 +188,11 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A restarted job was held to all of its earlier epochs](a-restart-kept-its-fruitless-epochs.md) |  |
 | [A ledger stopped with two of three hosts up, if one was lost just after a restart](a-restarted-ledger-host-missed-the-others-serving.md) |  |
 | [After a restore, clients with an earlier cluster file never learned of a replaced host](a-restore-forgot-replaced-ledger-hosts.md) |  |
+| [A result handed on an outage that had ended](a-result-hands-on-what-no-longer-holds.md) | erasures-5, erasures-8 |
 | [A result in S3 failed under threads, and as an unnamed object](a-result-in-s3-failed-under-threads.md) | clients-18 |
 | [A `resume` in the middle of an upgrade of etcd left the ledger on one disk](a-resume-during-an-etcd-upgrade-left-one-member.md) |  |
 | [With a ridge, a log link on sparse data "converged" at several times a constant model's objective](a-ridge-collapsed-a-sparse-log-link.md) |  |
+| [A right fit of steep patterns with a billion counts ended as `stopped`](a-right-fit-of-steep-patterns-ends-stopped.md) | losses-6 |
 | [A rolling restart failed an upload](a-rolling-restart-failed-an-upload.md) | storage-8 |
 | [A round id as R writes it was refused in a sorted file](a-round-id-from-r-was-refused.md) |  |
 | [The sampled fit of skewed counts was noise, and `verify` passed it](a-sampled-fit-of-skewed-counts-was-noise.md) | losses-2a, losses-2b, losses-2c |
@@ -183,17 +200,23 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A second spelling of a key or a card passed behind the first rows](a-second-spelling-behind-the-first-rows.md) | loader-4, loader-8 |
 | [A pandas Series was refused as a later week's input](a-series-was-refused-as-later-input.md) |  |
 | [A short `--time-limit` gives a far worse fit under `poisson-log`](a-short-limit-halves-a-log-links-fit.md) | fits-20 |
+| [A silent node held up each new job](a-silent-node-held-up-each-new-job.md) | cluster 22 |
 | [With two zones, a slow save named healthy machines](a-slow-keeper-was-not-named.md) |  |
 | [An overdue version blamed "a disk or a link", and named no machine](a-slow-save-named-no-machine.md) |  |
 | [A small warm-started job never said `loaded`](a-small-warm-job-never-said-loaded.md) | history-11 |
 | [A native library that was built from older sources was loaded](a-stale-native-library-was-loaded.md) |  |
+| [A stall outlasted the return of a disk by one save](a-stall-outlasted-the-return-of-a-disk.md) |  |
 | [The wait of a stalled job counted against `--time-limit`](a-stall-used-up-the-time-limit.md) |  |
 | [A stalled job kept its blocks in memory that was promised to others](a-stalled-jobs-blocks-were-not-counted.md) |  |
+| [A station that was out from the first train was called vanished](a-station-out-from-the-first-train-vanished.md) |  |
 | [Continuing a stopped fit skipped the search, and converged 5% short](a-stopped-fit-was-continued-without-a-search.md) | losses-4 |
 | [A fold that the time limit cut short was averaged into `predictive_fit`](a-stopped-fold-spoiled-the-predictive-fit.md) |  |
+| [A stripped copy forgets a station that was wholly dark](a-stripped-copy-forgets-a-dark-station.md) |  |
 | [A sum left out the machines that a new leader had not yet heard of](a-sum-trusted-a-new-leaders-list-of-nodes.md) |  |
 | [`anomalies --cluster` waits silently and without end behind stalled jobs](a-sum-waited-behind-stalled-jobs.md) |  |
+| [One lost machine stalled a loaded fit for good](a-survivor-needed-room-to-build-all-its-blocks.md) |  |
 | [A `fit` that was suspended took its own sleep for a stall, and an export gave up on the ledger after 30 s](a-suspended-client-threw-its-fit-away.md) |  |
+| [A warm start of a table by week renumbered its patterns](a-table-by-week-renumbered-its-patterns.md) |  |
 | [A timetable in parts that were cut by size was refused as copies](a-timetable-cut-by-size-was-refused.md) |  |
 | [A trace had a node's spans twice](a-trace-had-spans-twice.md) |  |
 | [A waiting job held up every stop](a-waiting-job-held-up-every-stop.md) |  |
@@ -201,26 +224,34 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A warm-started job could not be exported over a slow link](a-warm-export-failed-on-a-slow-link.md) |  |
 | [A warm export said that no component had changed, because two nodes were down](a-warm-export-said-that-nothing-changed.md) | history-6, clients-14, analyst-18 |
 | [A warm start crashed after a station was erased](a-warm-start-crashed-after-an-erasure.md) | erasures-1 |
+| [Without a search, a warm start kept components that were one](a-warm-start-kept-components-that-were-one.md) |  |
 | [A warm start on new weeks converged at the null model](a-warm-start-on-new-weeks-made-all-components-one.md) | losses-1a, losses-1b |
 | [A warm start put most of a new fare on cards that never use it](a-warm-start-put-a-new-fare-on-other-cards.md) | pages-8 |
 | [A warm start gave a pattern that was still there another component's number](a-warm-start-renumbered-patterns.md) | analyst-12, fits-8 |
+| [A wild model's score held up the fit for half a minute](a-wild-models-score-held-up-the-fit.md) |  |
 | [A wiped machine was `up` before its copies were back, so replacing the next one lost jobs](a-wiped-machine-was-up-before-its-copies-were-back.md) |  |
 | [One wrong bit in one member's database gave wrong answers, and then split the ledger](a-wrong-bit-in-one-database-split-the-ledger.md) |  |
 | [Clients and nodes logged "Fatal error on SSL protocol"](abandoned-ledger-connections-logged-fatal-errors.md) |  |
+| [The advice on dates and times in two columns failed on a dataset](advice-on-two-columns-failed-on-a-dataset.md) |  |
 | [After `forget` all nodes were `up` while files lacked their copies, and going by that lost a finished job](all-were-up-after-forget-while-copies-were-wanting.md) |  |
 | [Every node was up while a replaced machine's disk was empty](all-were-up-beside-an-empty-disk.md) | upkeep-7 |
 | [An accepted fit failed if its dataset was deleted next](an-accepted-fit-lost-its-dataset.md) | record-4 |
 | [After a move, an add deposed one leader after another](an-add-after-a-move-deposed-leaders.md) | review-4 |
 | [With --allow-overlap, an add counted a file and its compressed copy](an-add-counted-a-compressed-copy.md) |  |
+| [An add took a file that may have merged `07` into `7`](an-add-merged-07-into-7.md) |  |
 | [An add skipped files of one row](an-add-skipped-files-of-one-row.md) | datasets-17 |
 | [An add took a misspelled filter](an-add-took-a-misspelled-filter.md) | datasets-4a, datasets-4b |
 | [An add was confirmed within one zone while another was up](an-add-was-confirmed-within-one-zone.md) | upkeep-3 |
+| [An add's filter made dates count as missing](an-adds-filter-made-dates-missing.md) |  |
 | [An add's second epoch forgot its plan](an-adds-second-epoch-forgot-its-plan.md) | review-2, review-10 |
+| [A file that was moved to `archive/` outranked its corrections](an-archived-file-outranked-its-corrections.md) |  |
 | [`expected --per-week` divided by the wrong number of days](an-average-week-had-the-wrong-days.md) |  |
 | [An earlier copy of the data passed for the recorded disk](an-earlier-copy-passed-for-the-recorded-disk.md) | cluster 10 |
+| [An earlier version was committed again on one copy](an-earlier-version-was-committed-on-one-copy.md) |  |
 | [An etcd that confirms a write before it is on disk was accepted](an-early-etcd-confirmed-writes-too-soon.md) | restore-8 |
 | [A replacement that once started too early stayed refused](an-early-replacement-stayed-refused.md) | upkeep-8 |
 | [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
+| [Under a log link, `transform` gave an empty sample extreme weights](an-empty-sample-got-extreme-weights.md) |  |
 | [An erasure ended while a stopped machine had the rows](an-erasure-ended-while-a-stopped-machine-had-the-rows.md) |  |
 | [An erasure took other riders, and missed listed ones](an-erasure-took-others-and-missed-listed-riders.md) | review-5, datasets-2a, datasets-2b, review-3, review-16 |
 | [`erase` undid another erasure, or a confirmed `--overwrite`](an-erasure-undid-another-writer.md) | connectors-13a, connectors-13b, connectors-13c |
@@ -240,23 +271,31 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A declared outage was reported as lost ridership, an anomaly or drift](an-outage-was-reported-as-a-change.md) | reports-1, reports-2, answers-6, answers-7a, answers-7b, answers-7c, answers-7d |
 | [A silent machine's own disk passed for the folder that the others mount from a server](an-own-disk-passed-for-the-servers-folder.md) |  |
 | [After a fit of its file, a tensor in memory was read one index off](an-sptensor-was-one-index-off.md) | connectors-3 |
+| [An unload after `--lose-history` barred a later, whole version](an-unload-barred-a-later-version.md) |  |
 | [A mistyped date in `dataset unload` took a sound week for good](an-unload-took-a-sound-week.md) |  |
 | [An unloaded week stayed refused when its rows were back](an-unloaded-week-stayed-refused.md) | datasets-9a, datasets-9b, review-12, model 40 |
 | [A disk that was not mounted passed for a machine without input](an-unmounted-disk-passed-for-no-input.md) |  |
 | [A file that was compressed and unpacked again was not recognized](an-unpacked-file-was-not-recognized.md) |  |
 | [`anomalies --since` filtered by another column than `fit` did](anomalies-filtered-by-another-column.md) | analyst-11 |
+| [`anomalies` ignored `--earlier` and asked for it again](anomalies-ignored-earlier.md) |  |
 | [`anomalies` listed a hundred cells that had not changed](anomalies-listed-the-models-own-errors.md) | analyst-13 |
 | [`anomalies` said "no anomalies" when a station was shut at the same hours of every working day](anomalies-missed-a-daily-closure.md) |  |
 | [Against one earlier week, `anomalies` missed outages on the day of that week's holiday](anomalies-misses-outages-after-a-holiday.md) |  |
 | [`anomalies` listed an ordinary week against eight, and a table's own week](anomalies-of-ordinary-weeks.md) |  |
+| [`anomalies` did not judge a weekday that a filter had emptied](anomalies-passed-over-an-emptied-weekday.md) |  |
 | [`anomalies` judged partial days, passed over missing ones, and listed every new date](anomalies-passed-over-missing-days.md) | analyst-2, analyst-9, analyst-16, analyst-17, analyst-5 |
+| [`anomalies` refused a station's outage if the result had no stations](anomalies-refused-an-outage-of-another-column.md) |  |
 | [`anomalies` takes each cent for an event](anomalies-takes-cents-for-counts.md) |  |
+| [Another feed's deleted files held up every add](another-feeds-deleted-files-held-up-adds.md) |  |
 | [Another name for a local folder fitted one machine's part](another-name-for-a-local-folder-fitted-one-part.md) |  |
+| [`assign` dropped a card's patterns beside a giant station](assign-dropped-patterns-beside-a-giant-station.md) |  |
 | [`assign` without input gave the rows of a `beta` fit as counts](assign-gave-a-beta-fits-rows-as-counts.md) |  |
 | [`assign` without input gave shrunken sums and odds as counts](assign-gave-counts-that-were-none.md) |  |
 | [`assign` lost counts, was biased by a long fixed mode, and depended on the number of nodes](assign-lost-and-moved-counts.md) | restore-15, history-12 |
 | [Restored backups of running hosts split the ledger](backups-of-running-hosts-split-the-ledger.md) | restore-1 |
+| [Under a beta above 1, a sparse fit fell apart beside heavy slices](beta-above-one-did-not-rest-beside-heavy-slices.md) | losses-2b |
 | [`beta:1.5` beside a giant card converged 23% short](beta-beside-a-giant-card-converged-short.md) | losses-3 |
+| [`beta` drifted down on very sparse noise](beta-drifts-down-on-sparse-noise.md) |  |
 | [`beta` did not converge on eight large, very sparse modes](beta-on-many-sparse-modes.md) | fits-5 |
 | [Brackets in a folder's name were taken for a wildcard](brackets-in-a-folders-name-were-a-wildcard.md) | input-13 |
 | [A dataset's fit on some of the nodes silenced the leader](choosing-readers-silenced-the-leader.md) | scale-3 |
@@ -279,13 +318,15 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Each try on full disks restarted the clock of `--stall-timeout`](each-try-restarted-the-stall-timeout.md) | history-7 |
 | [A client or machine of an earlier release rewrote newer jobs without their newer fields](earlier-release-rewrote-jobs.md) | operator-7, operator-12 |
 | [A date that `--where` had emptied did not count as a day](emptied-dates-did-not-count.md) |  |
+| [Emptied disks still counted as failed, and a stalled add blocked a drop](emptied-disks-still-counted-as-failed.md) |  |
 | [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
 | [Machines with one host name were taken for one disk](equal-host-names-were-taken-for-one-disk.md) | storage-9a, storage-9b, operator-6a |
 | [`erase` kept a rider's label, and lost the first selves](erase-kept-a-label-and-lost-the-first-selves.md) |  |
 | [Erased and dropped labels stayed in lists, jobs and logs](erased-labels-stayed-in-lists-jobs-and-logs.md) | datasets-10, datasets-18, datasets-19, review-11, review-14, record-2a, record-2b, record-5, cluster 13, cluster 31 |
 | [After many erasures, an add deposed one leader after another](erasures-swelled-every-request.md) | scale-1 |
-| [The manual let an operator go from an early etcd 3.5 to 3.6](etcd-3-6-needs-a-late-3-5.md) |  |
+| [The manual let an operator go from an early etcd 3.5 to 3.6](etcd-3-6-needs-a-late-3-5.md) | cluster 26 |
 | [A host whose `etcd/` was a mount point never joined the ledger anew](etcd-on-its-own-disk-never-joined-anew.md) |  |
+| [Beyond `poisson`, a faint table's pass ignored the time limit](faint-steps-finish-their-pass.md) |  |
 | [A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice](faint-tables-beyond-poisson.md) | fits-12 |
 | [Default `poisson` said "converged" at the null model on a dense table of large counts](faint-tables-converged-at-the-null-model.md) | fits-12, fits-18a |
 | [On a faint table, `predictive_fit` was far too low and `assign` gave nearly even rows](faint-tables-predict-and-assign-wrongly.md) | fits-12 |
@@ -298,6 +339,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`forget` of a machine that held input let later jobs fit the rest](forget-dropped-input-unnoticed.md) |  |
 | [`cluster forget` left an erasure pending on nothing](forget-left-an-erasure-pending.md) | review-9 |
 | [`cluster forget` succeeded and was undone](forget-was-undone.md) | design-5 |
+| [Freed memory was kept until a job spilled](freed-memory-was-kept-until-a-job-spilled.md) |  |
 | [Full disks stalled a job for good, though other machines had room](full-disks-stalled-a-job-beside-empty-ones.md) | history-5, storage-7 |
 | [With full ledger disks, `status` blamed the data and advised `--lose-history`](full-ledger-disks-were-not-named.md) |  |
 | [`gaussian` ended about 1% below 56597c8 on some `neighbourhoods` tensors](gaussian-ended-below-the-release-before.md) |  |
@@ -307,6 +349,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`predictive_fit` was too low at a low rank, and on sparse tensors of full boxes](held-cells-were-a-fibre-or-a-zero.md) |  |
 | [Hosts that were replaced "one at a time", as the manual said, lost converged jobs](hosts-replaced-in-turn-lost-jobs.md) |  |
 | [`huber` failed if all of one weekday was unknown](huber-diverged-on-a-dark-weekday.md) | answers-13 |
+| [`huber` with a small threshold drifted where cells are unknown](huber-drifts-with-unknown-cells.md) | losses-5 |
 | [`huber` filled in sparse counts too low](huber-filled-in-counts-too-low.md) |  |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
 | [Huber's threshold fell without a late block](hubers-threshold-fell-without-a-late-block.md) |  |
@@ -314,6 +357,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
 | [Ids that had been through floating point were merged or split](ids-rounded-by-floating-point.md) | input-4 |
 | [A warm start, `assign` and `anomalies` dropped options that they were to inherit](inherited-options-dropped.md) | input-6, analyst-4, analyst-7, analyst-15 |
+| [`inspect` listed the dates of a dense personal column](inspect-listed-personal-dates.md) |  |
 | [Keys in a read-only Secret volume were refused, with advice that could not work](keys-in-a-secret-volume-were-refused.md) |  |
 | [Keys that were limited to a prefix could not write a result there](keys-limited-to-a-prefix-could-not-write.md) |  |
 | [Keys without the right to delete passed the check of `--out s3://`, and failed only after the fit](keys-that-could-not-delete-failed-after-the-fit.md) |  |
@@ -321,6 +365,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`bernoulli-logit` undercosted large odds in training](large-log-odds-were-undercosted.md) |  |
 | [A link that lost only large packets held a job for minutes, with no stall shown](large-replies-were-lost-with-no-stall.md) |  |
 | [A loaded job failed because the holders of a block were late](late-holders-failed-a-loaded-job.md) | storage-17 |
+| [Late rows before a period of five days counted as a whole day](late-rows-before-five-days-were-a-day.md) |  |
+| [In a dataset without cards, late rows were taken for repeats](late-rows-without-cards-were-taken-for-repeats.md) |  |
 | [Machines that joined after a listing were taken to have its files, so their real holders could go](later-machines-were-taken-to-have-the-input.md) |  |
 | [Questions to a result were answered in another sense than it was fitted in](later-questions-misread-a-result.md) |  |
 | [Least squares came to rest while each round still halved its error](least-squares-rested-while-closing-in.md) |  |
@@ -329,10 +375,13 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`fit` ignored a `--leave-out` list that came from a pipe or a generator](list-from-a-pipe-ignored.md) | input-9 |
 | [A `--leave-out` list in another case matched only in part, and `inspect` accepted one that matched nothing](list-matched-in-part.md) | input-25, input-15 |
 | [Labels on a list to leave out stayed in the fit](listed-labels-stayed-in-the-fit.md) |  |
+| [Under `--exact-labels`, no list matched a padded cell](lists-missed-padded-cells.md) |  |
 | [Lists of outages and labels were misread](lists-were-misread.md) | loader-6 |
 | [Logs under bare mount points won a plain `resume`, and jobs were lost](logs-under-bare-mount-points-won-a-plain-resume.md) |  |
+| [The memory for a long list of outages by card was not estimated](long-lists-of-outages-were-not-estimated.md) |  |
 | [With `lost+found` in `nodes/`, SIGTERM handed nothing over](lost-and-found-stopped-the-handing-over.md) |  |
 | [A job of 5,000 uploaded files seemed stuck in the queue](many-uploads-seemed-stuck.md) |  |
+| [Long keys exceeded `--memory`](memory-is-still-exceeded.md) | loader-10c, review-7 |
 | [The metrics said `up 0` when a job was deleted during a scrape](metrics-down-after-delete.md) |  |
 | [One file of midnights turned every file's hours into dates](midnights-turned-hours-into-dates.md) |  |
 | [`--missing -1` did nothing to Parquet integers](missing-ignored-in-typed-columns.md) | restore-9 |
@@ -349,12 +398,16 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Next week's `8:00` was not the result's `08:00`](next-weeks-clock-times-were-new-labels.md) |  |
 | [No stall showed when the nodes were cut off from the ledger and the client was not](no-stall-showed-when-only-the-nodes-lost-the-ledger.md) |  |
 | [No stall showed while the ledger had no majority](no-stall-showed-without-the-ledgers-majority.md) |  |
+| [The dashboard had no time left for a weekly job whose last run was deleted](no-time-left-after-a-deleted-run.md) |  |
 | [Nodes saved versions under a bare mount point, and the disks then hid both copies](nodes-saved-under-a-bare-mount-point.md) |  |
 | [Files and spills filled the ledger hosts' disks, and stopped the cluster](nodes-took-the-ledgers-room.md) |  |
+| [`track` called numbered days that overlap in part drift](numbered-days-counted-as-drift.md) |  |
+| [Telephone numbers that many riders share were shown in a column called `line`](numbers-that-many-riders-share-are-shown.md) | analyst-19 |
 | [Python objects in a table became memory addresses, or times in the wrong zone](objects-in-memory-misread.md) | clients-3, input-7 |
 | [On etcd 3.5.16, `status` advised a plain `resume` that lost converged jobs](on-etcd-3-5-a-plain-resume-lost-jobs.md) |  |
 | [One folder that could not be removed stopped a node's deleting for all later jobs](one-bad-folder-stopped-all-deleting.md) |  |
 | [One file turned a dataset's order of day and month round](one-file-turned-a-datasets-dates-round.md) | datasets-15 |
+| [One hung disk of three held up a fit for 60 s, and then for 120 s](one-hung-disk-of-three-held-up-a-fit.md) |  |
 | [One job's record could end every leader in turn, and a failing coordinator was restarted without a word](one-jobs-record-could-end-every-leader.md) | design-2, design-4 |
 | [A column whose type differed between files had each label twice](one-label-in-two-types.md) | input-3, input-23 |
 | [A part of one line was taken for a header, and a line of sizes for an entry](one-line-taken-for-a-header.md) | restore-10 |
@@ -363,6 +416,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`007` and `7`, or `4120.1` and `4120.10`, became two labels without a word](one-number-under-two-labels.md) | input-17, input-21 |
 | [One old or foreign disk replaced a serving ledger](one-old-or-foreign-disk-replaced-a-serving-ledger.md) | operator-3a, operator-3b, operator-3c, restore-3 |
 | [One placing decided that a job was too large](one-placing-decided-that-a-job-was-too-large.md) | core-2a, core-2b, core-3 |
+| [Restoring one ledger host beside two without nodes reported a rollback](one-restored-host-beside-two-without-nodes.md) |  |
 | [Restoring one machine reported a rollback, and ended `keep-files`](one-restored-machine-reported-a-rollback.md) | upkeep-12 |
 | [Only a folder's first marker counted](only-a-folders-first-marker-counted.md) |  |
 | [Only one of the limits on memory was seen](only-one-limit-on-memory-was-seen.md) |  |
@@ -381,6 +435,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [On a small, sparse week `predictive_fit` was 0.028 too low](predictive-fit-scored-a-worse-model.md) | pages-9 |
 | [Rare Parquet column types ended a job with an internal error](rare-column-types-crashed.md) | input-14 |
 | [A job's record, its list of files and the roster outgrew the ledger on a large cluster](record-outgrew-the-ledger.md) | design-2, design-1 |
+| [Refused copies of blocks were tried again on the same full disks](refused-blocks-stayed-with-full-disks.md) | cluster 30 |
+| [Regular riders of an undated dataset are refused as a copy](regular-riders-are-refused-as-a-copy.md) |  |
 | [Removing etcd's own folder on two hosts founded a second ledger](removing-etcds-own-folder-founded-a-second-ledger.md) | restore-2a, restore-2b |
 | [Renamed files went on winning under their old names](renamed-files-won-under-their-old-names.md) | datasets-13a, datasets-13b |
 | [Fetches had fixed time limits: too long for a paused node, and too short for a slow link](repair-waited-for-a-paused-node-and-never-ended-on-a-slow-link.md) | history-3, history-9, storage-11 |
@@ -402,6 +458,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [While S3 was throttling, `--stall-timeout` and signals were ignored, and renewed keys were never taken up](s3-throttling-ignored-timeouts-and-signals.md) | clients-8, clients-9 |
 | [`status` said "safe to stop" of machines that jobs or the ledger still needed](safe-to-stop-was-said-too-soon.md) | history-1, storage-2, operator-1, operator-10, design-6 |
 | [On clustered nonzeros the reported fit was far from the true one, and above 1](sampled-zeros-gave-a-fit-above-one.md) | fits-1 |
+| [`verify --save-keys` failed as the manual prints it](save-keys-needed-its-folder.md) |  |
 | [A second header that differed by a byte was fitted as a row](second-header-read-as-a-row.md) | input-5 |
 | [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
 | [A large job loaded again and again beside small ones](small-jobs-evicted-a-large-load.md) |  |
@@ -417,30 +474,39 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Tables from memory lost corrections](tables-lost-their-corrections.md) | datasets-14, connectors-1 |
 | [Two test clusters could draw the same loopback addresses](test-clusters-could-share-addresses.md) |  |
 | [A month with one Monday fewer was reported as "Monday has 18% fewer taps"](the-calendar-was-reported-as-a-change.md) | pages-3 |
+| [The simulator's checker excused a worse end that the job had not explained](the-checker-excused-an-unexplained-worse-end.md) |  |
 | [The client sent only its own part of the input, or nothing](the-clients-files-were-not-compared.md) | history-2, storage-4, clients-12 |
 | [The dashboard said "usual" for a speed that nobody measured, and lacked the ledger's notes](the-dashboard-claimed-what-it-had-not-measured.md) |  |
 | [With several ranks and a time limit, the first rank could leave the later ones no time](the-first-rank-takes-the-whole-time-limit.md) |  |
 | [A file's first rows decided which column was its id](the-first-rows-chose-the-id.md) | loader-11, loader-13, loader-21 |
+| [With a vanished leader and no successor, the gauges blamed the ledger](the-gauges-blamed-the-ledger.md) | upkeep-11 |
 | [The last copies of a damaged file were deleted](the-last-copies-were-deleted.md) |  |
 | [The memory estimate left out the measuring of a version, and the fit afresh](the-memory-estimate-is-under-for-beta.md) |  |
 | [With a million labels in a shared mode, a fit took twice the memory that was estimated](the-memory-estimate-missed-the-grouping.md) | fits-6 |
+| [`expected --beside --cluster` refused negative values](the-nodes-sums-refused-negative-values.md) |  |
 | [The queue was ordered by the clients' clocks](the-queue-was-ordered-by-the-clients-clocks.md) |  |
 | [The manual's restore failed where `etcd/` was a mount point](the-restore-failed-on-a-mount-point.md) |  |
 | [The final save waited without bound for the fit behind `predictive_fit`](the-save-waited-for-the-predictive-fit.md) | fits-9 |
 | [A period that the user gave ran on past `--time-limit`](the-time-limit-did-not-bound-a-period.md) | fits-10 |
+| [The first warm start after the upgrade reopened an outage](the-upgrade-reopened-an-outage.md) |  |
 | [A warm result shared the earlier one's private dates and staff](the-warm-start-was-shared-unjudged.md) |  |
 | [Run twice, the weekly script started from its own week and overwrote it](the-weekly-script-overwrote-its-own-week.md) | restore-6a, restore-6b |
+| [Thinned cells raised the rank that `huber` kept](thinned-cells-raised-hubers-rank.md) |  |
 | [`1.200` beside `3,5` was read as 1.2, unless the delimiter was a semicolon](thousands-read-as-a-fraction.md) | input-19 |
 | [`--method tied --pull 0` ended with an internal error](tied-pull-of-zero.md) | fits-7 |
 | [Times were moved to another hour or day by the way that their format was matched](times-in-the-wrong-hour.md) | input-2, input-8, input-19 |
+| [Under a log link, `ElasticCP.transform` of a sample depended on the other samples](transform-depended-on-the-batch.md) | connectors-7a, connectors-7b |
 | [Two hangs of the input in a row kept a job from ending in time](two-hangs-in-a-row-outlasted-a-seed.md) |  |
+| [Two large jobs ran at once](two-large-jobs-ran-at-once.md) |  |
 | [A machine that briefly had a ledger host's name fought for its seat without end](two-machines-fought-for-a-ledger-seat.md) | upkeep-4 |
 | [Two running machines with one name were taken for one, and a partial tensor converged](two-running-machines-shared-a-name.md) | operator-6b |
 | [Two short outages during one file's upload counted as one long stall](two-short-outages-ended-an-upload.md) |  |
 | [`drain --undo` and `forget` of a machine left its nodes drained](undoing-a-drain-left-nodes-drained.md) |  |
+| [Beside very uneven hubs in two modes, a small table converged far from the planted deviance](uneven-hubs-converge-far-from-the-planted-deviance.md) |  |
 | [Dates that were stored as UTC's midnights went back a day](utc-midnights-went-back-a-day.md) |  |
 | [`verify` failed a right result if no outage lay in its period](verify-failed-a-week-without-outages.md) | answers-4a, answers-4b |
 | [`verify` failed untouched results that fit closely, or whose rows cancel](verify-failed-right-results.md) | clients-16, fits-3 |
+| [`verify` of a large dataset seemed to hang](verify-of-a-large-dataset-seemed-to-hang.md) | cluster 7 |
 | [`verify` passed an infinite loss, and `--from-parts` a damaged result](verify-passed-damaged-results.md) | clients-4, restore-7 |
 | [`verify` never checked `standard_error`, and could not see the error of the job's sample](verify-trusted-the-sample-and-its-error.md) |  |
 | [`wait` and `export` that began without the ledger gave up after 30 s, whatever `--stall-timeout` said](wait-and-export-begun-without-the-ledger-gave-up.md) |  |
