@@ -21,7 +21,10 @@ app = typer.Typer(no_args_is_help=True, help="Start, stop and look after cluster
 
 Memory = Annotated[
     str | None,
-    Option(metavar="SIZE", help="The most that all processes use, such as 8GB. The rest goes to the disk."),
+    Option(
+        metavar="SIZE",
+        help="The most that all processes use, such as 8GB, kept by estimates. The rest goes to the disk.",
+    ),
 ]
 Folder = Annotated[Path, Argument(metavar="DIR")]
 NodeOrMachine = Annotated[str, Argument(metavar="NAME", help="A node's id or a machine's name.")]
@@ -88,7 +91,7 @@ def init(
     file: Annotated[Path, Argument(help="The cluster file to write.")],
     ledger: Annotated[
         list[str],
-        Option(metavar="HOST[:PORT],...", help="The machines that keep the ledger: three or five."),
+        Option(metavar="HOST[:PORT],...", help="The ledger's machines: three or five, or one without a spare."),
     ],
     data_folder: DataFolders = None,
     local_folder: LocalFolders = None,
