@@ -98,7 +98,7 @@ class ReadingFlags:
         ),
     ] = None
     drop_incomplete: Annotated[
-        bool, _input("--drop-incomplete", help="Leave out rows with an empty label, and count them.")
+        bool, _input("--drop-incomplete", help="Drop and count rows with a missing label, time or value.")
     ] = False
     missing: Annotated[
         str | None,
