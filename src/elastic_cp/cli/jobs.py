@@ -192,7 +192,7 @@ def cancel(job: p.JobId, cluster: p.ClusterPath) -> None:
 
 
 def restart(job: p.JobId, cluster: p.ClusterPath) -> None:
-    """Run a job again from its input."""
+    """Give up an unfinished job's versions, and run it again from its input."""
     with elastic_cp.Cluster(cluster) as connected:
         answer(f"job {job}: {connected.job(job).restart().state}")
 
