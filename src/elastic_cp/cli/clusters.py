@@ -91,7 +91,7 @@ def init(
     file: Annotated[Path, Argument(help="The cluster file to write.")],
     ledger: Annotated[
         list[str],
-        Option(metavar="HOST[:PORT],...", help="The ledger's machines: three or five, or one without a spare."),
+        Option(metavar="HOST[:PORT],...", help="The machines that keep the ledger: one, three or five."),
     ],
     data_folder: DataFolders = None,
     local_folder: LocalFolders = None,
