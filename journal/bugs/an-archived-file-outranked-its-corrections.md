@@ -9,7 +9,7 @@ Cases: none
 
 **Cause.** The order of paths counted, though the order of the adds and that of the files' names both said otherwise.
 
-**Fix.** An add is refused if a stored file would supersede one in a folder above it that was added later, and whose name is no earlier. It advises a folder that sorts first, or `--allow-overlap`.
+**Fix.** An add is refused if a stored file would supersede another [only because it has moved](a-processed-file-took-back-its-corrections.md). It advises a folder that sorts first, or `--allow-overlap`.
 
 **Not taken.** Letting the correction win would give another tensor than a fit of the folder. Such a fit knows no order of adds, and still goes by the paths, as the manual says.
 

@@ -9,6 +9,6 @@ Cases: none
 
 **Cause.** Rows that are equal in the stored columns were refused before whole rows were compared.
 
-**Fix.** If over 0.1% of a file's rows are also equal within the add, chance may explain it, and the verdict of a fit counts. That needs the earlier files. If they are gone, or eight or more pairs of files share rows, the add still asks for `--allow-overlap`.
+**Fix.** If [chance explains the equal rows](double-taps-let-repeats-in.md), the verdict of a fit counts. That needs the earlier files. If they are gone, or eight or more pairs of files share rows, the add still asks for `--allow-overlap`.
 
 **Test.** `test_late_rows_are_no_repeats_in_a_dataset_without_cards` in `tests/cli/test_tidied_folders.py`.

@@ -75,7 +75,7 @@ class Changing:
         if not (changed := claims.committed(dataset, view.epoch.job)):
             changed = view.writer.record.changed or Changed(job=view.epoch.job, version=0)
             changed = replace(changed, version=dataset.version, rows=dataset.rows)
-            declares = await self._options_differ() or await self._have_files_moved()
+            declares = await self._options_differ() or await self._have_files_changed()
             if self.inputs or self._erases() or drops or self._kept() is not dataset or declares:
                 changed = await self._make_version(changed)
 
@@ -113,11 +113,14 @@ class Changing:
         has_new_labels = self._notes.erased != self._stored_notes.erased
         return bool(self._change.erases) and (has_new_labels or self._dataset.may_lack_erasures)
 
-    async def _have_files_moved(self) -> bool:
-        """Only with a key do their paths matter."""
-        pairs = zip(self._stored_notes.added, self._notes.added, strict=True)
-        return bool(self._view.spec.options.key) and await self._compute(
-            lambda: any(old.path != new.path for old, new in pairs)
+    async def _have_files_changed(self) -> bool:
+        """Only with a key do their paths matter. A trimmed file could not be recognized once it has moved."""
+        pairs, key = (
+            zip(self._stored_notes.added, self._notes.added, strict=True),
+            self._view.spec.options.key,
+        )
+        return await self._compute(
+            lambda: any(old.digest != new.digest if old.path == new.path else key for old, new in pairs)
         )
 
     async def _options_after(self, columns: Schema) -> lists.Kept:

@@ -39,7 +39,10 @@ def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
         path, mtime_ns = plan.paths.get(at) or moved(own.path, moves), plan.times.get(at, file.mtime_ns)
         file = replace(file, path=path, mtime_ns=mtime_ns)
         plain = own.plain_digest or (own.digest if at in plan.compressed else None)
-        return replace(own, file=file, digest=digest, plain_digest=plain, place=None, moved_to=None)
+        first = None if own.origin == path else own.origin
+        return replace(
+            own, file=file, digest=digest, plain_digest=plain, first_path=first, place=None, moved_to=None
+        )
 
     return tuple(own if own.is_table else now(at, own) for at, own in enumerate(added))
 

@@ -5,7 +5,7 @@ Rules:
 - If the add does not name a stored file, that may have moved unseen to where the new one lies. So it is
   looked for wherever the two would sort the other way round.
 - A new file supersedes a table, unless it sorts before a file of its series that was added before the table.
-- A file in a subfolder, such as an archive, supersedes none above it that was added and is named later.
+- A file that was put away, as in an archive, does not for that reason supersede one that it left behind.
 """
 
 import posixpath
@@ -34,7 +34,6 @@ async def refuse_doubts(
 
     def unseen_rivals() -> dict[str, list[Added]]:
         _refuse_late_files(files, stored, contests)
-        _refuse_archived_winners(files, stored, contests)
         named, rivals = (inputs.recognized or Recognized()).numbers_named(), defaultdict(list)
         for old, new in sorted(map(sorted, contests)):
             if not old < stored <= new or old in named or files[old].is_table or files[new].is_table:
@@ -59,6 +58,8 @@ async def refuse_doubts(
             view, await compute(lambda: [(sources[own], places(own)) for own in rivals])
         )
         await compute(judge)
+    if contests:
+        await compute(lambda: _refuse_archived_winners(files, contests))
 
 
 def _refuse_unseen(path: str, other: Added, found: Mapping[str, Source], series: Series) -> None:
@@ -106,19 +107,25 @@ def _refuse_late_files(files: Sequence[Added], stored: int, contests: Iterable[t
                 )
 
 
-def _refuse_archived_winners(
-    files: Sequence[Added], stored: int, contests: Iterable[tuple[int, int]]
-) -> None:
-    for loser, winner in sorted(contests):
-        if winner >= min(loser, stored) or files[loser].is_table or files[winner].is_table:
+def _refuse_archived_winners(files: Sequence[Added], contests: Iterable[tuple[int, int]]) -> None:
+    for loser, winner in ((files[one], files[other]) for one, other in sorted(contests)):
+        is_away = series_of(winner.path) not in (series_of(winner.origin), series_of(loser.path))
+        if loser.is_table or winner.is_table or not is_away:
             continue
-        (folder, name), (inner, earlier) = (posixpath.split(files[at].path) for at in (loser, winner))
-        if inner.startswith(f"{folder}/") and earlier <= name:
+        was_shared, is_shared = (_shared_folder(loser.origin, own) for own in (winner.origin, winner.path))
+        if winner.origin <= loser.origin and was_shared.startswith(is_shared):
+            folder = _shared_folder(loser.path, winner.path)
+            archive = posixpath.dirname(winner.path.removeprefix(folder)).partition("/")[0] or "archive"
             raise InputError(
-                f"{inner}/{earlier} would supersede rows of {folder}/{name}, which was added after it, only "
-                f"because its folder sorts last. Move it to a folder that sorts before {name}, such as "
-                f"{folder}/0-archive; or say --allow-overlap if its rows count"
+                f"{winner.path} would supersede rows of {loser.path}, only because it has moved from "
+                f"{winner.origin}. Move it to a folder that sorts before the other file, such as "
+                f"{folder}0-{archive}; or say --allow-overlap if its rows count"
             )
+
+
+def _shared_folder(one: str, other: str) -> str:
+    """With its last slash."""
+    return posixpath.commonprefix([one, other]).rpartition("/")[0] + "/"
 
 
 def _reversing_paths(path: str, theirs: str) -> dict[str, tuple[str, str]]:

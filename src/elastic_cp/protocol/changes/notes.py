@@ -32,6 +32,8 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """That of the bytes that were added, if it has been compressed since."""
     sketch: Sketch | None = None
     """Only in a dataset without a key and without dates."""
+    first_path: str | None = None
+    """Where it was added, if it has moved since."""
 
     @property
     def is_table(self) -> bool:
@@ -41,6 +43,11 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     def path(self) -> str:
         """Where it was last known to be."""
         return self.moved_to or self.file.path
+
+    @property
+    def origin(self) -> str:
+        """Where it was added."""
+        return self.first_path or self.place or self.file.path
 
     def name(self, number: int) -> str:
         return f"input {number + 1} (a table)" if self.is_table else self.path

@@ -26,17 +26,18 @@ from elastic_cp.tensor.stored.overlaps import Overlap, largest
 from elastic_cp.tensor.stored.rewriting import Counts
 
 MOST_PAIRS = 8
+BURSTS = 2
+"""Taps come in bursts, so chance may make so many times as many rows equal as at another time."""
 _ADVICE = "Say --allow-overlap if all count; or begin a dataset with --key, where the last of each key counts"
 
 
 async def refuse_stored_rows(
     view: View, name: str, inputs: Inputs, added: Sequence[Added], counts: Sequence[Counts]
 ) -> None:
-    pieces, shared = shuffling.pieces_of(inputs), Counter[int]()
+    pieces, shared, chance = shuffling.pieces_of(inputs), Counter[int](), Counter[int]()
     for own in counts if inputs.schema.dated_mode else ():
         shared.update(own.equal_to_stored)
-    equals = Equals.total([own.equals for own in counts])
-    within = dict(zip(equals.files.tolist(), equals.with_equals.tolist(), strict=True))
+        chance.update(own.equal_by_chance)
 
     def refuse_but_for(excused: Collection[int]) -> None:
         for piece, rows in shared.most_common():
@@ -49,10 +50,9 @@ async def refuse_stored_rows(
                     f"in every column that it keeps, and would count twice. {_ADVICE}"
                 )
 
-    # Without a column of cards, rows are equal by chance, also within the add. Only whole rows tell then.
-    refuse_but_for(
-        crowded := {at for at, rows in within.items() if rows > SUSPECT_SHARE * pieces[at][0].file.rows}
-    )
+    # Without a column of cards, rows are equal by chance. Only whole rows tell then.
+    crowded = {at for at, rows in chance.items() if shared[at] <= BURSTS * rows + DEVIATIONS * rows**0.5}
+    refuse_but_for(crowded)
     overlaps = await view.cluster.host.threads.compute(
         lambda: largest((overlap for own in counts for overlap in own.overlaps), MOST_PAIRS)
     )
@@ -61,7 +61,8 @@ async def refuse_stored_rows(
     unjudged = {overlap.piece for overlap, (_, earlier) in pairs.items() if earlier.path not in judged}
     refuse_but_for(crowded - unjudged if len(pairs) < MOST_PAIRS else ())
     for overlap, (source, earlier) in pairs.items():
-        if earlier.path in judged or not overlap.is_a_copy:
+        was_excused = overlap.piece in crowded and shared[overlap.piece] > SUSPECT_SHARE * source.file.rows
+        if (earlier.path in judged and not was_excused) or not overlap.is_a_copy:
             continue
         new = (await _sketches(view, inputs, [source])).get(source.file.path) if earlier.sketch else None
         if not (new and earlier.sketch and new.rules_out_a_copy(earlier.sketch)):

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding
@@ -30,6 +31,7 @@ _STORED = 1 << 62
 _ROW_BITS = 40
 _TRIAL_ROWS = 64
 _ROUND_SHARE = 0.2
+_SHIFT_S = 300
 
 
 def compared_columns(columns: Sequence[Column], *, has_key: bool) -> list[int]:
@@ -52,6 +54,8 @@ class Matcher:
         self.superseded = self.equal_rows = 0
         self.equal_to_stored = np.zeros(len(file_of_piece), np.int64)
         """By each file's first piece."""
+        self.equal_by_chance = np.zeros(len(file_of_piece), np.int64)
+        """The same, had the new rows come at another time of their quarter of an hour."""
         self.contests: set[tuple[int, int]] = set()
         """The numbers of two files, of which the first has lost a key to the second."""
         self.overlaps: list[Overlap] = []
@@ -111,11 +115,28 @@ class Matcher:
         return rows._replace(columns=columns)
 
     def _count_equals(self, met: Rows, origins: Array) -> None:
-        """A label's stored rows come before its new ones."""
-        is_stored, (later, firsts) = origins >= _STORED, self._by_minute(met).equals(self.compared)
+        is_stored = origins >= _STORED
         self._rows_met += met.size - int(np.count_nonzero(is_stored))
-        if not len(shared := later[~is_stored[later] & is_stored[firsts]]):
+        shared, groups = self._shared(met, origins)
+        if not len(shared):
             return
+        owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
+        np.add.at(self.equal_to_stored, owners[shared], 1)
+        found = overlaps_among(groups, owners, is_stored, is_sample=self._is_sample)
+        self.overlaps = largest([*self.overlaps, *found])
+        if not self._is_sample:
+            columns, shifts = list(met.columns), np.where(is_stored, 0, _SHIFT_S)
+            for index in (index for index, own in enumerate(self._columns) if own.role == "second"):
+                columns[index] = (columns[index] + shifts) % QUARTER_S
+            np.add.at(
+                self.equal_by_chance, owners[self._shared(met._replace(columns=columns), origins)[0]], 1
+            )
+
+    def _shared(self, met: Rows, origins: Array) -> tuple[Array, Array]:
+        """The new rows that equal a stored one, and if any do, each row's group. Stored rows come first."""
+        is_stored, (later, firsts) = origins >= _STORED, self._by_minute(met).equals(self.compared)
+        if not len(shared := later[~is_stored[later] & is_stored[firsts]]):
+            return shared, NO_ROWS
         groups = np.arange(met.size)
         groups[later] = firsts
         owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
@@ -126,10 +147,7 @@ class Matcher:
             is_equal = is_round | np.isin(groups, groups[is_stored & is_round])
             is_equal[later[is_stored[firsts]]] = True
             shared = shared[is_equal[shared]]
-        np.add.at(self.equal_to_stored, origins[shared] >> _ROW_BITS, 1)
-        if len(shared):
-            found = overlaps_among(groups, owners, is_stored, is_sample=self._is_sample)
-            self.overlaps = largest([*self.overlaps, *found])
+        return shared, groups
 
     def _are_in_range(self, new: Rows, files: Sequence[OpenFile], rows: slice) -> Array | bool:
         are_inside: Array | bool = True

@@ -118,6 +118,8 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     equals: Equals
     equal_to_stored: dict[int, int]
     """Without a key: the new rows that equal a stored one, by their file's first piece."""
+    equal_by_chance: dict[int, int]
+    """As in the matcher."""
     timed: list[str]
     """The columns of times in which it has met a time of day."""
     overlaps: list[Overlap]
@@ -266,6 +268,7 @@ class Rewriter:
             self._erased_rows,
             matcher.equals(),
             shared,
+            {piece: int(matcher.equal_by_chance[piece]) for piece in shared},
             timed,
             matcher.overlaps,
             sorted(self._weeks_of_files),

@@ -1,6 +1,7 @@
 """A sum over the hashes of rows, which is the same for a file's batches and for the tiles made of them.
 
 A row that was left out and only supersedes others counts with its key alone.
+A row that is dropped or erased also supersedes others, so it counts unless its key has an erased label.
 """
 
 from collections.abc import Iterable, Sequence
@@ -37,6 +38,8 @@ def of_batches(batches: Iterable[Batch], schema: Schema, absent: Absent) -> int:
     """`schema` has the dataset's columns, in their order."""
     total, names = 0, [mode.source.lower() for mode in schema.modes]
     erased = {names.index(name.lower()): Erased(own, absent.salt) for name, own in absent.erased.items()}
+    if in_key := {column.source.lower() for column in schema.key}:
+        erased = {at: own for at, own in erased.items() if names[at] in in_key}
     for batch in batches:
         is_kept = np.zeros(batch.rows_read, np.bool_)
         is_kept[slice(len(batch.values)) if batch.kept_at is None else batch.kept_at] = True
@@ -48,7 +51,7 @@ def of_batches(batches: Iterable[Batch], schema: Schema, absent: Absent) -> int:
         counts = np.ones(len(batch.values), np.bool_)
         for at, own in erased.items():
             counts &= ~own.among(Labels.from_arrow(decoded(batch.labels[at])))
-        if absent.dated_by is not None:
+        if absent.dated_by is not None and not in_key:
             days = batch.seconds[schema.modes[absent.dated_by].name] // (QUARTERS_A_DAY * QUARTER_S)
             counts &= (days >= absent.first_day) & ~np.isin(week_of(days), absent.unloaded_weeks)
         cells = [

@@ -1,0 +1,14 @@
+# A late file in a feed's second dated folder needs a word
+
+Status: open.
+Cases: none
+
+**Found by** independent testing of the fix (model-run).
+
+**How it shows.** `2025-03-08/2025-03-07.csv` is added and deleted. Then `2025-03-09/2025-03-05.csv`, which shares keys with it, is refused as a possible move. The message offers `--moved` and `--allow-overlap`. e85b66e took it. It is not asked once two such folders are stored.
+
+**Cause.** `Series.has_both` doubts two dated folders whose files' dates are in the other order.
+
+**Why it stays.** The add sees the same paths and bytes if the first folder was renamed to the second. The stored rows count then, and otherwise the new ones, so no rule is right for both. Without the question, a renamed folder loses its corrections in silence, which is worse.
+
+**Test.** `test_a_late_file_in_the_second_days_folder_needs_no_word`, expected to fail, in `tests/cli/test_untidy_feeds.py`.
