@@ -8,7 +8,6 @@ from elastic_cp.tensor.input.columns import time_spellings as spellings
 from tests.cli.alike_weeks import MODES, Outage, at, period, week
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
-OPEN = pytest.mark.xfail(strict=True, reason="A regression of the fixes to dates and inherited options.")
 BOTH = ["card", "station", "day:weekday", "time:hour"]
 TAPS = pd.concat([week(0, cards=200), week(1, cards=200)], ignore_index=True)
 TAPS["day"] = (TAPS.time - pd.Timedelta(hours=4)).dt.date
@@ -26,7 +25,6 @@ def added(cluster, tmp_path):
     return added
 
 
-@OPEN
 @pytest.mark.parametrize("mode", ["time:hour", "time:hour-of-week"])
 def test_an_outage_of_some_hours_is_not_spread_over_the_service_day(added, cluster, mode):
     outage = Outage(None, at(1, 6), at(1, 11))
@@ -39,22 +37,28 @@ def test_an_outage_of_some_hours_is_not_spread_over_the_service_day(added, clust
     assert level == pytest.approx(len(TAPS), abs=120)  # The outage took about 430.
 
 
-@OPEN
 def test_a_later_word_of_the_dataset_leaves_a_result_sound(added, cluster):
     result = fit(added(), 1, cluster=cluster, modes=BOTH[:3], **period(0))
     assert result.summary.total == BY_DAY != BY_TIME
     assert verify(result, added(dated_by="time"), cluster=cluster).agrees
 
 
-@OPEN
 @pytest.mark.parametrize(
     "more",
-    [{}, {"key": ["id"], "where": "station!=Stop 01", "unknown": Outage("Stop 00", at(1), at(2)).listed}],
+    [
+        {},
+        {
+            "key": ["card", "id"],
+            "where": "station!=Stop 01",
+            "unknown": Outage("Stop 00", at(1), at(2)).listed,
+        },
+    ],
     ids=["plain", "sifted"],
 )
 def test_files_go_by_the_datasets_column_though_it_is_no_mode(added, cluster, tmp_path, more):
     dataset, file = added(taps=TAPS.assign(id=TAPS.index * 7), dated_by="day", **more), tmp_path / "a.csv"
-    result = fit(dataset, 1, cluster=cluster, modes=MODES, **period(0))
+    modes = ["card", "station", "time:hour", "fare"] if more else MODES
+    result = fit(dataset, 1, cluster=cluster, modes=modes, **period(0))
     assert verify(result, file).agrees
     again = fit(file, cluster=cluster, warm_start=result, **period(0))
     assert again.summary.total == result.summary.total
@@ -63,7 +67,6 @@ def test_files_go_by_the_datasets_column_though_it_is_no_mode(added, cluster, tm
     assert any(assign(result, file, out=tmp_path / "out", cluster=cluster, **period(0)).iterdir())
 
 
-@OPEN
 @pytest.mark.parametrize("modes", [MODES, BOTH], ids=["one", "both"])
 def test_another_dataset_goes_by_its_own_column(added, cluster, modes):
     first = fit(added(dated_by="day"), 1, cluster=cluster, modes=modes, **period(0))
@@ -71,7 +74,6 @@ def test_another_dataset_goes_by_its_own_column(added, cluster, modes):
     assert (first.summary.total, later.summary.total) == (BY_DAY, BY_TIME)
 
 
-@OPEN
 def test_later_input_needs_nothing_that_only_a_dataset_said(added, cluster):
     asked, plain = {"cluster": cluster, **period(0)}, TAPS.drop(columns="day")
     first = fit(added(dated_by="day", key=list(plain), timezone="Europe/London"), 1, modes=MODES, **asked)
@@ -81,7 +83,6 @@ def test_later_input_needs_nothing_that_only_a_dataset_said(added, cluster):
         fit(dataset, warm_start=first, key=list(plain), **asked)
 
 
-@OPEN
 @pytest.mark.parametrize("flaw", ["0000-00-00 00:00:00", "9999-12-31 00:00:00", "2025-03-04 08:00:00Z"])
 def test_one_flawed_cell_hides_no_other_rows_dates(cluster, flaw):
     issued = (at(0) + pd.to_timedelta(TAPS.card.str[1:].astype(int) % 14, "D")).dt.date
@@ -90,14 +91,20 @@ def test_one_flawed_cell_hides_no_other_rows_dates(cluster, flaw):
         fit(taps, 1, cluster=cluster, modes=["card", "station", "issued:week"], **period(0))
 
 
-@OPEN
 @pytest.mark.parametrize("text", ["1741000000", "C12-345", "0b1dec52-feb1-4c2e-9d55-3f0a1b2c3d44"])
 def test_what_looks_like_no_date_is_not_tried_in_every_format(monkeypatch, text):
     monkeypatch.delattr(spellings, "datetime")
     assert not spellings.is_day(text)
 
 
-@OPEN
+@pytest.mark.parametrize("spelling", spellings._DAY_FORMATS)
+def test_but_every_format_is_still_read(spelling):
+    for day in pd.date_range("2024-01-01", "2024-12-31", freq="11D"):
+        text = day.strftime(spelling)
+        for own in {text, text.upper(), text.lstrip("0").replace(" 0", "  ").replace("-0", "-")}:
+            assert spellings.day_number(own, "dmy") == (day.date() - spellings.EPOCH_DAY).days
+
+
 def test_anomalies_holds_no_part_of_the_rows_against_all(cluster, tmp_path):
     TAPS.to_csv(file := tmp_path / "taps.csv", index=False)
     result = fit(file, 1, cluster=cluster, modes=MODES[:3], **period(0))
@@ -110,7 +117,6 @@ def test_anomalies_holds_no_part_of_the_rows_against_all(cluster, tmp_path):
         anomalies(result, TAPS, ["station"], where="fare=pass", **period(7))
 
 
-@OPEN
 @pytest.mark.parametrize("option", ["leave_out", "where"])
 def test_a_fit_may_repeat_a_list_that_has_an_erased_rider(added, cluster, tmp_path, option):
     (staff := tmp_path / "staff.txt").write_text("C1\nC2\n")

@@ -125,6 +125,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     where: tuple[Filter, ...] = ()
     repeated_filters: tuple[int, ...] = ()
     """Of a job: the numbers of its dataset's filters that it was given too, and need not apply."""
+    borrowed: tuple[str, ...] = ()
+    """The options that are a dataset's word and no command's, so that they bind no other dataset."""
     emptied: tuple[date, ...] = ()
     """Of a dataset: the dates whose rows its filters of labels have all left out."""
     unlisted: str = ""
@@ -360,6 +362,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The files were cut from one table in memory."""
     dated_by: str | None = None
     """The mode that tells a row's date, if the user has said so or the modes are in another order."""
+    dating_column: Mode | None = None
+    """Of files: the column that tells a row's date, where it is none of the modes."""
     rival_dates: tuple[str, ...] = ()
     """The modes that may be meant as well. A period must keep the same rows by each."""
     unfitted_dates: tuple[Mode, ...] = ()

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import warnings
 from collections.abc import Sequence
 from datetime import date
 from typing import Any, Literal
@@ -10,7 +11,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.client.anomalies.findings import Anomaly, findings
+from elastic_cp.client.anomalies.findings import Anomaly, CellsLeftOut, findings
 from elastic_cp.client.anomalies.other_modes import filters_against, to_be_summed
 from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
@@ -27,6 +28,7 @@ from elastic_cp.client.verify.entries import files_of
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import Filter, InputFile, InputOptions
+from elastic_cp.tensor.stored.precedence import is_among
 
 LATE_SHARE = 0.02
 """By which late rows and erasures may have changed a dataset's days, for them to be the result's input."""
@@ -86,6 +88,7 @@ def anomalies(
                 places * (earlier is not None or not each.summary.dataset),
                 summed,
                 dark,
+                _added(each, options),
                 options.value_is,
                 cluster,
             )
@@ -94,7 +97,30 @@ def anomalies(
         if earlier is not None and isinstance(tried[0], str):
             raise InputError(f"{refusal}: {tried[0]}; without --earlier the model alone judges")
         inputs = [each if isinstance(each, Margin) else None for each in tried]
+        for each in (each for each, own in zip(results, inputs, strict=True) if own is None):
+            if added := _added(each, options):
+                _name_the_untried(each, added)
         return findings(asked, summed, margin, results, inputs, options, left_out)
+
+
+def _added(result: ResultFolder, options: InputOptions) -> tuple[Filter, ...]:
+    """The command's filters that the fit had not. Their labels need not occur in its input."""
+    said = (own for own in options.where if not own.is_inherited)
+    fitted = result.summary.reading().where
+    return tuple(replace(own, is_inherited=True) for own in said if not is_among(own, fitted))
+
+
+def _shown(filters: Sequence[Filter]) -> str:
+    return " ".join(f"--where {own}" for own in filters)
+
+
+def _name_the_untried(result: ResultFolder, added: Sequence[Filter]) -> None:
+    warnings.warn(
+        f"{result.location} was fitted without {_shown(added)}, which cannot be tried on its input; "
+        "if that had rows which the filter leaves out, they are still expected",
+        CellsLeftOut,
+        3,
+    )
 
 
 def _is_of_delta(result: ResultFolder) -> bool:
@@ -121,6 +147,7 @@ def _own_margin(
     places: list[list[str]],
     asked: Question,
     dark: tuple[Filter, ...],
+    added: tuple[Filter, ...],
     value_is: Literal["count", "amount"] | None,
     cluster: Cluster | None,
 ) -> Margin | str:
@@ -134,6 +161,7 @@ def _own_margin(
             since, until = min(summary.dates, default=None), max(summary.dates, default=None)
             options = replace(options, since=options.since or since, until=options.until or until)
         if dataset_in(paths):
+            options = summary.dated_as_fitted(options)
             return cluster.margin(paths, options, result.modes, asked.modes, asked.clock) if cluster else None
         if not (files := files_of(result, paths) if summary.dataset else _own_files(result, paths)):
             return None
@@ -149,11 +177,23 @@ def _own_margin(
                 continue
             if math.isclose(found := margin.sums.sum(), total, rel_tol=tolerance):
                 margin = summed(paths, replace(options, where=options.where + dark)) if dark else margin
-                return margin or why_not
+                break
             why_not = f"it has a total of {found:,.0f} where that had {total:,.0f}"
         except (ElasticError, OSError) as error:
             why_not = str(error)
-    return why_not
+    else:
+        return why_not
+    try:
+        kept = summed(paths, replace(options, where=options.where + added)) if added else None
+    except InputError:  # An input that was filtered already may lack the column.
+        kept = None
+        _name_the_untried(result, added)
+    if kept and (share := kept.sums.sum() / found) < 1 - LATE_SHARE:
+        raise InputError(
+            f"{_shown(added)} keeps {share:.0%} of what {result.location} was fitted to, so the rest would "
+            "seem to be missing; compare with a fit that has this filter, or omit it"
+        )
+    return margin or why_not
 
 
 def _identities(files: Sequence[InputFile] | Sequence[Fingerprint]) -> list[tuple[int, str]]:

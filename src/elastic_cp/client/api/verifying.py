@@ -66,7 +66,7 @@ def verify(
 
     if name := dataset_in(data):
         require_whole(folder)
-        options = msgspec.convert(summary.options, InputOptions)
+        options = summary.dated_as_fitted(msgspec.convert(summary.options, InputOptions))
         options = replace(options, modes=options.modes or folder.modes)
         with workers.started(_FOR_WORKERS, summary.nnz) as mapped:
             from elastic_cp.client.api.cluster import connected

@@ -297,6 +297,12 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             return options
         return replace(options, date_order=orders.pop(), found_date_order=not options.date_order_is_stated)
 
+    def dated_as_fitted(self, options: InputOptions) -> InputOptions:
+        """For reading its own rows from a dataset, which may have named another column since."""
+        column = self.made_from(self.dated_by)[0] if self.dated_by else None
+        borrowed = tuple(name for name in options.borrowed if name != "dated_by")
+        return replace(options, dated_by=options.dated_by or column, borrowed=borrowed)
+
     def filters_without(self, hidden: Collection[str]) -> list[Filter]:
         """Those of `--where`, with only the labels that may be shown."""
 

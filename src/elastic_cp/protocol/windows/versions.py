@@ -38,8 +38,11 @@ def window_of(
     Unless it `is_fit`, a result has settled which of the columns are looked at.
     """
     dataset, read = existing(name, found)
-    options = precedence.options_of_job(name, given, dataset.options, read.schema, dataset.before)
-    if given.unknown and given.reader_edition < 7:  # That result's outages went by its first column of dates.
+    options = precedence.options_of_job(
+        name, given, dataset.options, read.schema, dataset.before, dataset.salt
+    )
+    if (given.unknown or given.dated_by) and given.reader_edition < 7:
+        # That result's outages went by its first column of dates.
         schema = schemas.for_job(name, read.schema, replace(options, unknown=None))
     else:
         schema = schemas.for_job(name, read.schema, options)

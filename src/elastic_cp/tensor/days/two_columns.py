@@ -19,16 +19,20 @@ def require_placed(schema: Schema, seen: Seen, dated_by: str, *, are_whole_days:
     """Refuses a mode that follows the rows' dates, but not closely enough to be given their outages."""
     rows, *counts = seen.rows_on_their_date or (0,)
     for mode, count in zip(other_times(schema), counts, strict=False):
+        if count > rows / 2 and mode.time_part in CLOCK_PARTS and not are_whole_days:
+            raise InputError(
+                f"--unknown has times of day, and goes by {dated_by!r} while the hours are those of "
+                f"{mode.source!r}. If {dated_by!r} has times, fit {dated_by}:{mode.time_part} in its place; "
+                f"if not, give the fit --dated-by {mode.source}"
+            )
         if rows / 2 < count < rows and mode.time_part not in PARTS_OF_A_DAY:
+            parts = f"{dated_by}:{mode.time_part}"
+            if mode.time_part in CLOCK_PARTS:
+                parts = f"{dated_by}:weekday,{mode.source}:hour"
             raise InputError(
                 f"--unknown goes by {dated_by!r}, and {mode.source!r} has the same date in all but "
                 f"{rows - count:,} of {rows:,} rows, so the outages cannot be put on its days. Fit "
-                f"{dated_by}:{mode.time_part} in its place, or say --day-starts if one has service days"
-            )
-        if count == rows and mode.time_part in CLOCK_PARTS and not are_whole_days:
-            raise InputError(
-                f"--unknown has times of day, and goes by {dated_by!r} while the hours are those of "
-                f"{mode.source!r}; give the fit --dated-by {mode.source}"
+                f"{parts} in its place, or say --day-starts if one has service days"
             )
 
 

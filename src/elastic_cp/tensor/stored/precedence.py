@@ -4,6 +4,7 @@ Rules:
 - What decided the stored rows is fixed by the first add. A command that says otherwise is refused.
 - Otherwise a command's word comes first, then the dataset's, and last a result's. `unknown/gathering.py`
   applies that to each outage.
+- A result notes which options it only borrowed from its dataset. Another dataset may lack them.
 - A command is read by its own edition of the readers, but labels and keys are spelled as in the first add.
 - Consent holds for the command that gives it. Neither a later add nor a warm start has it.
 - A job has only the filters that it must apply itself. Its result records all that it was given, and apart
@@ -17,9 +18,11 @@ from msgspec.structs import asdict, replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.days.calendar import TIME_PARTS, day_of
+from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.input.unknown import gathering
 from elastic_cp.tensor.input.unknown.matching import matched
 from elastic_cp.tensor.source import INSTANT, Filter, InputOptions, Schema
+from elastic_cp.tensor.stored import unlisting
 from elastic_cp.tensor.stored.schemas import usual_mode
 
 CONSENT = ("allow_overlap",)
@@ -32,6 +35,7 @@ _OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "ke
 _OF_THE_FILES = (*_SAID_WHEN_NEEDED, "columns", *_LENIENT, *CONSENT)
 _EDITIONS = ("reader_edition", "dataset_edition")
 _OF_ONE_JOB = ("leave_out", "keeps_times", "unlisted")
+_BORROWED = ("dated_by", "key", "timezone")
 _GATHERED = ("closed", "unknown", "dated_by", "emptied", "unlisted")
 HANDED_ON = (
     *_SAID_WHEN_NEEDED,
@@ -87,9 +91,15 @@ def adds_facts(options: InputOptions, stored: InputOptions) -> bool:
 
 
 def options_of_job(
-    name: str, given: InputOptions, stored: InputOptions, columns: Schema, before: date | None = None
+    name: str,
+    given: InputOptions,
+    stored: InputOptions,
+    columns: Schema,
+    before: date | None = None,
+    salt: bytes = b"",
 ) -> InputOptions:
     """The dataset's days `before` that date are dropped."""
+    given = _borrowing(given, stored, columns)
     _refuse_differences(name, given, replace(stored, value=columns.value), _OF_THE_ROWS)
     own = {field: getattr(given, field) for field in _OF_ONE_JOB}
     theirs = {field: getattr(stored, field) for field in (*_OF_THE_FILES, "emptied")}
@@ -97,8 +107,14 @@ def options_of_job(
     first_day = day_of(before or date.min)
     unknown = gathering.of_job(name, stored.unknown, given.unknown, columns, options, first_day)
     said = [each for each in given.where if not each.is_of_dataset]
-    where = [each for each in said if each.time_part or not _is_among(each, applied)]
-    repeated = (at for at, each in enumerate(applied) if not each.time_part and _is_among(each, said))
+    lists = {each: Filter(name=each[0], keeps=False, listed=each[1]) for each in given.leave_out}
+
+    def repeats(own: Filter) -> list[int]:
+        rest = unlisting.without(InputOptions(where=(own,)), stored.unlisted, salt).where
+        return [at for at, each in enumerate(applied) if not each.time_part and is_among(each, rest)]
+
+    where = [each for each in said if not repeats(each)]
+    repeated = (at for each in (*said, *lists.values()) for at in repeats(each))
     if unknown and options.day_starts_s == stored.day_starts_s:  # Times that were left out weigh nothing.
         times = {"+".join(column.sources).lower() for column in columns.modes if column.time_part}
         where += (each for each in applied if each.time_part and _split(each.name)[0] in times)
@@ -108,9 +124,23 @@ def options_of_job(
         value=None if options.count_rows else columns.value,
         found_date_order=False,
         where=tuple(where),
+        leave_out=tuple(each for each in given.leave_out if not repeats(lists[each])),
         repeated_filters=tuple(sorted({*given.repeated_filters, *repeated})),
         unknown=unknown,
     )
+
+
+def _borrowing(given: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
+    """Without what another dataset said. Its column of dates stays if this names none and can go by it."""
+    column = dating.column_called(columns, given.dated_by or "")
+    fitted = {name.partition("+")[0] for name in _by_column(given.modes or ())}
+    stays = (
+        column and not stored.dated_by and (column == columns.dated_mode or column.source.lower() in fitted)
+    )
+    kept = {"dated_by"}.intersection(given.borrowed if stays else ())
+    given = replace(given, **dict.fromkeys({*given.borrowed} - kept))
+    taken = {field for field in _BORROWED if getattr(stored, field) and not getattr(given, field)}
+    return replace(given, borrowed=tuple(sorted(kept | taken)))
 
 
 def options_of_result(of_job: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
@@ -143,7 +173,7 @@ def _filters_of(stored: InputOptions, columns: Schema) -> list[Filter]:
     return [replace(each, is_inherited=True, is_of_dataset=True) for each in filters]
 
 
-def _is_among(own: Filter, others: Sequence[Filter]) -> bool:
+def is_among(own: Filter, others: Sequence[Filter]) -> bool:
     return _meaning(own) in map(_meaning, others)
 
 

@@ -98,6 +98,7 @@ def merge_schemas(
 
     dated = {mode.name: mode for _, own in found for mode in own.unfitted_dates}
     dated |= {mode.name: mode for _, own in found for mode in own.unfitted_dates if mode.date_order}
+    named = [(file, own.dating_column) for file, own in found if own.dating_column]
     merged = Schema(
         modes=on_one_calendar(modes),
         filters=on_one_calendar(filters),
@@ -106,6 +107,7 @@ def merge_schemas(
         others=tuple(sorted(others)),
         numbering=tuple(sorted(numbering)),
         unfitted_dates=tuple(dated[name] for name in sorted(others & dated.keys()) if fitted is None),
+        dating_column=_merge_mode(named, options) if named else None,
         is_one_table=all(own.is_one_table for _, own in found),
     )
     return dating.settled(merged, options)

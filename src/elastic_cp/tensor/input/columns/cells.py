@@ -46,15 +46,17 @@ _THOUSANDS = r"^[-+]?[1-9][0-9]{0,2}(%s[0-9]{3})+$"
 class BadCell(Exception):
     """The caller knows the file, the column and where the row is."""
 
-    def __init__(self, row: int, cause: str) -> None:
+    def __init__(self, row: int, cause: str, alike: np.ndarray | None = None) -> None:
         super().__init__(cause)
         self.row = row
+        self.alike = alike
+        """Whether each row has this flaw."""
 
 
-def bad_cell(column: pa.Array, row: int, complaint: str) -> BadCell:
+def bad_cell(column: pa.Array, row: int, complaint: str, alike: np.ndarray | None = None) -> BadCell:
     (cell,) = decoded(column[row : row + 1]).cast(pa.string()).to_pylist()
     shown = cell if len(cell) <= _SHOWN_CHARACTERS else cell[:_SHOWN_CHARACTERS] + "..."
-    return BadCell(row, f"{shown!r} {complaint}" if is_text(column.type) else f"{shown} {complaint}")
+    return BadCell(row, f"{shown!r} {complaint}" if is_text(column.type) else f"{shown} {complaint}", alike)
 
 
 def unusable(column: pa.Array, error: Exception) -> str:
@@ -63,7 +65,7 @@ def unusable(column: pa.Array, error: Exception) -> str:
 
 def refuse(column: pa.Array, bad: np.ndarray, complaint: str) -> None:
     if bad.any():
-        raise bad_cell(column, int(bad.argmax()), complaint)
+        raise bad_cell(column, int(bad.argmax()), complaint, bad)
 
 
 def missing_cells(column: pa.Array, options: InputOptions, *, nan_is_empty: bool) -> np.ndarray | None:

@@ -5,6 +5,8 @@ Until they have:
 - A period must keep the same rows by each column that makes a mode. `compared` is for the other columns.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -51,11 +53,20 @@ def settled(schema: Schema, options: InputOptions) -> Schema:
     """Of files. Readers before the seventh edition went by the first column."""
     if name := options.dated_by:
         is_idle = name.strip().lower() in schema.others and not (options.keeps_times or _asker(options))
-        return replace(schema, dated_by=NO_MODE) if is_idle else dated_by(schema, name)
+        if is_idle or schema.dating_column:
+            return replace(schema, dated_by=NO_MODE)
+        if column_called(schema, name) or name.lower() in schema.others or "dated_by" not in options.borrowed:
+            return dated_by(schema, name)
     if options.reader_edition < 7 or options.keeps_times or not (is_in_doubt(schema) and _asker(options)):
         return schema
     require_one(schema, replace(options, since=None, until=None))
     return replace(schema, rival_dates=tuple(mode.name for mode in dated_columns(schema).values())[1:])
+
+
+def named_among(others: Sequence[str], options: InputOptions) -> list[str]:
+    """The one of these columns, which are no modes, by whose dates rows are to be chosen."""
+    name = (options.dated_by or "").strip().lower()
+    return [name] if name in others and _asker(options) and not options.keeps_times else []
 
 
 def looks_at_unfitted(schema: Schema, options: InputOptions) -> bool:
@@ -105,6 +116,8 @@ def other_times(schema: Schema) -> list[Mode]:
 def of_job(schema: Schema, columns: Schema, options: InputOptions) -> Schema:
     """A job on a dataset with these `columns` may be dated by one that is none of its modes."""
     if not options.dated_by:
+        if options.reader_edition < 7:
+            return schema
         among = schema if schema.dated_mode else columns
         require_one(among, replace(options, since=None, until=None))
         rivals = dated_columns(among).values() if is_in_doubt(among) and _asker(options) else ()

@@ -40,6 +40,8 @@ from elastic_cp.tensor.labelling.spellings import (
 from elastic_cp.tensor.labelling.styles import of_precision, of_repeated_quarter
 from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Numerals, Schema, Seen
 
+_TRIAL_TIMES = 100
+"""If none of so many cells across a batch is a time, the rest are not tried, since that is slow."""
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
 """A loss's data check: the position of the first value that it does not allow, and why."""
 
@@ -55,6 +57,7 @@ def batches(
     """`also` names the columns for `Batch.others`, which has the dropped rows too."""
     names = [name for mode in (*schema.modes, *schema.key, *schema.filters) for name in mode.sources]
     names += [schema.value] if schema.value else []
+    names += schema.dating_column.sources if schema.dating_column else ()
     unfitted = {mode.source: table.find(mode.source) for mode in schema.unfitted_dates}
     own = {name: table.find(name) for name in names}
     # A row of another day may correct one of these.
@@ -127,6 +130,8 @@ class _Rows:
         self._zoned: dict[str, bool] = {}
         self._midnights: dict[str, bool | None] = {}
         self._bare: set[str] = set()
+        self._flawed: np.ndarray | None = None
+        """After an error, the rows that have that flaw, if they are known."""
         self.unfitted: dict[str, pa.Array] = {}
         """The schema's `unfitted_dates`, with all the rows that were read."""
 
@@ -144,13 +149,14 @@ class _Rows:
         has_void = options.keeps_times and options.may_drop_rows and schema.key and self._count
         timed = [mode for mode in schema.modes if has_void and mode.time_part and not mode.undated]
         keyed_seconds = {mode.name: self._times_or_zeros(mode) for mode in timed}
-        if (options.since or options.until) and (dated := schema.dated_mode):
+        if (options.since or options.until) and (dated := schema.dated_mode or schema.dating_column):
             # First, so that flaws in the rows of other days stop nobody.
             self._drop_incomplete(dated.sources, None)
             if self._count:
                 for other in schema.unfitted_dates:
                     seen |= self._beside(dated, other)
                 self._keep(self._within_period(dated, schema))
+                seen |= self._days_seen(dated, schema) if schema.dating_column else Seen()
         seen |= self._filter(schema) if schema.filters and self._count else Seen()
         self._drop_incomplete(self._columns, schema.value)
         lists = (
@@ -246,7 +252,7 @@ class _Rows:
 
     def _filter(self, schema: Schema) -> Seen:
         """Every `--where` sees the same rows, so that one cannot hide another's labels."""
-        options, dated = self._options, schema.dated_mode
+        options, dated = self._options, schema.dated_mode or schema.dating_column
         timed = (mode for mode, own in zip(schema.filters, options.where, strict=True) if own.time_part)
         self._drop_incomplete([name for mode in timed for name in mode.sources], None)
         seen, is_kept = self._days_seen(dated, schema) if dated else Seen(), np.ones(self._count, np.bool_)
@@ -257,6 +263,7 @@ class _Rows:
                 due = self._apart(dated, own.is_kept)._days_seen(dated, schema).touched_days
                 seen |= Seen(skipped_days=seen.touched_days - due)
         used = {schema.value, *(name for mode in (*schema.modes, *schema.key) for name in mode.sources)}
+        used.update(dated.sources if dated else ())
         self._columns = {name: column for name, column in self._columns.items() if name in used}
         self._keep(is_kept)
         return seen
@@ -293,12 +300,24 @@ class _Rows:
 
     def _times_or_zeros(self, mode: Mode) -> np.ndarray:
         """A flawed time is refused later, and only if its row is kept."""
-        seconds, is_filled = np.zeros(self._count, np.int64), np.ones(self._count, np.bool_)
+        is_filled = np.ones(self._count, np.bool_)
         for name in mode.sources:
             empty = cells.missing_cells(self._columns[name], self._options, nan_is_empty=True)
             is_filled &= True if empty is None else ~empty
-        with suppress(InputError):
-            seconds[is_filled] = self._apart(mode, is_filled)._times(mode) if is_filled.any() else 0
+        some = np.zeros(self._count, np.bool_)
+        some[np.flatnonzero(is_filled)[:: np.count_nonzero(is_filled) // _TRIAL_TIMES + 1]] = True
+        tried = self._sound_times(mode, some)
+        return self._sound_times(mode, is_filled) if tried.any() else tried
+
+    def _sound_times(self, mode: Mode, wanted: np.ndarray) -> np.ndarray:
+        """The others are 0. Each try leaves out the cells that have one kind of flaw."""
+        seconds, wanted = np.zeros(self._count, np.int64), wanted.copy()
+        while wanted.any():
+            apart = self._apart(mode, wanted)
+            with suppress(InputError):
+                seconds[wanted] = apart._times(mode)
+                break
+            wanted[wanted.copy()] = False if apart._flawed is None else ~apart._flawed
         return seconds
 
     def _apart(self, mode: Mode, is_kept: np.ndarray | None = None) -> "_Rows":
@@ -370,7 +389,7 @@ class _Rows:
         return bool(rows.any())
 
     def _leave_out_dark(self, schema: Schema) -> int:
-        darkness, dated = darkness_of(schema, self._options), schema.dated_mode
+        darkness, dated = darkness_of(schema, self._options), schema.dated_mode or schema.dating_column
         codes = {mode: darkness.codes(mode, self._labels(schema.modes[mode])) for mode in darkness.modes}
         seconds = self._times(dated) if dated and darkness.is_timed else None
         if len(dark := darkness.covers(self._count, codes, seconds)):
@@ -477,6 +496,7 @@ class _Rows:
         try:
             yield self._columns[name]
         except cells.BadCell as bad:
+            self._flawed = bad.alike
             raise self._error(bad.row, name, str(bad)) from None
         except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
             raise self._error(0, name, cells.unusable(self._columns[name], error)) from None

@@ -33,6 +33,11 @@ _DAY_FORMATS = (
     *("%d-%b-%Y", "%d-%b-%y", "%d %b %Y", "%d %B %Y", "%b %d, %Y", "%B %d, %Y", "%b %d %Y"),
     *("%a, %d %b %Y", "%A, %B %d, %Y", "%A, %d %B %Y"),
 )
+_MAY_FIT_A_FORMAT = re.compile(
+    r"(?i)\d{4}[-/.]\d\d?[-/.] ?\d\d?|([a-z]+,\s+)?( ?\d\d?[-\s]+)?"
+    r"(jan|feb|ma[ry]|apr|ju[nl]|aug|sep|oct|nov|dec)[a-z]*[-\s]+(\d\d?,?\s+)?\d{2,4}"
+)
+"""`strptime` keeps only five formats compiled, so trying all of them is slow."""
 _DAY_DIRECTIVES = {
     **{"Y": "[0-9]{4}", "y": "[0-9]{2}", "m": "[0-9]{1,2}", "d": "[0-9]{1,2}", "j": "[0-9]{1,3}"},
     **{"b": "[a-z]{3}", "B": "[a-z]+"},
@@ -148,6 +153,8 @@ def day_number(
             formats = (("%d/%m/" if order == "dmy" or (mark == "." and not is_stated) else "%m/%d/") + year,)
     elif re.fullmatch("[0-9]{8}", text):
         formats = ("%Y%m%d",)
+    elif not _MAY_FIT_A_FORMAT.fullmatch(text):
+        return None
     for spelling in formats:
         with suppress(ValueError):
             return (datetime.strptime(text, spelling).date() - EPOCH_DAY).days

@@ -155,7 +155,7 @@ def _checked_seconds(column: pa.Array, part: str, order: DateOrder | None, optio
     if seconds.min() < _DAYS_ALLOWED.start * DAY_S or seconds.max() >= _DAYS_ALLOWED.stop * DAY_S:
         days = seconds // DAY_S
         outside = (days < _DAYS_ALLOWED.start) | (days >= _DAYS_ALLOWED.stop)
-        raise BadCell(int(outside.argmax()), "the year is outside 2 to 9998")
+        raise BadCell(int(outside.argmax()), "the year is outside 2 to 9998", outside)
     if zoned and options.timezone is None:
         raise BadCell(0, "the timestamps carry a zone; name the local one, as in --timezone Europe/London")
     return seconds, zoned
@@ -401,7 +401,8 @@ def _spelled_seconds(
         seconds += read("day", number) * DAY_S
     zoned = read("zone", bool)
     if zoned.min() != zoned.max():
-        raise bad_cell(texts, int((zoned != zoned[0]).argmax()), "mixes timestamps with and without a zone")
+        row, fewer = int((zoned != zoned[0]).argmax()), zoned != round(zoned.mean())
+        raise bad_cell(texts, row, "mixes timestamps with and without a zone", fewer)
     if zoned[0]:
         if not spelling.day_groups:
             raise bad_cell(texts, 0, f"has a zone, but no date; {_join('hour')}")
