@@ -145,6 +145,7 @@ class Origin(msgspec.Struct, frozen=True):
     handfuls: dict[int, str] | None = None
     """The components that a handful of people made, each with their mode. None if they were not judged."""
     doubts: LabelTables = {}
+    withheld_parts: dict[str, list[float]] = {}
     read_differently: list[str] = []
     """The options by which its input was read otherwise than this result's."""
     reading: dict[str, str] = {}
@@ -242,6 +243,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     doubts: LabelTables | None = None
     withheld_gaps: dict[str, int] = {}
     """By mode, how many unobserved labels `strip` took out of `doubts`."""
+    withheld_parts: dict[str, list[float]] = {}
+    """By mode, the part of each component that lay in the rows which `strip` took out."""
     unused_labels: dict[str, list[int]] = {}
     spread: dict[str, Spread] = {}
     similarities: list[float] = []
