@@ -13,6 +13,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [unknown-cells](unknown-cells.md) | Weights, filling in for outages, and fitting only the given cells | Stands |
 | [the-weekly-phases](the-weekly-phases.md) | Looks, estimated passes, a refit that scores, and rows without zeros | Stands; adds to last-refit |
 | [a-quicker-refresh](a-quicker-refresh.md) | Events opened as keys, estimated passes in cold fits, and what holds the refresh | Stands; its aim is missed |
+| [long-keys](long-keys.md) | Keys of over 40 bytes, within `--memory` | Stands |
 | [bounded-memory](bounded-memory.md) | Paged arrays, and a fit within `--memory` | Stands |
 | [search](search.md) | Annealed trials on samples find the components before training | Stands; the next two replaced its samples and its budget |
 | [searching-on-groups](searching-on-groups.md) | A search in a fifth of the time | Groups stand; the next replaced its trial and its cure for faint patterns |
