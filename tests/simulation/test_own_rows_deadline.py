@@ -20,7 +20,6 @@ async def with_delays(world, **seconds):
     return world.now - began, record
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no deadline")
 @scenario()
 async def test_the_result_does_not_wait_long_for_it(world):
     seconds, record = await with_delays(world, CrossValidate=15.0)

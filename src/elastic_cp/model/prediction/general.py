@@ -6,7 +6,7 @@ given cells are observed, it is simply not given. Under a mask, values and margi
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -88,13 +88,16 @@ def optimism(
     margins: Sequence[Array],
     factors: Sequence[Array],
     sums: Array,
+    check: Callable[[], bool] = bool,
 ) -> Estimate:
-    """How much more the block's entries gain for having been fitted."""
+    """How much more the block's entries gain for having been fitted. `check` may end it by raising."""
     loss, own, weights = loss_of(problem), block.slice_mode, held.stands_for * held.part
     own_margins, margins, total = margins, full_margins(block, margins, problem), full_total(problem, block)
     null, (x, of_cells) = _null(loss, margins, held.cells, total), loss.exposed(held.whole, held.observed)
     is_faint = _is_faint(loss, block, held, null)
-    refit = _by_newton(loss, own, factors) if is_faint else _by_steps(problem, block, own_margins, factors)
+    refit = (
+        _by_newton(loss, own, factors) if is_faint else _by_steps(problem, block, own_margins, factors, check)
+    )
 
     def gains(m: Array, of_slices: Array) -> Array:
         return np.asarray(_gains(loss, block, held, m, _with(margins, own, of_slices), total) * weights)
@@ -164,7 +167,13 @@ def _by_newton(loss: Loss, own: int, factors: Sequence[Array]) -> Fit:
     return refit
 
 
-def _by_steps(problem: Problem, block: Block, margins: Sequence[Array], factors: Sequence[Array]) -> Fit:
+def _by_steps(
+    problem: Problem,
+    block: Block,
+    margins: Sequence[Array],
+    factors: Sequence[Array],
+    check: Callable[[], bool],
+) -> Fit:
     """Fits the slices' rows as the job does."""
     loss, own, alone = loss_of(problem), block.slice_mode, replace(problem, grid=(1,) * len(factors))
     # A log link begins a row of zeros at its slice's own level, which takes many steps to reach otherwise.
@@ -175,9 +184,9 @@ def _by_steps(problem: Problem, block: Block, margins: Sequence[Array], factors:
     first = _with(factors, own, rows) if loss.nonnegative or not is_full(block) else list(factors)
 
     def refit(values: Block, start: list[Array] | None) -> list[Array]:
-        replica = GeneralReplica(alone, 0, values, list(margins))
+        replica = GeneralReplica(alone, 0, values, list(margins), check)
         for _ in range(REFITS if loss.nonnegative or (loss.log_link and not is_full(block)) else 1):
-            start = _with(factors, own, refit_private(alone, replica, start or first, bool))
+            start = _with(factors, own, refit_private(alone, replica, start or first, check))
         return start or first
 
     return refit

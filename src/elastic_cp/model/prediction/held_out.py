@@ -6,6 +6,7 @@ loses, the *optimism*, is taken off `fit`, which is exact however unlike the sli
 journal/predictive-fit.md has the measurements.
 """
 
+import contextlib
 import math
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -55,6 +56,10 @@ class HoldingOut(msgspec.Struct, frozen=True, eq=False):
     """Whether a value is a number of input rows. Whole numbers with a mean below 2 also count events."""
     is_quick: bool = False
     """Whether time is out, and a small sample must do."""
+
+
+class _OutOfTime(Exception):
+    """A refit that was cut short would pass for optimism, so its estimate is dropped."""
 
 
 def is_fitted_afresh(problem: Problem) -> bool:
@@ -120,26 +125,39 @@ def gain_afresh(
 
 
 def held_out(
-    problem: Problem, block: Block, margins: Sequence[Array], factors: Sequence[Array], whole: HoldingOut
+    problem: Problem,
+    block: Block,
+    margins: Sequence[Array],
+    factors: Sequence[Array],
+    whole: HoldingOut,
+    stopped: Callable[[], bool] = bool,
 ) -> HeldOut:
-    """The whole tensor's optimism, as this block's leading slices show it."""
+    """The whole tensor's optimism, as this block's leading slices show it.
+
+    Once `stopped()`, the estimate so far must do, or else a quick one.
+    """
+
+    def check() -> bool:
+        if whole.is_quick or stopped():
+            raise _OutOfTime
+        return False
+
     method, of_cells = (_method(problem, block, counts_rows) for counts_rows in (whole.counts_rows, False))
     estimate, count = (
         partial(_optimism, problem, block, margins, factors, whole),
         len(validated_blocks(problem)),
     )
-    if whole.is_quick:
-        return HeldOut(
-            (estimate(of_cells if of_cells.holds_zeros else method, QUICK_SAMPLE),), beyond_fit=True
-        )
-    found = estimate(method, 1)
-    if of_cells.holds_zeros and not method.holds_zeros and mean_of([found], count).error > MOST_ERROR:
-        # Among large counts, one event is lost in the error of its slice's refit.
-        other = estimate(of_cells, 1)
-        found, method = (other, of_cells) if other.error < found.error else (found, method)
-    so_far, with_more = (mean_of([found], count * times).error for times in (1, LARGER_SAMPLE))
-    if so_far > AIMED_ERROR and with_more < (1 - WORTHWHILE) * so_far:
-        found = estimate(method, LARGER_SAMPLE)
+    found = None
+    with contextlib.suppress(_OutOfTime):
+        found = estimate(method, 1, check)
+        if of_cells.holds_zeros and not method.holds_zeros and mean_of([found], count).error > MOST_ERROR:
+            # Among large counts, one event is lost in the error of its slice's refit.
+            other = estimate(of_cells, 1, check)
+            found, method = (other, of_cells) if other.error < found.error else (found, method)
+        so_far, with_more = (mean_of([found], count * times).error for times in (1, LARGER_SAMPLE))
+        if so_far > AIMED_ERROR and with_more < (1 - WORTHWHILE) * so_far:
+            found = estimate(method, LARGER_SAMPLE, check)
+    found = found or estimate(of_cells if of_cells.holds_zeros else method, QUICK_SAMPLE)
     return HeldOut((found,), beyond_fit=True)
 
 
@@ -151,7 +169,9 @@ def _optimism(
     whole: HoldingOut,
     method: "_Method",
     times: float,
+    check: Callable[[], bool] = bool,
 ) -> Estimate:
+    check()
     own, totals = problem.slice_mode, problem.totals
     entries = math.prod(problem.shape) if method.holds_zeros and not block.only_given else totals.nnz
     part = SAMPLED_ENTRIES[not method.has_kernel] / entries * problem.blocks / len(validated_blocks(problem))
@@ -164,7 +184,8 @@ def _optimism(
         sample = selected(sample, np.repeat(~giants, np.diff(sample.starts)))
     if not len(sample.values):
         return Estimate(0.0, 0.0)
-    sample, optimism = method.listed(sample), (poisson if method.has_kernel else general).optimism
+    sample = method.listed(sample)
+    optimism = poisson.optimism if method.has_kernel else partial(general.optimism, check=check)
     draws = range(min(round(part), math.ceil(MOST_FOLDS * times)) or 1)
     helds = (splitting.one_of_each_slice(sample, draw, method.are_events) for draw in draws)
     with np.errstate(all="ignore"):

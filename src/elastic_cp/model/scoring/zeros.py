@@ -38,6 +38,8 @@ HEAVY_CELLS_PER_ENTRY = 2
 PRECISION = 1e-3
 """Of the deviance. A score with a larger standard error is taken again, from more samples or all cells."""
 SAMPLES = (1, 4, 16)
+MOST_ANCHORED_SAMPLES = 4
+"""Under a log link, where every draw is weighed against hundreds of anchors."""
 EXACT_CELLS_PER_DRAW = 8
 """So many are summed in the time that one is drawn."""
 CHUNK = 1 << 15
@@ -141,7 +143,8 @@ class AllCells:
                 loss, factors, weights, chances, near, covered.draws, entropy, self._light(loss)
             )
 
-        return self._estimate(cost, loss.near_zero, factors, weights, model, sample, deviance, covered)
+        most = MOST_ANCHORED_SAMPLES // covered.multiple if loss.log_link else SAMPLES[-1]
+        return self._estimate(cost, loss.near_zero, factors, weights, model, sample, deviance, covered, most)
 
     def null_cost(self, loss: Loss, total: float) -> float:
         """Of the product of the margins, for a tensor whose values add up to `total`."""
@@ -173,6 +176,7 @@ class AllCells:
         sample: Callable[[int], tuple[Cells, Array]],
         deviance: float | None = None,
         covered: Coverage | None = None,
+        most_samples: int = 1,
     ) -> Score:
         """A sample's weights have a column for each of its independent rounds."""
         if self._count == 0:
@@ -210,7 +214,7 @@ class AllCells:
 
         heavy = self._heavy
         scores = [of_light_cells(0)]
-        if (count := min(self._samples_needed(scores[0], deviance), SAMPLES[-1] // multiple)) > 1:
+        if (count := min(self._samples_needed(scores[0], deviance), most_samples)) > 1:
             if self._count <= count * self._draws * EXACT_CELLS_PER_DRAW:
                 return exactly()
             # Without the first, which was chosen for its large error.

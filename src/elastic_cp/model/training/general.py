@@ -90,7 +90,7 @@ class GeneralReplica:
         """Whether the latest period did. A row must not be carried on and on without a visit."""
 
     def score(self, factors: list[Array]) -> Score:
-        with turns.taken():
+        with turns.taken(turns.SCORES):
             return scoring.score(self._loss, self._block, self._all_cells, factors)
 
     def train(

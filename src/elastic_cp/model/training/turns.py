@@ -5,26 +5,28 @@ import threading
 from collections.abc import Iterator
 
 _TURNS = threading.Semaphore(2)
-_holders = set[int]()
+SCORES = threading.Semaphore(2)
+"""A score may take as long as hundreds of periods, so it has none of their turns."""
+_held = dict[int, threading.Semaphore]()
 
 
 @contextlib.contextmanager
-def taken() -> Iterator[None]:
-    with _TURNS:
-        _holders.add(threading.get_ident())
+def taken(turns: threading.Semaphore = _TURNS) -> Iterator[None]:
+    with turns:
+        _held[threading.get_ident()] = turns
         try:
             yield
         finally:
-            _holders.remove(threading.get_ident())
+            del _held[threading.get_ident()]
 
 
 @contextlib.contextmanager
 def lent() -> Iterator[None]:
     """For a thread that stands still. Those that it gives way to may need its turn, if it has one."""
-    if has_one := threading.get_ident() in _holders:
-        _TURNS.release()
+    if turns := _held.get(threading.get_ident()):
+        turns.release()
     try:
         yield
     finally:
-        if has_one:
-            _TURNS.acquire()
+        if turns:
+            turns.acquire()

@@ -28,7 +28,9 @@ class Numerics:
     make_controller: Callable[[Problem, bytes | None, int], Controller]
     make_searcher: Callable[[Problem, Sample, Sample, list[Array]], searcher.Searcher]
     objective: Callable[[Problem, float, Sequence[Array], Sequence[Array]], float]
-    held_out: Callable[[Problem, Block, Sequence[Array], Sequence[Array], HoldingOut], HeldOut]
+    held_out: Callable[
+        [Problem, Block, Sequence[Array], Sequence[Array], HoldingOut, Callable[[], bool]], HeldOut
+    ]
     gain_afresh: Callable[[Problem, int, Block, Baseline, bool, Callable[[], bool]], HeldOut]
     held_out_deviances: Callable[
         [Problem, Block, list[Array], Sequence[int], Callable[[], bool]], tuple[float, float]

@@ -216,6 +216,8 @@ class CrossValidate(Request[HeldOut], frozen=True):
     step: int
     block: int
     whole: HoldingOut
+    time_left_s: float | None
+    """After that, a small sample must do."""
 
 
 class FitAfresh(Request[HeldOut], frozen=True):

@@ -3,14 +3,17 @@
 A fit afresh needs nothing of the job's model, so it begins with the search, and a version only collects it.
 Under a time limit it may be given up, and its rank then counts as one without a figure.
 If it was cut short of the job's fit, ranks are not compared by it, but by a quick measure of their own rows.
+A measure of the own rows turns to the quick one when the rank's time is out, and may be given up too.
 """
 
 import asyncio
+from collections.abc import Callable
 from typing import Any
 
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.exchange import Score
 from elastic_cp.model.prediction import held_out
 from elastic_cp.model.prediction.figure import Figure, HeldOut, figure, quick_merit
 from elastic_cp.model.problem import Problem
@@ -25,18 +28,29 @@ from elastic_cp.protocol.search.messages import GetExcerpt
 from elastic_cp.protocol.train import messages as m
 
 GRACE_S = 3.0
-"""How long a version waits for a fit afresh once the time limit has passed."""
+"""How long a version waits for its predictive fit once the time limit has passed."""
 PATIENCE_S = 5.0
-"""How long one that is not final waits for it."""
+"""How long one that is not final waits for a fit afresh."""
 
 
-async def terms(view: View, layout: Layout, step: int, sums: Array, is_final: bool) -> list[HeldOut]:
+async def terms(
+    view: View, layout: Layout, step: int, sums: Array, is_final: bool, scoring: asyncio.Future[Score]
+) -> list[HeldOut]:
     """For the version of a pinned step, whose factors have these column sums. Empty if time ran out."""
     if held_out.is_fitted_afresh(layout.problem):
         if not is_final:
             return await first(fit_afresh(view, layout), asyncio.sleep(PATIENCE_S, list[HeldOut]()))
         return await first(fit_afresh(view, layout), given_up(view)) or await _without_a_figure(view)
-    return await _of_own_rows(view, layout, step, sums, is_quick=False)
+
+    async def too_late() -> list[HeldOut]:
+        """The nodes need the rows that they read for the score, and the version waits for that anyway."""
+        await asyncio.wait([scoring])
+        return await given_up(view)
+
+    if not held_out.validated_blocks(layout.problem):
+        return []
+    found = await first(_of_own_rows(view, layout, step, sums, is_quick=False), too_late())
+    return found if found or not is_final else await _without_a_figure(view)
 
 
 async def concluded(
@@ -53,7 +67,11 @@ async def concluded(
 async def _of_own_rows(view: View, layout: Layout, step: int, sums: Array, is_quick: bool) -> list[HeldOut]:
     whole = held_out.HoldingOut(sums, layout.baseline, layout.schema.value is None, is_quick)
     blocks = held_out.validated_blocks(layout.problem)
-    return await view.calls([(view.blocks[b], m.CrossValidate(view.epoch, step, b, whole)) for b in blocks])
+    if (left_s := left_but_for_s(view, 0.0)) is not None:
+        left_s += GRACE_S / 2  # The other half is for the quick measure.
+    return await view.calls(
+        [(view.blocks[b], m.CrossValidate(view.epoch, step, b, whole, left_s)) for b in blocks]
+    )
 
 
 async def given_up(view: View) -> list[Any]:
@@ -84,27 +102,29 @@ async def fit_afresh(view: View, layout: Layout) -> list[HeldOut]:
     )
 
 
-async def gather_and_fit(session: Session, request: m.FitAfresh) -> HeldOut:
-    """A node's side."""
-    problem, is_out_of_time = request.problem, False
+def stopped_after(session: Session, time_left_s: float | None) -> Callable[[], bool]:
+    """Tells a node's thread whether that time has passed, or the epoch has ended."""
+    is_out_of_time = False
 
     async def keep_time(left_s: float) -> None:
         nonlocal is_out_of_time
         await asyncio.sleep(left_s)
         is_out_of_time = True
 
+    if time_left_s is not None:
+        session.scope.spawn(keep_time(time_left_s))
+    return lambda: is_out_of_time or session.scope.closed
+
+
+async def gather_and_fit(session: Session, request: m.FitAfresh) -> HeldOut:
+    """A node's side."""
+    problem, stopped = request.problem, stopped_after(session, request.time_left_s)
+
     def fit() -> HeldOut:
         return session.numerics.gain_afresh(
-            problem,
-            request.block,
-            tensor,
-            request.baseline,
-            request.counts_rows,
-            lambda: is_out_of_time or session.scope.closed,
+            problem, request.block, tensor, request.baseline, request.counts_rows, stopped
         )
 
-    if request.time_left_s is not None:
-        session.scope.spawn(keep_time(request.time_left_s))
     tensor = await whole_tensor(session, problem, request.layer_sizes, request.addresses, interleaved=True)
     return await session.threads.compute(fit)
 

@@ -221,7 +221,8 @@ class Versions:
             if not np.isfinite(squares).all():
                 raise Diverged
             shards = view.folder(path, [saved.stored])
-            validated = await predicting.terms(view, layout, pin.step, sums, pin.verdict in FINAL_STATES)
+            is_final = pin.verdict in FINAL_STATES
+            validated = await predicting.terms(view, layout, pin.step, sums, is_final, scoring)
             score = await scoring
         finally:
             abandon(scoring)

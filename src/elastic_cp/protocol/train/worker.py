@@ -16,6 +16,7 @@ from elastic_cp.protocol.epochs.session import KeptRows, Session
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.link import Link
 from elastic_cp.protocol.train.owner import Rows, in_memory
+from elastic_cp.protocol.train.predicting import stopped_after
 
 
 class Working:
@@ -117,9 +118,10 @@ class Working:
         await self._scored.until(lambda: self._to_validate.get(request.block, (None,))[0] == request.step)
         session, link = self._session, self._links[request.block]
         held, (_, factors) = session.blocks[request.block], self._to_validate.pop(request.block)
+        stopped = stopped_after(session, request.time_left_s)
         return await session.threads.compute(
             lambda: session.numerics.held_out(
-                link.work.problem, held.block, held.margins, factors, request.whole
+                link.work.problem, held.block, held.margins, factors, request.whole, stopped
             )
         )
 
