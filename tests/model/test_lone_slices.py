@@ -1,0 +1,61 @@
+"""Slices that are solved by themselves get the rows that the fit gave them."""
+
+import numpy as np
+import pytest
+from numpy.linalg import norm
+
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.training import lone_slices
+from tests.model.inprocess import Job, Partitioned
+from tests.model.planted import full
+
+IS_WIDE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fit's prior was on another mode")
+
+
+def trips_of(riders, stations, hours, rate):
+    random, kinds = np.random.default_rng(0), np.arange(riders) % 3
+    homes = np.where(3 * np.arange(stations) // stations == np.arange(3)[:, None], 1.0, 0.1)
+    return random.poisson(rate * homes[kinds, :, None] * random.uniform(0.2, 2, (3, hours))[kinds, None])
+
+
+def entries(counts):
+    return np.argwhere(counts), counts[counts > 0].astype(float)
+
+
+def fitted(counts, rank):
+    """As in a job, the longest mode is the slice mode. As in a result, the first mode has the weights."""
+    settings, longest = Settings(rank=rank, loss="poisson-log"), np.argmax(counts.shape)
+    turned = counts.swapaxes(0, longest)
+    factors = (
+        Job(Partitioned(*entries(turned), turned.shape, (1, 1, 1)), settings, searchers=1).run().factors()
+    )
+    factors[0], factors[longest] = factors[longest], factors[0]
+    rows = factors[0] * norm(factors[1], axis=0) * norm(factors[2], axis=0)
+    others = [each / norm(each, axis=0) for each in factors[1:]]
+    alone = lone_slices.LoneSlices(settings, len(counts), *entries(counts), others)
+    return rows, others, lambda some: alone.rows(len(some), *entries(some))
+
+
+def test_under_half_of_a_sparse_slices_cells_stand_for_all(monkeypatch):
+    monkeypatch.setattr(lone_slices, "MOST_NUMBERS", 3 * 4000)
+    rows, others, transform = fitted(trips := trips_of(120, 120, 80, 0.0025), 3)
+    together = transform(trips)
+    np.testing.assert_allclose(transform(trips[:1]), together[:1], rtol=1e-4)
+    assert norm(together - rows) < 0.02 * norm(rows)
+    assert np.exp(full([transform(0 * trips[:1]), *others])).sum() < 1
+
+
+@IS_WIDE
+def test_where_the_samples_are_not_the_longest_mode():
+    random, kinds = np.random.default_rng(0), np.arange(20) % 3
+    stations, hours = random.dirichlet([0.05] * 800, 3), random.dirichlet([1] * 6, 3)
+    rows, _, transform = fitted(
+        trips := random.poisson(60 * stations[kinds, :, None] * hours[kinds, None]), 4
+    )
+    assert norm(transform(trips) - rows) < 0.02 * norm(rows)
+
+
+@IS_WIDE
+def test_an_empty_one_of_those_holds_less_than_an_event():
+    _, others, transform = fitted(trips := trips_of(24, 210, 120, 0.25), 3)
+    assert np.exp(full([transform(0 * trips[:1]), *others])).sum() < 1
