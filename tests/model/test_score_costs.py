@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 
 import numpy as np
+import pytest
 
 from elastic_cp.model.exchange import Plan
 from elastic_cp.model.prediction.held_out import HoldingOut, held_out

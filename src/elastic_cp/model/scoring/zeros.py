@@ -143,7 +143,7 @@ class AllCells:
                 loss, factors, weights, chances, near, covered.draws, entropy, self._light(loss)
             )
 
-        most = MOST_ANCHORED_SAMPLES // covered.multiple if loss.log_link else SAMPLES[-1]
+        most = max(MOST_ANCHORED_SAMPLES // covered.multiple, 1) if loss.log_link else SAMPLES[-1]
         return self._estimate(cost, loss.near_zero, factors, weights, model, sample, deviance, covered, most)
 
     def null_cost(self, loss: Loss, total: float) -> float:
