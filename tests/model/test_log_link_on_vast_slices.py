@@ -19,3 +19,16 @@ def test_many_small_clusters_do_not_make_it_diverge():
             job.step()
             assert job.setbacks < 4
         assert job.fit() > 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the steps raise peaks that no pool meets")
+def test_nor_in_three_modes_where_any_center_may_be_saved():
+    random = np.random.default_rng(0)
+    events = 2 * random.integers(1500, size=(40_000, 1)) + random.integers(2, size=(40_000, 3))
+    cells, counts = np.unique(events, axis=0, return_counts=True)
+    tensor = Partitioned(cells, counts.astype(float), (3000,) * 3, (2, 1, 1))
+    job = Job(tensor, Settings(rank=12, loss="poisson-log"), searchers=1)
+    for _ in range(4):
+        for _ in range(3):
+            job.step()
+        assert job.fit() > -100
