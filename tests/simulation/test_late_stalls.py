@@ -5,6 +5,9 @@ import asyncio
 import pytest
 
 from elastic_cp.client.api.job import look_at
+from elastic_cp.protocol.core import registry
+from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.jobs.messages import GetProgress
 from tests.simulation import users
 from tests.simulation.scenarios import finished, play, request, stalled, training
 from tests.simulation.test_full_links import others_machine
@@ -78,5 +81,36 @@ def test_a_leader_of_whose_writes_only_the_small_renewals_arrive_shows_it_and_gi
         assert (await look_at(world.control, job))[1].state == "stalled"
         await finished(world, job)
         ledger.request, ledger.stranded = send, []
+
+    play(story, World(0))
+
+
+@pytest.mark.xfail(strict=True, reason="the oldest write counts for all, whatever its size")
+def test_a_long_list_of_files_that_is_slow_to_reach_the_ledger_touches_no_other_job(monkeypatch):
+    encode = registry.encode  # Zlib ignores what follows its stream.
+    monkeypatch.setattr(registry, "encode", lambda it: encode(it) + bytes(400_000 * isinstance(it, Inputs)))
+
+    async def story(world):
+        other, ledger, held = await training(world, exchanges=400), world.ledger, []
+        send, leader = ledger.request, world.leader.node._election.leader
+
+        def hold_lists(place, answer, operation, *arguments):
+            if operation == ledger.swap and arguments[0].startswith("inputs/"):
+                held.append((place, answer, operation, *arguments))
+            else:
+                send(place, answer, operation, *arguments)
+
+        ledger.request = hold_lists
+        job, stalls = await users.submit(world), []
+        for _ in range(35):
+            await asyncio.sleep(2)
+            assert (await look_at(world.control, other))[1].state != "stalled"
+            assert not getattr(await world.control.ask_leader(GetProgress(other)), "failure", None)
+            stalls.append((await look_at(world.control, job))[1].state == "stalled")
+        assert (any(stalls[:15]), all(stalls[25:])) == (False, True)
+        assert world.leader.node._election.leader is leader
+        ledger.request = send
+        send(*held[0])
+        await finished(world, job)
 
     play(story, World(0))
