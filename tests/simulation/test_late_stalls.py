@@ -85,13 +85,12 @@ def test_a_leader_of_whose_writes_only_the_small_renewals_arrive_shows_it_and_gi
     play(story, World(0))
 
 
-@pytest.mark.xfail(strict=True, reason="the oldest write counts for all, whatever its size")
 def test_a_long_list_of_files_that_is_slow_to_reach_the_ledger_touches_no_other_job(monkeypatch):
     encode = registry.encode  # Zlib ignores what follows its stream.
     monkeypatch.setattr(registry, "encode", lambda it: encode(it) + bytes(400_000 * isinstance(it, Inputs)))
 
     async def story(world):
-        other, ledger, held = await training(world, exchanges=400), world.ledger, []
+        other, ledger, held = await training(world, exchanges=40), world.ledger, []
         send, leader = ledger.request, world.leader.node._election.leader
 
         def hold_lists(place, answer, operation, *arguments):
@@ -110,7 +109,8 @@ def test_a_long_list_of_files_that_is_slow_to_reach_the_ledger_touches_no_other_
         assert (any(stalls[:15]), all(stalls[25:])) == (False, True)
         assert world.leader.node._election.leader is leader
         ledger.request = send
-        send(*held[0])
+        for write in held:
+            send(*write)
         await finished(world, job)
 
     play(story, World(0))

@@ -40,6 +40,8 @@ REMEMBERED_KEYS = 16
 READS_AT_ONCE = 8
 RETRY_S = 0.2
 ANSWERS_A_WRITE = 4
+SLOWEST_BYTES_A_SECOND = 10_000
+"""A write that keeps up with this may only be crossing a thin link."""
 STALLED_AFTER_S = 2.5
 """A stall must show within 5 s, of which a command may have spent 2 s on a silent leader."""
 SLOWNESS_REMEMBERED_S = 120.0
@@ -99,6 +101,17 @@ async def _tell_of_silence(on_stall: OnStall) -> Never:
         await asyncio.sleep(1.0)
 
 
+class _Write(msgspec.Struct, eq=False):
+    key: str
+    began: float
+    sending_s: float = 0.0
+    """What its size would explain on a thin link."""
+
+    def holds_up(self, job: str) -> bool:
+        kind, *names = self.key.split("/")
+        return kind not in ("jobs", "inputs", "lists") or names[0] == job
+
+
 class Registry:
     """Retries while the ledger is unavailable: for `patience_s`, or without end if that is None."""
 
@@ -122,7 +135,7 @@ class Registry:
         """By job, the long lists of the latest few."""
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
-        self._writes_began: list[float] = []
+        self._writes: list[_Write] = []
         self._may_write = False
         """Whether the lease has been seen not to be an earlier release's."""
 
@@ -134,10 +147,19 @@ class Registry:
         """The longest that the ledger has lately taken to give an answer. Outages do not count."""
         return self._slowest_s if now() < self._slowest_until else 0.0
 
-    def has_overdue_write(self, after_s: float) -> bool:
-        """One that has been tried for so long, and for longer than a slow ledger would explain."""
-        tried_s = now() - min(self._writes_began, default=now())
-        return tried_s > max(after_s, ANSWERS_A_WRITE * self.slowness_s)
+    def has_overdue_write(self, job: str, after_s: float) -> bool:
+        """Those of other jobs do not count."""
+        return any(write.holds_up(job) for write in self._overdue_writes(after_s))
+
+    def has_lost_write(self, after_s: float) -> bool:
+        """Any overdue one but a long list of files, which is not worth every other job's epoch."""
+        overdue = self._overdue_writes(after_s)
+        return any(write.sending_s < after_s or not write.key.startswith("inputs/") for write in overdue)
+
+    def _overdue_writes(self, after_s: float) -> list[_Write]:
+        """Tried for so long, and for longer than a slow ledger or their size would explain."""
+        due_s = max(after_s, ANSWERS_A_WRITE * self.slowness_s)
+        return [write for write in self._writes if now() - write.began > max(due_s, write.sending_s)]
 
     async def why_silent(self) -> list[str]:
         """For a caller that gives up before a call does."""
@@ -385,6 +407,7 @@ class Registry:
     async def _swap(self, key: str, kind: type[T], change: Callable[[T | None], T]) -> T:
         async def write(revision: int, new: T) -> T | None:
             stored = _bounded(await self._with_lists(long_lists.taken_out, new))
+            pending.sending_s = len(stored) / SLOWEST_BYTES_A_SECOND
             if not (written := await self._ledger.swap(key, revision, stored)):
                 return None
             self._written = dict([*self._written.items(), (key, (written, new))][-REMEMBERED_KEYS:])
@@ -402,12 +425,12 @@ class Registry:
             new = change(old)
             return new if new is old else await write(entry.revision if entry else 0, new)
 
-        self._writes_began.append(began := now())
+        self._writes.append(pending := _Write(key, now()))
         try:
             while (written := await self._retry(attempt)) is None:
                 pass
         finally:
-            self._writes_began.remove(began)
+            self._writes.remove(pending)
         return written
 
     async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:

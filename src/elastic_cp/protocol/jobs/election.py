@@ -235,7 +235,7 @@ class Election:
         is_counted, overtaking = False, 0
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
-            overtaking = overtaking + 1 if self._registry.has_overdue_write(STALLED_AFTER_S) else 0
+            overtaking = overtaking + 1 if self._registry.has_lost_write(STALLED_AFTER_S) else 0
             if overtaking > MOST_OVERTAKING_RENEWALS:
                 log.info("giving up the lead, since only its renewals reach the ledger")
                 return None
