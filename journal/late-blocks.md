@@ -54,6 +54,9 @@ This was [a wrong answer of the release](bugs/a-late-block-made-a-creeping-fit-s
 - A late gauge brings gains that were made long ago. Taken for today's, they kept two stragglers' fits going for a slow pass or two more.
 - A held center's exchanges gain nothing, so the others now wait once f times the missed steps passes 0.75. With 0.9, that took `beta` from 155 exchanges to 96, and `gamma` from 214 to 136.
 
+Under the losses without a closed form, [that was not enough](bugs/a-late-block-ends-a-dense-table-short.md). Once such a fit seems to rest beside a late block, every step waits, and the rest must show again. `huber` also waits while its threshold falls. Both rules add to the times above, which were not measured again.
+That entry has a tester's run on eight real nodes. In one process, [`gamma` can still end short](bugs/gamma-converges-short-beside-late-blocks.md).
+
 ## A brief first pass
 
 A straggler cost Poisson two passes and the last refit. The first pass only lets the center be made anew, so a late block is now told to propose what it has, and makes a whole pass from the next center.
@@ -90,7 +93,7 @@ Both rules follow from counts of exchanges. Neither was timed on a cluster.
 
 By a model that did not write the change.
 
-**More fits.** One block of eight was 30 times slower; or two, 4 and 25 times; or four, 2.6 to 40 times. That found [a wrong "converged" under `huber`](bugs/hubers-threshold-fell-without-a-late-block.md), and [an open one under two other losses](bugs/a-late-block-ends-a-dense-table-short.md).
+**More fits.** One block of eight was 30 times slower; or two, 4 and 25 times; or four, 2.6 to 40 times. That found [a wrong "converged" under `huber`](bugs/hubers-threshold-fell-without-a-late-block.md), and [one under two other losses](bugs/a-late-block-ends-a-dense-table-short.md).
 Otherwise, cold and warm, about 60 fits ended at most 0.17% lower, and a slow block's own gain at most 0.96%. With unknown cells, L-BFGS gained at most 0.14% more on 20 such fits.
 On real nodes in two zones, with a late block, six kills of relays under three losses broke no promise.
 

@@ -13,7 +13,7 @@ The reason that it suffices is at the top of `model/scoring/heavy.py`. Rows are 
 **That alone was not enough.** It mended the three cases. But with a thirtieth of the usual sample, 11 of 44 seeded tensors had an error, or two standard errors, above 0.005 of the deviance, and the worst 0.06. Most draws still fell on heavy cells, and counted for nothing. Two things were added together, and not measured apart:
 
 - The null model's sample, and a fifth of the model's, is drawn from the light cells alone.
-- A job knows its deviance from loading. A block whose error exceeds its part of 0.001 of that draws 4 or 16 new samples, or sums all its cells if that is cheaper.
+- A job knows its deviance from loading. A block whose error exceeds its part of 0.001 of that draws 4 or 16 new samples, or sums all its cells if that is cheaper. A log link [stops at 4](bugs/a-log-links-score-took-the-trainings-time.md).
 
 All 44 are then within 0.005.
 

@@ -10,10 +10,12 @@ Cases: a later find
 **Cause.** The step is halved at a plateau, and Huber's threshold falls with it. A center that a late block holds is always on a plateau, so the step was halved up to five times in one slow pass.
 That block's private rows skipped the sizes between, and could then move only by the smallest.
 
-**Fix.** Under `huber`, the step is halved only once every block has proposed at its present size. On seven of the nine seeds, the worst fit is then 0.41% lower.
+**Fix.** Under `huber`, every step waits for all blocks while the threshold still falls.
+
+**An earlier fix,** since removed, halved the step only once every block had proposed at its present size. It took 0.3 to 0.5 of the time of waiting in every step. On seven of the nine seeds, its worst fit was 0.41% lower.
 A barrier from the first halving on gave 0.37%, and took about a quarter longer.
 
 **Test.** `tests/model/test_late_blocks.py`: `hubers_threshold_does_not_fall_past_it`.
 
-**Cost and limits.** Such a fit takes 0.3 to 0.5 of the time of waiting in every step, where the wrong ones took 0.1 to 0.2.
-The stopping rule still books a late gauge to the past, so it would miss any other cause that kept only a late block's private rows gaining. [Two other losses](a-late-block-ends-a-dense-table-short.md) may show that.
+**Cost and limits.** On a dense table `huber` now goes at nearly the slowest block's pace: in independent testing of the fix (model-run), 32 of its 34 steps waited.
+The stopping rule still books a late gauge to the past, so it would miss any other cause that kept only a late block's private rows gaining. [Other losses](a-late-block-ends-a-dense-table-short.md) showed that, so a rest beside a late block must now show again in steps that wait.
