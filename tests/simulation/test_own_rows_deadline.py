@@ -3,6 +3,7 @@
 import pytest
 
 from elastic_cp.protocol.train.predicting import GRACE_S
+from elastic_cp.protocol.train.versions import SLOWEST_SAVE_BASE_S
 from tests.simulation import users
 from tests.simulation.scenarios import finished, scenario
 
@@ -31,3 +32,11 @@ async def test_the_result_does_not_wait_long_for_it(world):
 async def test_it_is_not_given_up_while_the_result_waits_for_its_score(world):
     _, record = await with_delays(world, ScoreBlock=2 * GRACE_S)
     assert record.latest.predictive_fit is not None
+
+
+@scenario()
+async def test_without_a_limit_it_is_hurried_before_the_save_would_count_as_stalled(world):
+    asked = []
+    world.wires.delays.append(lambda flight: flight.kind == "CrossValidate" and asked.append(flight.request))
+    await finished(world, await users.submit(world))
+    assert asked[0].time_left_s is not None and GRACE_S < asked[0].time_left_s < SLOWEST_SAVE_BASE_S

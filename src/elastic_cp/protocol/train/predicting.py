@@ -21,6 +21,7 @@ from elastic_cp.model.search import samples
 from elastic_cp.model.training.budget import REFIT_SHARE
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import every, first
+from elastic_cp.protocol.epochs.fairness import SHARE_BESIDE_PRIORITY
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.time_shares import left_but_for_s
 from elastic_cp.protocol.epochs.view import View
@@ -31,6 +32,8 @@ GRACE_S = 3.0
 """How long a version waits for its predictive fit once the time limit has passed."""
 PATIENCE_S = 5.0
 """How long one that is not final waits for a fit afresh."""
+LONGEST_S = 15.0
+"""Of a measure of the own rows, before the quick one must do. The save would soon count as stalled."""
 
 
 async def terms(
@@ -67,8 +70,9 @@ async def concluded(
 async def _of_own_rows(view: View, layout: Layout, step: int, sums: Array, is_quick: bool) -> list[HeldOut]:
     whole = held_out.HoldingOut(sums, layout.baseline, layout.schema.value is None, is_quick)
     blocks = held_out.validated_blocks(layout.problem)
-    if (left_s := left_but_for_s(view, 0.0)) is not None:
-        left_s += GRACE_S / 2  # The other half is for the quick measure.
+    left_s = LONGEST_S / (SHARE_BESIDE_PRIORITY if view.cluster.allocation.why_slowed(view.epoch.job) else 1)
+    if (of_rank_s := left_but_for_s(view, 0.0)) is not None:
+        left_s = min(left_s, of_rank_s + GRACE_S / 2)  # The other half is for the quick measure.
     return await view.calls(
         [(view.blocks[b], m.CrossValidate(view.epoch, step, b, whole, left_s)) for b in blocks]
     )
