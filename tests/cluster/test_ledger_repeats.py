@@ -3,8 +3,6 @@
 import asyncio
 import ssl
 
-import pytest
-
 from elastic_cp.cluster.ledger.gateway import Gateway
 
 
@@ -23,7 +21,6 @@ def copies_sent(size, at_most_s):
     return asyncio.run(run())
 
 
-@pytest.mark.xfail(strict=True, reason="the wait takes no account of the size")
 def test_a_large_request_is_given_time():
     assert copies_sent(1_000_000, at_most_s=2) == 1
 

@@ -21,6 +21,8 @@ ATTEMPT_S = 10.0
 ROUNDS = 3
 HEDGE_AFTER_S, LATEST_HEDGE_S = 0.4, 1.5
 """Between them it is twice what the last answer took, so that a slow ledger is not given more work."""
+THIN_LINK_BYTES_A_SECOND = 100_000
+"""A member is not asked again while its request may still be crossing such a link."""
 MOST_RESTS = 12
 _FAILURES = (OSError, ValueError)
 
@@ -94,6 +96,8 @@ class Gateway:
                     posting = self._post_once(self._addresses[member := turns.pop(0)], path, body)
                     attempts[asyncio.ensure_future(posting)] = member, now()
                 wait_s = min(max(HEDGE_AFTER_S, 2 * self._took_s), LATEST_HEDGE_S) if turns else None
+                if wait_s and any(turns[0] == asked for asked, _ in attempts.values()):
+                    wait_s = max(wait_s, len(body) / THIN_LINK_BYTES_A_SECOND)
                 done, _ = await asyncio.wait(attempts, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 if not done:
                     self.on_silence(0.0)
