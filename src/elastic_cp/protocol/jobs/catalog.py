@@ -49,6 +49,7 @@ def retention(record: JobRecord) -> Retention:
         before=before,
         keep=tuple(folder.path for folder in record.folders()),
         deleted=record.deleted,
+        still_arriving=record.ended and record.uploading,
     )
 
 
@@ -96,7 +97,7 @@ class Catalog:
         return f"{self._term}.{self._serial}"
 
     def sweep_again(self) -> None:
-        """For files that an upload may have brought after their job was cancelled or deleted."""
+        """For files that an upload may have brought after their job was deleted."""
         self._serial += 1
 
     def heard_from_ledger(self) -> None:
@@ -143,8 +144,6 @@ class Catalog:
             self.on_new(record.id, self._members.generation)
         if known and known.spec and known.spec.change and record.ended > known.ended:
             self.dataset_may_have_changed.notify()
-        if known and record.ended and known.uploading > record.uploading:
-            self.sweep_again()
         kept, self.records[record.id] = retention(record), record
         self._written_at[record.id] = self._members.clock
         seen = self._holds_seen.get(record.id, {})

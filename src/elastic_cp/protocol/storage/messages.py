@@ -48,6 +48,8 @@ class Retention(msgspec.Struct, frozen=True):
     """Folders whose path sorts below this may be deleted, unless they are kept."""
     keep: tuple[str, ...]
     deleted: bool
+    still_arriving: bool = False
+    """The job has ended during its upload. When that ends too, this changes, so nodes sweep again."""
 
 
 class Sweep(Request[dict[str, Retention]], frozen=True):
