@@ -1,6 +1,6 @@
 # A cancelled add's upload stayed for a minute, while an erasure was no longer pending
 
-Status: open.
+Status: fixed.
 Cases: `7_cancelled_upload_stays`
 
 **Found by** independent testing of the fix (model-run).

@@ -8,7 +8,6 @@ from elastic_cp.protocol.access.uploading import Uploader
 from tests.simulation.test_datasets import play
 
 
-@pytest.mark.xfail(strict=True, reason="a node skips a job whose retention is unchanged")
 def test_nodes_that_have_swept_a_cancelled_add_sweep_it_again_when_its_upload_ends():
     async def story(world, taps):
         send, names, files = Uploader.send_input, [], list(taps.feed.files)
