@@ -11,3 +11,5 @@ Cases: none
 Seven dates are still taken for a week. Late rows before six days have the same bytes as an ordinary week from Sunday.
 
 **Test.** `test_late_rows_before_five_days_are_no_whole_day` in `tests/cli/test_open_figures.py`.
+
+**Since then.** The rule covers [several dates](two-dates-of-late-rows-were-days.md), and spares [a working week](a-quiet-monday-was-taken-for-late-rows.md).

@@ -25,20 +25,17 @@ def copy(whole, tmp_path_factory):
     return whole.strip(folder / "once").strip(folder / "twice")
 
 
-@pytest.mark.xfail(strict=True, reason="a withheld row reads as zeros")
 @pytest.mark.parametrize("mode", ["station", "fare"])
 def test_a_busy_withheld_label_is_no_anomaly(copy, mode):
     with pytest.warns(CellsLeftOut, match="strip withheld"):
         assert not anomalies(copy, with_long_numbers(1), [mode])
 
 
-@pytest.mark.xfail(strict=True, reason="a withheld row reads as zeros")
 def test_a_copy_has_not_drifted_from_its_original(whole, copy):
     for pair in ([copy, whole], [whole, copy]):
         assert min(track(pair)["similarity"].to_pylist()) > 0.999
 
 
-@pytest.mark.xfail(strict=True, reason="a withheld row reads as zeros")
 def test_warm_starts_from_a_copy_list_no_change(cluster, copy):
     result = copy
     for number in (1, 2):

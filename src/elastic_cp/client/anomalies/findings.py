@@ -22,6 +22,7 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.modes import has_the_dates
 from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, Doubts, doubts_of
+from elastic_cp.client.results.withheld import may_be_withheld
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
@@ -91,7 +92,7 @@ def findings(
             lost = 1 - outages.observed(result, its, summed, axes, fitted)
             true = dataclasses.replace(true, cells=true.cells + lost * fitted.cells)
             is_known = is_known & (lost <= UNOBSERVED / WHOLE)
-        known.append(is_known)
+        known.append(is_known & ~_withheld(result, axes, now))
         for periods, each in ((models, fitted), (earlier, true)):
             periods.append(each if ratio == 1 else dataclasses.replace(each, cells=ratio * each.cells))
     is_judged, are_whole = _whole_days(now, earlier)
@@ -147,6 +148,20 @@ def findings(
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 
 
+def _withheld(result: ResultFolder, axes: Sequence[Axis], now: Period) -> Array:
+    """As (labels, 1, 1)."""
+    sums = now.cells.sum(axis=(1, 2)).reshape([len(axis.labels) for axis in axes])
+    found = np.zeros(sums.shape, bool)
+    for number, axis in enumerate(axes):
+        if axis.mode in result.summary.withheld_parts:
+            sizes = sums.sum(axis=tuple({*range(len(axes))} - {number}), keepdims=True)
+            own = may_be_withheld(
+                result.summary, axis.mode, result.labels(axis.mode), axis.texts, sizes.ravel()
+            )
+            found |= own.reshape(sizes.shape)
+    return found.reshape(-1, 1, 1)
+
+
 def _rounded(amount: float) -> float:
     """So that whole cents are whole again after their way through the unit."""
     return float(f"{amount:.14g}")
@@ -157,7 +172,9 @@ def _name_the_unknown(cells: Array, due: Array, is_compared: Array, result: Resu
     whole, own = ("the input", cells) if cells[~is_compared].any() else ("what was expected", due)
     if not (part := own[~is_compared].sum() / (own.sum() or 1)):
         return
-    names = ", ".join(gaps(result, doubts_of(result), result.summary.weekdays) or ["its declared outages"])
+    lacking = gaps(result, doubts_of(result), result.summary.weekdays)
+    lacking += ["the labels that strip withheld"] * bool(result.summary.withheld_parts)
+    names = ", ".join(lacking or ["its declared outages"])
     note = f"{part:.1%} of {whole} lies where the earlier period observed too little ({names})"
     if not cells[is_compared].any():
         raise InputError(f"{note}; compare it with another period")

@@ -72,8 +72,8 @@ class ModelWithout(ResultFolder):
         for mode in (mode for mode in whole.exported_modes if mode in left_out):
             is_kept = label_tables.looked_up(whole.labels(mode), left_out[mode]) == 0
             rows = whole.matrix(mode) * is_kept[:, None]
-            self.weights = self.weights * rows.sum(axis=0)
-            self._rest[mode] = rows / rows.sum(axis=0).clip(1e-30)
+            kept = rows.sum(axis=0) + whole.summary.withheld_parts.get(mode, 0.0)
+            self.weights, self._rest[mode] = self.weights * kept, rows / kept.clip(1e-30)
 
     def matrix(self, mode: str) -> Array:
         return self._rest[mode] if mode in self._rest else super().matrix(mode)

@@ -46,14 +46,17 @@ def require_like_value(baseline: ResultFolder, options: InputOptions) -> None:
 
 
 def require_like_unit(baseline: ResultFolder, result: ResultFolder) -> None:
-    """Of amounts. Nothing names their unit, but no ordinary period has ten times another's."""
+    """Of amounts. Nothing names their unit, but another one changes both a row's amount and a day's.
+
+    An outage changes only the day's, and rows that are sums only the row's.
+    """
     own, theirs = baseline.summary, result.summary
     if not (own.total and theirs.total):
         return
-    ratio = (
-        own.total / theirs.total * (len(theirs.dates) / len(own.dates) if own.dates and theirs.dates else 1)
-    )
-    if not 1 / OTHER_UNIT < ratio < OTHER_UNIT:
+    ratio = own.total / theirs.total * (theirs.nnz + theirs.repeats) / (own.nnz + own.repeats)
+    daily = (own.full_total or own.total) / (theirs.full_total or theirs.total)
+    daily *= len(theirs.dates) / len(own.dates) if own.dates and theirs.dates else 1
+    if min(ratio, daily) >= OTHER_UNIT or max(ratio, daily) <= 1 / OTHER_UNIT:
         raise InputError(
             f"the amounts of {baseline.location} are {ratio:.3g} times those of {result.location}, as if in "
             "another unit; give a --baseline that was fitted to the same value"

@@ -62,10 +62,7 @@ def margin_of(
     if not dataset_in(paths):  # Only its sum knows which of the filters it has yet to apply.
         options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     period = replace(InputOptions.for_new_job({}), since=options.since, until=options.until)
-    require_dates(
-        margin.days,
-        replace(period, closed=options.closed, unknown=options.unknown).closed_by_filters(margin.seen),
-    )
+    require_dates(margin.days, replace(period, closed=options.closed, unknown=options.unknown), margin.seen)
     return margin
 
 

@@ -14,6 +14,7 @@ from elastic_cp.client.results.lookup import rows_among
 from elastic_cp.client.results.modes import is_of_dates, label_text, time_of
 from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, doubts_at, own_doubts_at, weekdays_at
 from elastic_cp.client.results.summary import Summary
+from elastic_cp.client.results.withheld import may_be_withheld, sizes_of
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.days.calendar import Time, hours_of
@@ -136,11 +137,17 @@ def _aligned(result: ResultFolder, mode: str) -> Comparison | None:
         # Whatever part of a label was observed before shows a fall to nothing.
         is_shut = before.any(axis=1) & ~now.any(axis=1) & (doubts[0] < UNOBSERVED / WHOLE)
         is_left_out &= ~(is_shut & (doubts[1] < 1))
+    origin, sizes = result.summary.warm_start, sizes_of(now[: len(labels)], result.weights)
+    withheld = np.flatnonzero(may_be_withheld(origin, mode, old_labels, labels, sizes))
+    doubts[1, withheld], is_left_out[withheld] = 1, True
     is_absent = is_left_out & (np.arange(len(now)) >= len(labels))
     kept_by_nodes, kept = (
         _part_outside(before, is_absent),
         [_part_outside(own, is_left_out) for own in (now, before)],
     )
+    if origin and mode in origin.withheld_parts:
+        held = [1 - np.array(own.withheld_parts.get(mode, 0.0)) for own in (result.summary, origin)]
+        kept_by_nodes, kept = kept_by_nodes * held[1], [kept[0] * held[0], kept[1] * held[1]]
     is_back = is_left_out & ~is_absent & ((doubts[1] >= UNOBSERVED / WHOLE) | ~before.any(axis=1))
     returned = (1 - doubts[0, is_back]) @ (now[is_back] - before[is_back] / kept_by_nodes.clip(1e-12))
     for rows, part in zip((now, before), kept, strict=True):

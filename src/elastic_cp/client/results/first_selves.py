@@ -12,6 +12,7 @@ from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.observed import UNOBSERVED, doubts_at, own_doubts_at
+from elastic_cp.client.results.withheld import may_be_withheld, sizes_of
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.factor_files import LABEL
@@ -40,6 +41,9 @@ def first_selves(result: ResultFolder, mode: str) -> Array | None:
     if origin := result.summary.warm_start:
         doubts = label_tables.unpacked(origin.doubts)
         is_back = doubts_at(result, mode, labels, doubts, origin.weekdays) >= UNOBSERVED
+        if mode in origin.withheld_parts:
+            sizes = sizes_of(result.stored(mode).matrix(), result.weights)
+            is_back |= may_be_withheld(origin, mode, earlier, labels, sizes)
     if is_dark.any() or is_back.any():
         own = of_length_one(result.stored(mode).matrix())[is_back]
         found *= _length_without(own) / _length_without(np.vstack([rows[is_dark], found[is_back]]))

@@ -42,6 +42,7 @@ def origin_of(earlier: ResultFolder) -> Origin:
         privately_dated_by=list(map(summary.names.asked_as, summary.date_sources)) if are_private else [],
         handfuls=handfuls(earlier, spreads),
         doubts=label_tables.packed(dark),  # These may have no rows.
+        withheld_parts=summary.withheld_parts,
         reading=reading_of(summary),
         by_row=ByRow(_by_row(earlier, common), _by_row(earlier, doubts), common_and_dark),
     )

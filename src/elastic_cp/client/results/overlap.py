@@ -53,6 +53,7 @@ def overlap(result: ResultFolder) -> Overlap:
     summary, origin = result.summary, result.summary.warm_start
     assert origin is not None
     lacking: set[str | None] = {*(mode for mode, own in doubts_of(result).items() if own), *origin.doubts}
+    lacking |= origin.withheld_parts.keys() & result.exported_modes
     if any(bool(own) != bool(old) for own, old in zip(summary.weekdays, origin.weekdays, strict=False)):
         if (days := mode_of_days(result)) and has_the_dates(result, days):
             lacking.add(days)

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 
+import numpy as np
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
@@ -36,6 +37,7 @@ def strip(
 ) -> Summary:
     """Only what is known to be harmless is copied: not a report, which may show any mode."""
     summary, few = _shared(result, hidden_modes(result, omit), all_components)
+    summary = replace(summary, withheld_parts=_withheld_parts(result, summary.omitted_modes, few))
     columns = [name for number, name in enumerate(result.components) if number not in few]
     origin, kept = result.summary.warm_start, summary.warm_start
     has_lost_origin, has_lost_dates = origin and not kept, origin and kept and origin.dates != kept.dates
@@ -87,6 +89,20 @@ def _shared(
         # The earlier factors would show a handful's pattern, and without it they give wrong sums.
         summary = summary.without_origin()
     return summary.without_components(few), few
+
+
+def _withheld_parts(
+    result: ResultFolder, hidden: Collection[str], few: Collection[int]
+) -> dict[str, list[float]]:
+    """With what an earlier `strip` took."""
+    parts = {}
+    for mode in (mode for mode in result.summary.common_labels if mode not in hidden):
+        rows, is_shown = np.abs(result.matrix(mode)), are_shown(result, mode, result.labels(mode))
+        earlier = np.array(result.summary.withheld_parts.get(mode, 0.0))
+        part = earlier + (1 - earlier) * rows[~is_shown].sum(axis=0) / rows.sum(axis=0).clip(1e-30)
+        if (part := np.delete(part, list(few))).any():
+            parts[mode] = part.tolist()
+    return parts
 
 
 def _unobserved(summary: Summary) -> Counter[str]:

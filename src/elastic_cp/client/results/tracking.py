@@ -3,8 +3,8 @@
 Rules:
 - Patterns are compared by the mean of their modes' cosines. The riders and dates, which are new in every
   period, do not count. Nor does a mode in which a result has none of the first's labels, as numbered days.
-- Labels that either of two results did not observe do not count in their cosine.
-- Numbers that have moved on, as those of days do, are compared where they overlap.
+- Labels that either of two results did not observe, or that `strip` withheld, do not count in their cosine.
+- Numbers that have moved on, in a mode that is named for days or longer periods, are compared where they overlap.
 - A result that was warm-started from one in the series keeps that one's numbers, however far a component has
   moved. Any other is matched with the first, one to one, the most alike pair first.
 """
@@ -22,11 +22,13 @@ from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import is_of_dates, mode_of_days
+from elastic_cp.client.results.names import is_among
 from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at, weekdays_at
 from elastic_cp.client.results.overlap import LEAST_CHANGE
 from elastic_cp.client.results.people import riders_of
 from elastic_cp.client.results.periods import dates_tell_length
 from elastic_cp.client.results.readings import differences, reading_of
+from elastic_cp.client.results.withheld import may_be_withheld, sizes_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.search.stability import paired
@@ -68,12 +70,14 @@ def followed(results: Sequence[ResultFolder]) -> list[Stage]:
         cosines = {}
         for mode, (labels, before) in patterns.items():
             rows, now = rows_among(result.labels(mode), labels), of_length_one(result.matrix(mode))
-            if _has_moved_on(labels, result.labels(mode)):
+            if is_among(mode, "day date week month quarter year period") and _has_moved_on(
+                labels, result.labels(mode)
+            ):
                 before = before * np.isin(np.arange(len(labels)), rows)[:, None]
                 now = now * (rows != ABSENT)[:, None]
             before, now = (
-                of_length_one(own * _are_observed((first, result), mode, names)[:, None])
-                for own, names in ((before, labels), (now, result.labels(mode)))
+                of_length_one(own * _are_compared(*pair, mode)[:, None])
+                for own, pair in ((before, (first, result)), (now, (result, first)))
             )
             cosines[mode] = np.abs(before[rows[rows != ABSENT]].T @ now[rows != ABSENT])
         numbers = _kept_numbers(result, stages) if stages else np.arange(first.rank)
@@ -94,6 +98,12 @@ def _has_moved_on(first: pa.Array, later: pa.Array) -> bool:
         return False
     low, high = sorted((gone, come), key=min)
     return bool(max(low) < min(both) and max(both) < min(high))
+
+
+def _are_compared(result: ResultFolder, other: ResultFolder, mode: str) -> Array:
+    labels, sizes = result.labels(mode), sizes_of(result.matrix(mode), result.weights)
+    is_withheld = may_be_withheld(other.summary, mode, other.labels(mode), labels, sizes)
+    return np.asarray(_are_observed((result, other), mode, labels) & ~is_withheld)
 
 
 def _are_observed(results: Sequence[ResultFolder], mode: str, labels: pa.Array) -> Array:

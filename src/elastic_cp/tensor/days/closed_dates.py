@@ -21,7 +21,7 @@ from elastic_cp.tensor.days.calendar import (
     ends_make_one_day,
     weekdays_of,
 )
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.source import InputOptions, Seen
 
 MOST_CLOSED = 5000
 """They are kept in the job's record."""
@@ -94,9 +94,9 @@ def missing_days(days: DayHours, options: InputOptions) -> list[int]:
     return list(absent.tolist())
 
 
-def require_dates(days: DayHours, options: InputOptions) -> None:
-    """`days` are of the whole input."""
-    if not (missing := missing_days(days, options)):
+def require_dates(days: DayHours, options: InputOptions, seen: Seen) -> None:
+    """`days` and `seen` are of the whole input."""
+    if not (missing := missing_days(days, options.closed_by_filters(seen))):
         return
     first = date_of(missing[0])
     more = f" and {len(missing) - 1:,} more of the dates" if len(missing) > 1 else ", which is"

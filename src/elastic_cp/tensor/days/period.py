@@ -4,7 +4,8 @@ Rules:
 - `--since` and `--until` name the period's ends, and every date with rows between them is a day.
 - At an end that is not named, a thin date may be a holiday or stray rows, and a date that lacks its first or
   last hours may be cut. Nothing in the rows tells, so such a date is partial: it counts as neither 0 nor 1.
-- In less than a week no weekday comes twice. There the first date is thin if it is so beside all the others.
+- In less than a week no weekday comes twice. There the first dates are thin if together they are so beside
+  each of the others. But Monday to Friday or Saturday is a working week, and is taken as a whole one is.
 - A date whose rows `--where` has all left out is a day too, unless it lies beyond an end that is not named.
 - A last date that ends at the hour at which the first began, whole weeks later, is one day with it.
 - A closed date with a few rows is no day. Nor is one within the period that has only the end of a night.
@@ -69,7 +70,7 @@ def checked_period(
     closed, served = options.closed or (), dict(without_last_nights(days))
     dark = set(unknown).difference(served, seen.served_days, map(day_of, closed))
     excused = replace(options, closed=(*closed, *map(date_of, dark))) if dark else options
-    require_dates(days, replace(excused.closed_by_filters(seen), unknown=None))
+    require_dates(days, replace(excused, unknown=None), seen)
     period = period_of(days, excused, seen)
     weekdays = set(map(weekday_of, served)) if {*parts} & {"weekday", "hour-of-week"} else range(DAYS_A_WEEK)
     filled = {day for day in dark if weekday_of(day) in weekdays and "date" not in parts}
@@ -88,9 +89,7 @@ def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) 
     dates = dict(joined_hours((days[0][0] if day in slight else day, own) for day, own in days))
     usual = [_usual([own.amount for own in _on(dates, [weekday])]) for weekday in range(DAYS_A_WEEK)]
     thin = {day for day, own in dates.items() if own.amount < THIN * usual[weekday_of(day)]}
-    first, *later = dates
-    if later and later[-1] - first < DAYS_A_WEEK - 1:
-        thin |= {first} if dates[first].amount < THIN * min(dates[day].amount for day in later) else set()
+    thin.update(_thin_start(dates))
     sure = [day for day in dates if day not in thin and usual[weekday_of(day)] >= QUIET * max(usual)]
 
     beyond: dict[int, int] = {}  # By date at an end that is not named: the hours beyond its rows.
@@ -122,6 +121,15 @@ def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:
     return [
         day for day, (_, lacking) in enumerate(own) if (lacking & usual[day]).bit_count() >= LEAST_HOURS_CUT
     ]
+
+
+def _thin_start(dates: dict[int, Day]) -> list[int]:
+    """Of less than a week."""
+    days, amounts = list(dates), [own.amount for own in dates.values()]
+    if days[-1] - days[0] + 1 >= (DAYS_A_WEEK if weekday_of(days[0]) else WORKDAYS):
+        return []
+    counts = (n for n in range(1, len(days)) if sum(amounts[:n]) < THIN * min(amounts[n:]))
+    return days[: max(counts, default=0)]
 
 
 def _without_strays(days: DayHours, options: InputOptions) -> DayHours:

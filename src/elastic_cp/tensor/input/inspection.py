@@ -284,7 +284,7 @@ class Census:
         require_one_period(self._schema, self.seen, self._options)
         self._options.require_lists_used(self.seen)
         self._options.require_matches(self.seen, has_entries=self.rows > 0)
-        require_dates(joined_hours(self.hours + self._hours_met), self._options.closed_by_filters(self.seen))
+        require_dates(joined_hours(self.hours + self._hours_met), self._options, self.seen)
         if not self.rows:
             raise InputError("the input has no entries")
 
