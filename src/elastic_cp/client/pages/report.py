@@ -17,6 +17,7 @@ from elastic_cp.client.results.comparison import LEAST_SIMILARITY, Comparison, c
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import notes_on_withheld
+from elastic_cp.client.results.modes import plural
 from elastic_cp.client.results.observed import doubts_of, folding_of
 from elastic_cp.client.results.people import maybe_people
 from elastic_cp.client.results.privacy import how_to_show
@@ -159,6 +160,8 @@ def _left_out(
         "this period": gaps(result, doubts_of(result), now, hidden),
         "the earlier period": gaps(result, earlier, before, hidden),
     }
+    withheld = (mode for mode in compared if mode in origin.withheld_parts)
+    found["the earlier period"] += [f"the {plural(result, mode)} that strip withheld" for mode in withheld]
     return {period: names for period, names in found.items() if names}
 
 

@@ -4,7 +4,7 @@ Rules:
 - Patterns are compared by the mean of their modes' cosines. The riders and dates, which are new in every
   period, do not count. Nor does a mode in which a result has none of the first's labels, as numbered days.
 - Labels that either of two results did not observe, or that `strip` withheld, do not count in their cosine.
-- Numbers that have moved on, in a mode that is named for days or longer periods, are compared where they overlap.
+- Numbers that have moved on, in a mode named for days or longer periods, are compared where they overlap.
 - A result that was warm-started from one in the series keeps that one's numbers, however far a component has
   moved. Any other is matched with the first, one to one, the most alike pair first.
 """
