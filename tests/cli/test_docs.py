@@ -68,7 +68,8 @@ def test_the_tutorial_on_generated_weeks(desk):
     answers = follow("".join(making + commands))
     outages = pyarrow.csv.read_csv("taps/week-2/_outages.csv").to_pylist()
     listed = set(re.findall(r"^(Station \d+) +(\w+)", answers["anomalies"], re.MULTILINE))
-    assert listed and listed <= {(outage["station"], f"{outage['start']:%a}") for outage in outages}
+    assert listed >= {("Station 00017", "Wed"), ("Station 00001", "Sun"), ("Station 00014", "Sun")}
+    assert listed <= {(outage["station"], f"{outage['start']:%a}") for outage in outages}
     assert "Mon 2025-03-17 to Sun 2025-03-23" in (desk / "results/week-2/report.html").read_text()
 
 

@@ -15,7 +15,7 @@ from tests.simulation.by_slice import dealing
 from tests.simulation.checkers import Violation
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import finished, followers, play, request, training
-from tests.simulation.test_loading import requests
+from tests.simulation.test_loading import nth, requests
 from tests.simulation.world import World
 
 
@@ -29,7 +29,17 @@ def in_epoch(kind, number):
     return lambda seen: request(kind)(seen) and seen.detail.request.epoch.number == number
 
 
-async def lose_two_in_turn(world):
+async def at_its_first_order(world):
+    return (await world.when(request("Shuffle"), lambda seen: seen.place.lose_power())).place
+
+
+async def amid_the_deliveries(world):
+    one = followers(world)[0]
+    await world.when(nth(request("Deliver"), 3), lambda _: one.lose_power())
+    return one
+
+
+async def lose_two_in_turn(world, lose_one=at_its_first_order):
     plans, read = requests(world, "Prepare"), defaultdict(dict)
 
     async def noting(node, request, shuffle=shuffler.Shuffler.shuffle):
@@ -39,21 +49,23 @@ async def lose_two_in_turn(world):
 
     with mock.patch.object(shuffler.Shuffler, "shuffle", noting):
         job = await users.submit(world, exchanges=3)
-        one = (await world.when(request("Shuffle"), lambda seen: seen.place.lose_power())).place
+        one = await lose_one(world)
         await world.when(in_epoch("CountLabels", 2))
         (other := next(each for each in read[2].values() if each is not world.leader)).lose_power()
         assert (await finished(world, job)).layout.epoch == 3
     assert read[3].keys() == {piece for piece, reader in read[2].items() if reader is other}
     before, after = ({p.request.epoch.number: p.request.destinations for p in plans}[n] for n in (2, 3))
     heirs = Counter(after[block] for block in before if before[block] != after[block])
-    assert len(heirs) == 3 and heirs.total() == Counter(before.values())[other.member.address]
+    lost = Counter(before.values())[other.member.address]
+    assert sorted(heirs.values()) == {3: [1, 1, 1], 4: [1, 1, 2]}[lost]
     one.start()
     other.start()
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_only_a_lost_nodes_pieces_are_read_again_and_its_blocks_are_built_on_several(seed):
-    play(lose_two_in_turn, fine_world(seed))
+@pytest.mark.parametrize("lose_one", [at_its_first_order, amid_the_deliveries])
+def test_only_a_lost_nodes_pieces_are_read_again_and_its_blocks_are_built_on_several(seed, lose_one):
+    play(lambda world: lose_two_in_turn(world, lose_one), fine_world(seed))
 
 
 def test_chunks_of_one_piece_that_are_sent_again_in_any_order(plant):

@@ -174,13 +174,14 @@ class RecordChecker:
 
     def _check_loaded(self, record):
         """The job says on how many machines its blocks are. Its labels and warm start must be too."""
-        if record.layout.dataset and not record.layout.blocks:  # They can be opened from it again.
-            return
         promised = int(re.fullmatch(r"loaded: .* (\d) machines", record.events[-1].text)[1])
-        if not all(stored.size for stored in record.layout.blocks.files):
-            self._complain("loading: the job is loaded, and a block has no copy")
+        blocks = {}
+        if record.layout.blocks or not record.layout.dataset:  # Or else they can be opened from it again.
+            blocks = folder_files(record.layout.blocks)
+            if not all(stored.size for stored in record.layout.blocks.files):
+                self._complain("loading: the job is loaded, and a block has no copy")
         warm = folder_files(record.warm_start.rows) if record.warm_start else {}
-        for name in folder_files(record.layout.blocks) | folder_files(record.layout.dictionaries) | warm:
+        for name in blocks | folder_files(record.layout.dictionaries) | warm:
             if len({file.place.machine for file in self._written[name]}) < promised:
                 self._complain(f"loading: the job is loaded, and {name} is on fewer than {promised} machines")
 
