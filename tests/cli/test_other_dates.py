@@ -60,8 +60,8 @@ def test_later_input_goes_by_the_column_that_the_result_did(stored, cluster, tmp
     assert any(assign(result, data, out=tmp_path / "out", cluster=cluster, **period(7)).iterdir())
 
 
-def with_days(cluster, name, day_starts, dated_by):
-    outage = Outage("Stop 00", at(1, day_starts), at(2, day_starts))
+def with_days(cluster, name, day_starts, dated_by, dark_from=0):
+    outage = Outage("Stop 00", at(1, dark_from), at(2, dark_from))
     taps = outage.taken_from(week(0).query("station in ['Stop 00', 'Stop 01']"))
     taps = taps.assign(day=(taps.time - pd.Timedelta(hours=day_starts)).dt.date)
     (dataset := cluster.dataset(name)).add(taps, modes=list(taps), unknown=outage.listed, dated_by=dated_by)
@@ -89,9 +89,13 @@ def test_so_it_does_in_files(cluster):
     assert verify(result, taps).agrees
 
 
-def test_service_days_need_their_hour_before_an_outage_is_put_on_them(cluster, tmp_path):
-    dataset = with_days(cluster, tmp_path.name, 4, "time")
-    asked = {"cluster": cluster, "modes": ["card", "station", "day"], **period(0, 6)}
+@pytest.mark.parametrize(
+    ("dark_from", "hours"), [(0, ["time:hour"]), (4, [])], ids=["two service days", "one"]
+)
+def test_service_days_need_their_hour_before_an_outage_is_put_on_them(cluster, tmp_path, dark_from, hours):
+    """Only a mode of hours can tell that the part of a day which was observed was its quiet night."""
+    dataset = with_days(cluster, tmp_path.name, 4, "time", dark_from)
+    asked = {"cluster": cluster, "modes": ["card", "station", "day", *hours], **period(0, 6)}
     with pytest.raises(InputError, match="--day-starts"):
         fit(dataset, 1, **asked)
     days = fit(dataset, 1, day_starts="04:00", **asked).matrix("day")[:, 0]

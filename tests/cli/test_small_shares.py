@@ -53,7 +53,7 @@ def test_a_station_that_was_observed_for_a_fiftieth_reaches_its_level(cluster, h
     )
     later = fit(taps, cluster=cluster, warm_start=earlier, unknown=listed, **how)
     level = expected(later, ["station"])["expected"][0].as_py()
-    assert level == pytest.approx(50 * (taps.station == "Stop 00").sum(), rel=0.15)
+    assert level == pytest.approx(50 * (taps.station == "Stop 00").sum(), rel=0.1)
 
 
 @SPLIT
