@@ -14,7 +14,7 @@ from elastic_cp.protocol.changes import rewriter
 from elastic_cp.protocol.load import opener
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.scatter import row_format
-from elastic_cp.tensor.stored import batches, columns, rewriting, writing
+from elastic_cp.tensor.stored import batches, columns, long_keys, rewriting, writing
 from elastic_cp.tensor.stored.file_format import HEADS, Index
 from elastic_cp.tensor.stored.reading import unpacked_heads
 from tests.tensor.feeds import CARDS, MONDAY, TRANSACTIONS
@@ -89,6 +89,12 @@ def all_labels(dataset):
         for span, column in spans:
             for part in span.split(data[span.offset :][: sum(span.sizes)]):
                 found.update((column.name, label) for label in unpacked_heads(part, column).labels.to_list())
+        if (at := index.long_key_column) is not None:
+            span = index.span(at, range(len(index.tiles)))
+            parts = span.split(data[span.offset :][: sum(span.sizes)])
+            for part, rows in zip(parts, index.tiles["rows"].tolist(), strict=True):
+                keys = long_keys.or_blank(long_keys.unpack(part, 0, rows), 0)
+                found.update((index.columns[at].name, key) for key in keys.to_list() if key)
     return found
 
 
@@ -158,6 +164,10 @@ def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed):
         )
         spelled = all_labels(dataset)
         assert erased.isdisjoint(spelled)
+        gone = (row for path in added for row in files[path] if ("card", row["card"]) in erased)
+        assert {label for _, label in spelled if isinstance(label, str)}.isdisjoint(
+            row["transaction"] for row in gone
+        )
         assert all(label // 96 >= day_of(first_day) for column, label in spelled if column == "time")
         check_a_question(rng, dataset, rows, hours)
 
