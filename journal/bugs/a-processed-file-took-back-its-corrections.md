@@ -12,7 +12,7 @@ Cases: none
 **Fix.** The notes keep the path at which a moved file was added. An add is refused if that file wins from its new folder, would have lost from the first, and is no nearer to the loser than it was. It advises a folder that sorts first, or `--allow-overlap`. A move that e85b66e noted counts too.
 A file that is renamed in its folder, or sent again in the next day's, still takes its new place unasked.
 
-**What failed.** The first version ran before the search for unseen moves, and so gave the wrong advice for a feed that had moved twice. The seeded histories in `tests/cli/test_dataset_moves.py` showed that.
+**What failed.** The first version ran before the search for unseen moves, and so gave the wrong advice for a feed that had moved twice. The seeded histories in `tests/cli/test_dataset_moves.py` showed that. It also asked about a file that won by its new name and not by a folder's, which `tests/cli/test_dataset_histories.py` showed.
 
 **Tests.** The first two in `tests/cli/test_untidy_feeds.py`.
 

@@ -113,9 +113,9 @@ def _refuse_archived_winners(files: Sequence[Added], contests: Iterable[tuple[in
         if loser.is_table or winner.is_table or not is_away:
             continue
         was_shared, is_shared = (_shared_folder(loser.origin, own) for own in (winner.origin, winner.path))
-        if winner.origin <= loser.origin and was_shared.startswith(is_shared):
-            folder = _shared_folder(loser.path, winner.path)
-            archive = posixpath.dirname(winner.path.removeprefix(folder)).partition("/")[0] or "archive"
+        folder = _shared_folder(loser.path, winner.path)
+        archive = posixpath.dirname(winner.path.removeprefix(folder)).partition("/")[0]
+        if archive and winner.origin <= loser.origin and was_shared.startswith(is_shared):
             raise InputError(
                 f"{winner.path} would supersede rows of {loser.path}, only because it has moved from "
                 f"{winner.origin}. Move it to a folder that sorts before the other file, such as "
