@@ -18,7 +18,6 @@ def ledger(tmp_path):
     return sqlite_ledger.SqliteLedger(tmp_path / "ledger")
 
 
-@pytest.mark.xfail(strict=True, raises=UnicodeDecodeError, reason="keys are decoded strictly")
 def test_a_key_that_is_no_longer_text_hides_no_other():
     page = SimpleNamespace(entries={b"/datasets/tap\xf3": Entry(b"a", 1), b"/datasets/other": Entry(b"b", 2)})
     assert etcd_ledger._entries(page, "datasets/")["datasets/other"] == Entry(b"b", 2)

@@ -99,7 +99,7 @@ def _entries(page: Page, prefix: str) -> dict[str, Entry]:
     """A running member finds a record by the key in its memory, and returns the key on its disk."""
     if not all(key.startswith(_stored(prefix)) for key in page.entries):
         raise LedgerUnavailable(f"the ledger's database is damaged at {prefix!r}")
-    return {key[1:].decode(): entry for key, entry in page.entries.items()}
+    return {key[1:].decode(errors="replace"): entry for key, entry in page.entries.items()}
 
 
 def _stored(key: str) -> bytes:
