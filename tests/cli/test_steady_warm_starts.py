@@ -1,15 +1,15 @@
 """A warm start reports what changed, and no more."""
 
-import pandas as pd
+import numpy as np
 import pytest
 
 from elastic_cp import fit
 from tests.cli.alike_weeks import MODES, Outage, at, week
+from tests.client.handmade import write_result
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
-@pytest.mark.xfail(strict=True, reason="a new label shortens the head start")
 def test_a_small_new_station_redraws_no_pattern_at_a_generous_rank(cluster):
     taps = week(1)
     taps.loc[taps.sample(181, random_state=0).index, "station"] = "New"
@@ -18,7 +18,6 @@ def test_a_small_new_station_redraws_no_pattern_at_a_generous_rank(cluster):
         assert min(fit(taps, cluster=cluster, warm_start=earlier, seed=seed).summary.similarities) > 0.6
 
 
-@pytest.mark.xfail(strict=True, reason="all of the station is taken as doubt")
 @pytest.mark.parametrize("days", [4, 6])
 def test_a_components_fall_is_told_though_its_main_station_was_mostly_dark(cluster, days):
     outage, earlier = Outage("Stop 00", at(7), at(7 + days)), fit(week(0), 3, cluster=cluster, modes=MODES)
@@ -27,3 +26,20 @@ def test_a_components_fall_is_told_though_its_main_station_was_mostly_dark(clust
     changes = fit(taps, cluster=cluster, warm_start=earlier, unknown=outage.listed).summary.changes
     ratios = sorted((each.after or 0) / each.expected for each in changes)
     assert ratios == pytest.approx([0.7, 1, 1], abs=0.04)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/alike-patterns-show-a-change-in-the-same-input.md",
+)
+def test_the_same_counts_show_no_change_in_patterns_that_are_alike(cluster, tmp_path):
+    stations = np.random.default_rng(0).uniform(0.5, 1.5, (40, 3)) * [3e4, 1e4, 4e4]
+    hours = np.array([[0.6, 0.55, 0.05], [0.35, 0.4, 0.05], [0.05, 0.05, 0.9]])
+    fares = np.array([[0.9, 0.88, 0.1], [0.1, 0.12, 0.9]])
+    counts, weights = np.einsum("ir,jr,kr->ijk", stations, hours, fares).round(), stations.sum(axis=0)
+    labels = {f"mode{mode + 1}": list(range(size)) for mode, size in enumerate(counts.shape)}
+    factors = [stations / weights, hours, fares]
+    earlier = write_result(tmp_path / "earlier", labels, factors, weights.tolist(), value="value")
+    changes = fit(counts, cluster=cluster, warm_start=earlier).summary.changes
+    assert [float(each.after) for each in changes] == pytest.approx(weights.tolist(), rel=0.05)

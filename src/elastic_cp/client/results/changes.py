@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.client.results.comparison import compare
+from elastic_cp.client.results.comparison import LEAST_KEPT, compare
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import why_hidden
 from elastic_cp.client.results.modes import mode_of_days
@@ -136,16 +136,24 @@ def _under(result: ResultFolder, days: Periods, *, is_rescaled: bool = False) ->
     expected = before * (growth := days.scales(result.rank))
     shifts = 0 if is_rescaled else _calendar_shifts(result, days) * expected
     both = overlap(result)
-    now, earlier = both.kept()
-    unmatched = 1 - earlier / both.kept_by_nodes().clip(1e-12)
-    shifts = (
-        shifts + (both.doubts() + unmatched) * np.maximum(expected, after) + (1 - now) * result.weights / 2
-    )
+    shifts = shifts + both.doubts() * np.maximum(expected, after) + _unobserved(result, both, expected, after)
     direction, least = (
         np.sign(counts - expected) * matters(counts, expected, growth, errors)
         for counts in (after, expected.clip(after - shifts, after + shifts))
     )
     return _Verdict(expected, direction, least == direction)
+
+
+def _unobserved(result: ResultFolder, both: Overlap, expected: Array, after: Array) -> Array:
+    """How much of each change may be due to labels that the nodes counted, but that are not compared.
+
+    It is less where the fits' own sums over the other labels, if those hold most, show the same change.
+    """
+    now, earlier = both.kept()
+    matched = earlier / both.kept_by_nodes().clip(1e-12)
+    most = (1 - matched) * np.maximum(expected, after) + (1 - now) * result.weights / 2
+    gap = np.abs(after - now * result.weights / matched.clip(1e-12))
+    return np.where(np.minimum(now, earlier) >= LEAST_KEPT, np.minimum(most, 2 * gap), most)
 
 
 def _calendar_shifts(result: ResultFolder, days: Periods) -> Array:

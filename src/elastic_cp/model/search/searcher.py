@@ -13,7 +13,7 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.alternating import AlternatingSearcher
 from elastic_cp.model.search.annealing import AnnealingSearcher
 from elastic_cp.model.search.hubs import AroundHubs, hubs_in
-from elastic_cp.model.search.newcomers import has_newcomers, share_of_newcomers
+from elastic_cp.model.search.newcomers import has_newcomers
 from elastic_cp.model.search.overgrowing import OvergrowingSearcher
 from elastic_cp.model.search.restarting import RestartingSearcher
 from elastic_cp.model.search.samples import Sample, searches_as_poisson
@@ -165,9 +165,7 @@ class _MakingRoom:
     ) -> tuple[float, list[Array]]:
         assert parent is not None
         score, rows = self._searcher.run(trial, parent, stopped)
-        pairs = list(zip(parent, self._margins, strict=True))
+        pairs = zip(parent, self._margins, strict=True)
         if not trial.heat and any(has_newcomers(*pair, self._nonnegative) for pair in pairs):
             score -= HANDICAP * abs(score)
-        elif not trial.heat:  # Rare ones only shorten the head start, so a trial must still be better.
-            score -= max(share_of_newcomers(*pair, self._nonnegative) for pair in pairs) * abs(score)
         return score, rows
