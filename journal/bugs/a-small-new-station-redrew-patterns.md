@@ -9,10 +9,14 @@ Cases: none
 
 **Fix.** The head start is whole again. We had assumed that the extra component needed both changes, but it wins without this one.
 
-| Three seeds | Before | After | e85b66e |
+| The least similarity, in three seeds | Before | After | e85b66e |
 |---|---|---|---|
-| The least similarity | 0.88, 0.18, 0.46 | 0.90, 0.90, 0.82 | 0.94, 0.91, 0.83 |
+| Rank 6 | 0.88, 0.18, 0.46 | 0.94, 0.91, 0.83 | 0.94, 0.91, 0.83 |
+| Rank 12 | 0.04, 0.10, 0.46 | 0.86, 0.09, 0.41 | 0.86, 0.81, 0.41 |
+| Generated taps, rank 32 | 0.48, 0.08, 0.33 | 0.75, 0.70, 0.78 | 0.75, 0.70, 0.78 |
 
-"After" is on three nodes, and the others are on two. The new fare of six cards is still wholly on those cards in all three seeds.
+The new fare of six cards is still wholly on those cards in all three seeds.
 
-**Test.** `test_a_small_new_station_redraws_no_pattern_at_a_generous_rank` in `tests/cli/test_steady_warm_starts.py`.
+**What stays.** At rank 12 one seed still differs from e85b66e, and with a single new tap two do (0.28 against 0.84, and 0.58 against 0.31). There both versions redraw two seeds of three with no new label at all, so we take it for chance, but did not show that.
+
+**Test.** `test_a_small_new_station_redraws_no_pattern_at_a_generous_rank` in `tests/cli/test_steady_warm_starts.py`. It runs on two nodes, since a first form on three passed without the fix.

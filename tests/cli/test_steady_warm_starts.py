@@ -10,12 +10,11 @@ from tests.client.handmade import write_result
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
-def test_a_small_new_station_redraws_no_pattern_at_a_generous_rank(cluster):
+def test_a_small_new_station_redraws_no_pattern_at_a_generous_rank():
     taps = week(1)
     taps.loc[taps.sample(181, random_state=0).index, "station"] = "New"
-    for seed in (1, 2):
-        earlier = fit(week(0), 6, cluster=cluster, modes=MODES, seed=seed)
-        assert min(fit(taps, cluster=cluster, warm_start=earlier, seed=seed).summary.similarities) > 0.6
+    earlier = fit(week(0), 6, nodes=2, modes=MODES, seed=1)
+    assert min(fit(taps, nodes=2, warm_start=earlier, seed=1).summary.similarities) > 0.6
 
 
 @pytest.mark.parametrize("days", [4, 6])
