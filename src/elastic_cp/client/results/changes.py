@@ -153,7 +153,7 @@ def _unobserved(result: ResultFolder, both: Overlap, expected: Array, after: Arr
     matched = earlier / both.kept_by_nodes().clip(1e-12)
     most = (1 - matched) * np.maximum(expected, after) + (1 - now) * result.weights / 2
     gap = np.abs(after - now * result.weights / matched.clip(1e-12))
-    return np.where(np.minimum(now, earlier) >= LEAST_KEPT, np.minimum(most, 2 * gap), most)
+    return np.asarray(np.where(np.minimum(now, earlier) >= LEAST_KEPT, np.minimum(most, 2 * gap), most))
 
 
 def _calendar_shifts(result: ResultFolder, days: Periods) -> Array:
