@@ -78,16 +78,19 @@ async def own_copy(
     member: EtcdLedger, revision: int, *, with_values: bool
 ) -> AsyncIterator[tuple[int, bytes, bytes]]:
     """Each key's last write up to the revision, as this one member has it."""
-    async for item in own_items(member, revision, with_values=with_values):
+    limit = PAGE_VALUES if with_values else PAGE_KEYS
+    async for item in own_items(member, revision, limit, with_values=with_values):
         key, value = (base64.b64decode(item.get(each, "")) for each in ("key", "value"))
         yield int(item.get("mod_revision", 0)), key, value
 
 
-async def own_items(member: EtcdLedger, revision: int, *, with_values: bool) -> AsyncIterator[dict[str, str]]:
+async def own_items(
+    member: EtcdLedger, revision: int, limit: int, *, with_values: bool
+) -> AsyncIterator[dict[str, str]]:
     start = b"\0"
     request = {"range_end": b"\0", "revision": revision, "serializable": True, "keys_only": not with_values}
     while True:
-        page = {"key": start, "limit": PAGE_VALUES if with_values else PAGE_KEYS}
+        page = {"key": start, "limit": limit}
         answer = await member.gateway.post_patiently("kv/range", request | page)
         for item in answer.get("kvs", ()):
             yield item

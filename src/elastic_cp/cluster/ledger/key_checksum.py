@@ -16,7 +16,7 @@ import msgspec
 
 from elastic_cp.cluster.ledger import comparing, etcd_database, etcd_log
 from elastic_cp.cluster.ledger.etcd_database import Creations
-from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.ledger.etcd_ledger import PAGE_VALUES, EtcdLedger
 from elastic_cp.cluster.storage import files, json_files
 
 FORMAT = 1
@@ -52,7 +52,8 @@ async def check_and_extend(folder: Path, member: EtcdLedger) -> bool:
     )
     keys = {
         (int(item.get("create_revision", 0)), base64.b64decode(item.get("key", "")))
-        async for item in comparing.own_items(member, revision, with_values=False)
+        # The pages are small, since etcd loads their values even if it sends only keys.
+        async for item in comparing.own_items(member, revision, PAGE_VALUES, with_values=False)
     }
 
     def judge() -> bool:
