@@ -178,6 +178,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | Entry | Subject | Today |
 |---|---|---|
 | [checking-the-datasets-fixes](checking-the-datasets-fixes.md) | Checking the fixes since `e85b66e` | Stands |
+| [rereading-the-loosened-tests](rereading-the-loosened-tests.md) | Tests that were loosened before `e85b66e`, and what was restored | Stands |
 | [simulator](simulator.md) | Its design, and the bugs that it found | Stands |
 | [fault-tests](fault-tests.md) | Checking the promises on real processes; every run | Stands |
 | [reviewing-the-native-code](reviewing-the-native-code.md) | Sanitizers, and an overflow in Python | Stands |

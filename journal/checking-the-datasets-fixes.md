@@ -15,8 +15,30 @@ All testers were models that had not written the code. Three tried `e85b66e` its
 | To the leader, placing and sampled fits | 2 | 2 |
 | To the analysts' figures | 6 | 3 |
 
-No group of fixes came back clean, and most regressions were refusals of ordinary use. A last, short test of the mends of these 28 finds found three more regressions, which are open.
+No group of fixes came back clean, and most regressions were refusals of ordinary use. A last, short test of the mends of these 28 finds found three more regressions, which were mended in the second pass.
 The first full run of the tests after the fixes had 47 failures, and the second had one. Many tests were written after their fix, and not all of those were run on the earlier source.
+
+### The second pass
+
+Three new testers tried `1fa76b1a`, and six more the fixes that followed.
+
+| Part | Finds | Regressions among them |
+|---|---|---|
+| The core: a record of 242 jobs under 19 faults, spills, and full and hung disks | 4 | 1 |
+| An analyst's weeks, and connectors | 7 | 3, by comparison with `e85b66e` |
+| The upgrade of 23 kinds of dataset, and restores | 6 | 3 |
+| Fixes to the optimiser, and [late blocks](late-blocks.md) | 4 | 2 |
+| To stalls and waits | 1 | 1 |
+| To dates and inherited options | 7 | 3 |
+| To adds and long keys | 8 | 5 |
+| To the analysts' figures | 10 | 7 |
+| To the ledger and disk records | 3 | |
+
+Again no group came back clean. Two silent wrong tensors came from widening a rule to admit rare sound input.
+
+Two faults showed only in full runs of the tests. One was [a real deadlock](bugs/a-finalizer-deadlocked-a-node.md). The other was a strict expected failure that rested on a real fit, and passed by chance. Such a test needs a wide margin, or one process.
+
+At `cf3089e3`, 20,000 fresh simulator seeds ran with all that production runs: 2,500 from each of 400800000, 900800000, 1400800000 and 1900800000, with and without `--datasets`. Two failed, both by [one bug](bugs/a-cancelled-add-kept-its-upload.md). Most changes of the protocol in this pass came later, and had some hundred seeds each.
 
 ## Tests that changed
 
@@ -25,10 +47,13 @@ The testers also read every changed test. They judged these less strict, and the
 | Test | Why | What became of it |
 |---|---|---|
 | The simulator's `links.py` | Heartbeats are repeated steadily six times, and the test on real sockets checked only the first | It checks all six |
-| `checkers/records.py` | It excused a worse end on the product's own word | It asks whether the shard was on a running node |
-| `test_unmounted_ledger.py` | A move after a crash needs the operator's word | [Open](bugs/a-move-after-a-crash-is-refused.md) |
+| `checkers/records.py` | It excused a worse end on the product's own word | It asks for the job's stall and note |
+| `test_unmounted_ledger.py` | A move after a crash needs the operator's word | [Strict again](bugs/a-move-after-a-crash-is-refused.md) |
 | `test_dataset_columns.py`, `test_dataset_tensors.py`, `test_period.py`, `test_unknown.py` | Easier input, a lost control, a needless filter | Passed to those who mended the finds; not read again |
 | `test_privacy.py`, `test_doubtful_changes.py`, `test_anomalies.py`, `test_where.py`, `upgrade/test_results.py` | They say `--public`, or have more riders | Kept, since [the rule](labels-that-many-use.md) is meant |
+| `test_small_shares.py`, `test_open_memory.py`, `test_stored.py` | A wider tolerance, two deleted tests, an unread column | Restored |
+| `test_estimator_batches.py` | The large case bounded an empty sample by cell | Restored; what it misses is [an expected failure](bugs/transform-of-wide-data-is-not-the-fitted-model.md) |
+| `test_results_on_changed_datasets.py` | Two expected failures wanted an answer, and now follow a refusal's advice | Kept, since the bytes cannot tell |
 | `test_spilling.py` | Its job waits only if no other machine has room | Kept, as meant |
 
 Three of the earlier finds' scripts no longer stage their case, and pass in adapted forms. `upkeep-12` now runs `keep-files`, and `answers-2a` says `--public station`; both were judged as strict. `upkeep-9a` first gives every node files, which was judged narrower.
@@ -45,20 +70,34 @@ Three of the earlier finds' scripts no longer stage their case, and pass in adap
 
 By the medians the whole fit is unchanged, its load takes 4% longer, and a nightly add 7%.
 
+The same with `397fa086`, which has the second pass but for its last mends:
+
+| Seconds | `e85b66e` | After |
+|---|---|---|
+| 3 billion raw taps | 48.4, 40.2, 41.6 | 45.7, 42.3, 43.2 |
+| Its load | 30.0, 24.2, 24.5 | 28.4, 25.7, 26.4 |
+| Seven nightly adds | 14.6, 15.3, 14.5 | 15.9, 15.0, 15.5 |
+| The warm fit after them | 3.5, 3.2, 3.2 | 3.9, 3.7, 3.7 |
+
+By the medians the whole fit takes 4% longer, which is within the release's range. The adds take 6% longer, and the small warm fit 0.6 s, half of it in its export.
+
 ## Leads
 
 None of these has a script that repeats.
 
 - `fits-19` overran its time limit in 5 of 7 runs on busy cores, against 3 of 7 at `e85b66e`.
-- `cancel` of an add during its upload may leave the upload on record.
 - `status` may not name a frozen disk on a machine without a ledger member.
 - The backup script takes any `kept/` mark, also a restored one of an earlier `keep-files`.
 - Files below a late mount are now removed, so undoing a mistaken mount may leave an old ledger without them.
-- A warm start from a result that `e85b66e` left at the null model stayed there, in 1 of 3 runs.
 - Under a time limit, sampled fits got less far than at `e85b66e`: 0.205 for 0.239, once, on busy cores.
-- With `07` and `7` in one file and only `7` in the next, an add takes what a fit refuses.
 - Iceberg, faults against S3, hung reads, a hung third disk, a zone that returns during a commit, and etcd above 3.4 were not tried by a tester.
 - The request `SearchKeys` is not in the simulator.
-- On a dataset with `day`, `time` and outages, `verify`, `anomalies` and warm starts of some results of `e85b66e` ask for `--dated-by`.
-- Under `poisson-log`, `transform` gave an empty sample extreme weights beside large counts.
-- `checkers/records.py` excuses a worse end after 15 s of real loss, without asking for the job's stall and note.
+- A paused or cut-off worker counted as slow, with no stall, three times on real processes. Twelve simulated pauses all showed one.
+- On full links, "no answer from the coordinator" showed for 3 to 4 s in 2 of 6 runs, and in none of 6 at `e85b66e`.
+- Restoring only a ledger host without nodes brought `keep-files` back. After older restores, the newest backup needed `--lose-history`. Each was seen once.
+- By the code: a lost week may stop a fit of other dates that reads all weeks; a dataset that is begun again may get its old open outage back from a warm start; a result without a mode of dates fails `verify` once its dataset is filed by another column.
+- Outages are spread over a column that is always one day later, such as a day of settlement.
+- `ranks.given_up` may commit an earlier version without counting its copies.
+- The comparison among several ledger hosts may swell etcd as [a lone host's check did](bugs/a-lone-hosts-check-of-keys-swelled-etcd.md).
+- Nobody tried the syncing of fresh input that is read-only or another user's, or erasures beside a warm start that sends private rows from another dataset.
+- `deploy/kubernetes.yaml` keeps the disk record on the data's volume.

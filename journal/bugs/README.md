@@ -10,13 +10,17 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 |---|---|
 | [Fifty clients at once wait minutes for small jobs on weak machines](a-burst-of-clients-waits-for-minutes.md) | cluster 21 |
 | [A damaged copy counts as a copy until it is read](a-damaged-copy-counts-until-it-is-read.md) | cluster 9 |
+| [Using the name of a dataset with a damaged key again stalls the cluster](a-dataset-with-a-damaged-key-keeps-its-name.md) |  |
+| [A disk that came after the nodes' start is missed only if a listing has led into it](a-disk-that-no-listing-reached-is-not-missed.md) |  |
 | [A file from which an erased rider was removed is refused as changed](a-file-without-its-erased-rider-is-refused.md) |  |
 | [A last day that `--where` has emptied is not in an unnamed period](a-filter-can-empty-an-unnamed-end.md) |  |
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
 | [One giant card took a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
 | [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
+| [A late file in a feed's second dated folder needs a word](a-late-file-in-the-second-folder-needs-a-word.md) |  |
 | [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
 | [One ledger host that loses its large packets can stop the whole ledger](a-ledger-host-that-loses-large-packets-stops-the-ledger.md) |  |
+| [A link is refused as a pipe if its disk is mounted during the listing](a-link-whose-disk-comes-in-a-listing-is-refused.md) |  |
 | [A loaded job is not cut anew when no survivor can train two blocks](a-loaded-job-is-not-cut-anew.md) |  |
 | [A log link diverges where a slice has far more cells than the tensor has nonzeros](a-log-link-diverges-on-vast-slices.md) |  |
 | [Under `huber`, a lone slice of outliers takes components](a-lone-slice-of-outliers-takes-components.md) |  |
@@ -27,10 +31,14 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A restore brings back riders who were erased after the backup](a-restore-brings-back-erased-riders.md) | cluster 24 |
 | [A person's name that ten riders share is shown in a column called `station`](a-shared-name-cannot-be-told-from-a-station.md) |  |
 | [`huber:0.25` fills in thinned counts at 0.3 of their level](a-small-threshold-fills-in-too-low.md) |  |
+| [Patterns that are alike show a change in the same input](alike-patterns-show-a-change-in-the-same-input.md) |  |
+| [An add of keys of 512 bytes or more exceeds `--memory`](an-add-of-very-long-keys-exceeds-the-memory.md) |  |
 | [Cents in a column called `count` are taken for counts](an-amount-called-count.md) |  |
+| [`resume --lose-history` does nothing before a node has noticed the loss](an-early-consent-to-lost-history-is-dropped.md) |  |
 | [An erasure fails on full disks](an-erasure-needs-room.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
+| [`gamma` can say `converged` too early beside late blocks](gamma-converges-short-beside-late-blocks.md) |  |
 | [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
@@ -38,6 +46,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Lost notes stopped erasures and drops](lost-notes-stopped-erasures.md) | cluster 14 |
 | [A dataset is lost if machines vanish faster than their files are copied](machines-can-go-faster-than-the-repair.md) | cluster 2 |
 | [New cards without habits count as growth of the old patterns](new-cards-without-habits-count-as-growth.md) |  |
+| [A wait names only the first of a machine's missing disks](only-the-first-missing-disk-is-named.md) |  |
 | [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
 | [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
 | [With fsyncs of 1.4 s, a command can use up its 30 s](slow-fsyncs-change-the-ledgers-leader.md) | cluster 28 |
@@ -46,6 +55,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
 | [Of several ranks, the wrong one can be kept](the-wrong-rank-can-be-kept.md) |  |
 | [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
+| [Under a log link, `transform` is not the fitted model where the samples are not the longest mode](transform-of-wide-data-is-not-the-fitted-model.md) |  |
 | [A column `weekday` that counts from Sunday is misnamed](weekdays-from-sunday-are-misnamed.md) |  |
 
 ## Fixed
@@ -63,6 +73,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A busy card in the sample made estimates overshoot](a-busy-card-in-the-sample.md) |  |
 | [An `on_status` that asked the cluster anything hung the export, and so did closing a Cluster under another thread](a-callback-hung-the-export.md) | clients-6 |
 | [An add that was cancelled during its upload kept the upload on record](a-cancelled-add-kept-its-upload.md) |  |
+| [A cancelled add's upload stayed for a minute, while an erasure was no longer pending](a-cancelled-upload-stayed-for-a-minute.md) |  |
+| [After an erasure, a file that had gained corrections was skipped](a-changed-file-was-skipped-after-an-erasure.md) |  |
 | [A cleaned export was refused for lack of a filter's column](a-cleaned-export-was-refused.md) | erasures-8 |
 | [After a local cluster was restored, an open client worked on the ledger that had been moved aside](a-client-wrote-to-a-local-ledger-that-was-moved-aside.md) |  |
 | [A clone of a ledger host voted under the original's id](a-clone-of-a-ledger-host-voted-under-its-id.md) | operator-13 |
@@ -76,6 +88,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A damaged page header lost its rows in silence](a-damaged-page-header-lost-its-rows.md) |  |
 | [A dark label hid real closures, and had questions refused](a-dark-label-hid-closures-and-refused-questions.md) |  |
 | [A dataset outgrew its ledger value](a-dataset-outgrew-its-ledger-value.md) | scale-2a, scale-2b |
+| [A dataset's --dated-by became its fit's own word](a-datasets-dated-by-became-the-fits-own.md) |  |
 | [A dataset's fit said `loaded` on three machines while its tiles were on two](a-datasets-fit-was-loaded-on-two-copies.md) |  |
 | [A change waited for ever, and a late machine passed for a second restore](a-datasets-operator-was-misled.md) |  |
 | [A dataset's outage is spread over all days in a fit by its column of dates](a-datasets-outage-is-spread-over-a-column-of-dates.md) |  |
@@ -101,6 +114,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A filter's hash of a rider outlives the rider's erasure](a-filters-hash-outlives-an-erasure.md) |  |
 | [A finalizer deadlocked a node, and an add hung with no fault](a-finalizer-deadlocked-a-node.md) |  |
 | [A fit converged two passes after a recovery, while its loss was rising](a-fit-converged-on-a-rising-loss-after-a-recovery.md) |  |
+| [A fit could not repeat its dataset's list](a-fit-could-not-repeat-its-datasets-list.md) |  |
 | [A `fit --cluster` that began while the ledger had no majority ignored `--stall-timeout`](a-fit-that-began-without-the-ledger-ignored-its-timeout.md) |  |
 | [A fit went back to a version that was lost](a-fit-went-back-to-a-lost-version.md) | core-5 |
 | [A fit's only dated mode tells the date](a-fits-only-dated-mode-tells-the-date.md) | erasures-9 |
@@ -120,8 +134,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A job that gave way to one with priority was called stalled](a-job-that-gave-way-was-called-stalled.md) |  |
 | [A job failed as bad input when only its own share of the machines lacked a file](a-jobs-share-was-taken-for-all-machines.md) |  |
 | [`--key` beside an outage of a station was refused](a-key-beside-an-outage-was-refused.md) |  |
+| [A damaged key that was no longer text stopped every listing](a-key-that-was-no-text-stopped-every-listing.md) |  |
 | [A key's time missed its correction, or met another row](a-keys-time-missed-its-corrections.md) | loader-3, loader-15 |
 | [Kills for lack of memory failed a job that was not using the node](a-lack-of-memory-was-blamed-on-a-bystander.md) |  |
+| [A large write to the ledger competed with its own copies](a-large-write-competed-with-its-own-copies.md) |  |
 | [A late block ends a dense table's fit short](a-late-block-ends-a-dense-table-short.md) |  |
 | [A late block made a creeping fit seem converged](a-late-block-made-a-creeping-fit-seem-converged.md) |  |
 | [A data disk that was mounted after the start left the nodes unable to read or write](a-late-data-disk-left-the-nodes-unable-to-write.md) |  |
@@ -131,6 +147,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [One S3 request that landed late destroyed or mixed results, and the export ended with 0](a-late-s3-request-destroyed-results.md) | clients-1 |
 | [A late trial gathered samples after its search had ended, and met an internal error](a-late-trial-gathered-samples-after-its-search.md) |  |
 | [A refused add advised options that only the first add may give](a-later-add-advised-options-of-the-first.md) |  |
+| [A later --dated-by made sound results fail](a-later-dated-by-failed-sound-results.md) |  |
 | [A leader that outlived a restore of the ledger deleted restored files, and ran no job that had gone back](a-leader-outlived-a-ledger-that-went-back.md) | restore-4, operator-9, history-8 |
 | [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) | operator-11 |
 | [The manual's replacement began with a drain, which a ledger host without nodes refuses](a-ledger-host-without-nodes-had-no-steps-for-its-replacement.md) |  |
@@ -140,6 +157,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
 | [Under a log link, `predictive_fit` was 0.1 to 0.4 too low on real trips](a-log-links-predictive-fit-was-far-too-low.md) |  |
 | [Under a log link, the sample missed clusters that had no anchor](a-log-links-sample-misses-clusters.md) |  |
+| [A log link's score took the training's time](a-log-links-score-took-the-trainings-time.md) |  |
+| [A lone ledger host's check of its keys loaded all the values into etcd's memory](a-lone-hosts-check-of-keys-swelled-etcd.md) |  |
 | [A lone ledger host with a wrong bit in a key said that the record did not exist](a-lone-ledger-host-has-no-checksum-of-keys.md) | cluster 29 |
 | [Ledger hosts whose disks were not mounted founded a new ledger](a-lone-ledger-host-without-its-disk-founds-a-ledger.md) |  |
 | [A station read `(withheld)` from the second week of its closure](a-long-closure-hid-the-stations-name.md) |  |
@@ -171,8 +190,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A `cluster resume` that lost nothing said that erasures were undone](a-plain-resume-reported-a-rollback.md) |  |
 | [After a power cut just after `cluster replace`, the hosts waited for the replaced one](a-power-cut-after-a-replacement-waited-for-the-old-host.md) | cluster 25 |
 | [A job with priority waited for the jobs that stood still for it](a-priority-job-waited-for-those-it-stopped.md) | core-4 |
+| [A file that was moved to `processed/` took back its corrections](a-processed-file-took-back-its-corrections.md) |  |
 | [With `https_proxy` set, the ledger never served](a-proxy-setting-stopped-the-ledger.md) |  |
 | [With all nodes down, a queued job was not shown as `stalled`](a-queued-job-without-nodes-was-not-stalled.md) |  |
+| [A working week's quiet Monday was taken for late rows](a-quiet-monday-was-taken-for-late-rows.md) |  |
 | [A rank without a predictive fit paid its whole error, and one that was never measured counted as 0](a-rank-without-a-figure-paid-its-whole-error.md) |  |
 | [A warm start put a rare new label on other cards](a-rare-new-label-lands-on-other-cards.md) |  |
 | [An add failed as "deleted or changed" when neither was so](a-read-error-failed-an-add-as-deleted.md) | review-17, record-3 |
@@ -203,6 +224,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A silent node held up each new job](a-silent-node-held-up-each-new-job.md) | cluster 22 |
 | [With two zones, a slow save named healthy machines](a-slow-keeper-was-not-named.md) |  |
 | [An overdue version blamed "a disk or a link", and named no machine](a-slow-save-named-no-machine.md) |  |
+| [A small new station redrew patterns at a generous rank](a-small-new-station-redrew-patterns.md) |  |
 | [A small warm-started job never said `loaded`](a-small-warm-job-never-said-loaded.md) | history-11 |
 | [A native library that was built from older sources was loaded](a-stale-native-library-was-loaded.md) |  |
 | [A stall outlasted the return of a disk by one save](a-stall-outlasted-the-return-of-a-disk.md) |  |
@@ -212,6 +234,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Continuing a stopped fit skipped the search, and converged 5% short](a-stopped-fit-was-continued-without-a-search.md) | losses-4 |
 | [A fold that the time limit cut short was averaged into `predictive_fit`](a-stopped-fold-spoiled-the-predictive-fit.md) |  |
 | [A stripped copy forgets a station that was wholly dark](a-stripped-copy-forgets-a-dark-station.md) |  |
+| [A subfolder of corrections stopped every add](a-subfolder-of-corrections-stopped-every-add.md) |  |
 | [A sum left out the machines that a new leader had not yet heard of](a-sum-trusted-a-new-leaders-list-of-nodes.md) |  |
 | [`anomalies --cluster` waits silently and without end behind stalled jobs](a-sum-waited-behind-stalled-jobs.md) |  |
 | [One lost machine stalled a loaded fit for good](a-survivor-needed-room-to-build-all-its-blocks.md) |  |
@@ -219,6 +242,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A warm start of a table by week renumbered its patterns](a-table-by-week-renumbered-its-patterns.md) |  |
 | [A timetable in parts that were cut by size was refused as copies](a-timetable-cut-by-size-was-refused.md) |  |
 | [A trace had a node's spans twice](a-trace-had-spans-twice.md) |  |
+| [A trimmed file was forgotten if its add brought nothing new](a-trimmed-file-was-forgotten.md) |  |
 | [A waiting job held up every stop](a-waiting-job-held-up-every-stop.md) |  |
 | [After an upgrade, a job that had not been listed took other files than its release would](a-waiting-job-took-other-files-after-an-upgrade.md) |  |
 | [A warm-started job could not be exported over a slow link](a-warm-export-failed-on-a-slow-link.md) |  |
@@ -230,9 +254,11 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A warm start gave a pattern that was still there another component's number](a-warm-start-renumbered-patterns.md) | analyst-12, fits-8 |
 | [A wild model's score held up the fit for half a minute](a-wild-models-score-held-up-the-fit.md) |  |
 | [A wiped machine was `up` before its copies were back, so replacing the next one lost jobs](a-wiped-machine-was-up-before-its-copies-were-back.md) |  |
+| [A row that `strip` withheld read as a change](a-withheld-row-read-as-a-change.md) |  |
 | [One wrong bit in one member's database gave wrong answers, and then split the ledger](a-wrong-bit-in-one-database-split-the-ledger.md) |  |
 | [Clients and nodes logged "Fatal error on SSL protocol"](abandoned-ledger-connections-logged-fatal-errors.md) |  |
 | [The advice on dates and times in two columns failed on a dataset](advice-on-two-columns-failed-on-a-dataset.md) |  |
+| [Under `--where`, the advice for a missing date closed the whole week](advice-under-a-filter-closed-the-whole-week.md) |  |
 | [After `forget` all nodes were `up` while files lacked their copies, and going by that lost a finished job](all-were-up-after-forget-while-copies-were-wanting.md) |  |
 | [Every node was up while a replaced machine's disk was empty](all-were-up-beside-an-empty-disk.md) | upkeep-7 |
 | [An accepted fit failed if its dataset was deleted next](an-accepted-fit-lost-its-dataset.md) | record-4 |
@@ -267,8 +293,11 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A disk from before a restore won a plain `resume`, and the jobs since the restore were lost](an-old-disk-won-a-plain-resume.md) |  |
 | [An open result answered from its replacement, and a command with another job's result](an-open-result-answered-from-its-replacement.md) | clients-2, clients-19, clients-22 |
 | [An outage of the ledger in the middle of a submission ignored `--stall-timeout`](an-outage-during-a-submission-ignored-the-timeout.md) |  |
+| [A station's outage of four days hid its component's fall](an-outage-hid-a-components-fall.md) |  |
 | [An export that ended during an outage left its rows in open uploads](an-outage-left-an-exports-uploads-open.md) |  |
+| [An outage read as another unit](an-outage-read-as-another-unit.md) |  |
 | [A declared outage was reported as lost ridership, an anomaly or drift](an-outage-was-reported-as-a-change.md) | reports-1, reports-2, answers-6, answers-7a, answers-7b, answers-7c, answers-7d |
+| [An outage of some hours was spread over the service day](an-outage-was-spread-over-the-service-day.md) |  |
 | [A silent machine's own disk passed for the folder that the others mount from a server](an-own-disk-passed-for-the-servers-folder.md) |  |
 | [After a fit of its file, a tensor in memory was read one index off](an-sptensor-was-one-index-off.md) | connectors-3 |
 | [An unload after `--lose-history` barred a later, whole version](an-unload-barred-a-later-version.md) |  |
@@ -276,7 +305,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [An unloaded week stayed refused when its rows were back](an-unloaded-week-stayed-refused.md) | datasets-9a, datasets-9b, review-12, model 40 |
 | [A disk that was not mounted passed for a machine without input](an-unmounted-disk-passed-for-no-input.md) |  |
 | [A file that was compressed and unpacked again was not recognized](an-unpacked-file-was-not-recognized.md) |  |
+| [An unused column made a fit take 3 ms a row](an-unused-column-stalled-a-fit.md) |  |
 | [`anomalies --since` filtered by another column than `fit` did](anomalies-filtered-by-another-column.md) | analyst-11 |
+| [anomalies held filtered rows against all](anomalies-held-filtered-rows-against-all.md) |  |
 | [`anomalies` ignored `--earlier` and asked for it again](anomalies-ignored-earlier.md) |  |
 | [`anomalies` listed a hundred cells that had not changed](anomalies-listed-the-models-own-errors.md) | analyst-13 |
 | [`anomalies` said "no anomalies" when a station was shut at the same hours of every working day](anomalies-missed-a-daily-closure.md) |  |
@@ -314,6 +345,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Nearly full disks refused a job, and small disks accepted one that could never end](disks-were-judged-by-what-was-free.md) | storage-18, storage-6 |
 | [Machines waited for disks that could hold none of their data](disks-were-missed-that-held-nothing.md) |  |
 | [`link/../name` was read as another file than the one that every other program opens](dotdot-after-a-link-read-another-file.md) | clients-20 |
+| [Double taps switched off the check for repeats](double-taps-let-repeats-in.md) |  |
 | [`cluster down` left the nodes running after a backup was copied into their folder](down-left-nodes-whose-locks-were-overwritten.md) |  |
 | [Each try on full disks restarted the clock of `--stall-timeout`](each-try-restarted-the-stall-timeout.md) | history-7 |
 | [A client or machine of an earlier release rewrote newer jobs without their newer fields](earlier-release-rewrote-jobs.md) | operator-7, operator-12 |
@@ -407,6 +439,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [On etcd 3.5.16, `status` advised a plain `resume` that lost converged jobs](on-etcd-3-5-a-plain-resume-lost-jobs.md) |  |
 | [One folder that could not be removed stopped a node's deleting for all later jobs](one-bad-folder-stopped-all-deleting.md) |  |
 | [One file turned a dataset's order of day and month round](one-file-turned-a-datasets-dates-round.md) | datasets-15 |
+| [One flawed cell turned off the comparison of dates](one-flawed-cell-hid-a-column-of-dates.md) |  |
 | [One hung disk of three held up a fit for 60 s, and then for 120 s](one-hung-disk-of-three-held-up-a-fit.md) |  |
 | [One job's record could end every leader in turn, and a failing coordinator was restarted without a word](one-jobs-record-could-end-every-leader.md) | design-2, design-4 |
 | [A column whose type differed between files had each label twice](one-label-in-two-types.md) | input-3, input-23 |
@@ -418,6 +451,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [One placing decided that a job was too large](one-placing-decided-that-a-job-was-too-large.md) | core-2a, core-2b, core-3 |
 | [Restoring one ledger host beside two without nodes reported a rollback](one-restored-host-beside-two-without-nodes.md) |  |
 | [Restoring one machine reported a rollback, and ended `keep-files`](one-restored-machine-reported-a-rollback.md) | upkeep-12 |
+| [One job's slow write to the ledger showed every job as stalled, and the leader resigned](one-slow-write-stalled-every-job.md) |  |
 | [Only a folder's first marker counted](only-a-folders-first-marker-counted.md) |  |
 | [Only one of the limits on memory was seen](only-one-limit-on-memory-was-seen.md) |  |
 | [Four options did less than the manual says](options-did-less-than-the-manual-says.md) | loader-12, loader-14, loader-18, loader-19 |
@@ -477,6 +511,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [The simulator's checker excused a worse end that the job had not explained](the-checker-excused-an-unexplained-worse-end.md) |  |
 | [The client sent only its own part of the input, or nothing](the-clients-files-were-not-compared.md) | history-2, storage-4, clients-12 |
 | [The dashboard said "usual" for a speed that nobody measured, and lacked the ledger's notes](the-dashboard-claimed-what-it-had-not-measured.md) |  |
+| [The documents contradicted each other, and had lost promises](the-documents-contradicted-each-other.md) |  |
 | [With several ranks and a time limit, the first rank could leave the later ones no time](the-first-rank-takes-the-whole-time-limit.md) |  |
 | [A file's first rows decided which column was its id](the-first-rows-chose-the-id.md) | loader-11, loader-13, loader-21 |
 | [With a vanished leader and no successor, the gauges blamed the ledger](the-gauges-blamed-the-ledger.md) | upkeep-11 |
@@ -484,6 +519,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [The memory estimate left out the measuring of a version, and the fit afresh](the-memory-estimate-is-under-for-beta.md) |  |
 | [With a million labels in a shared mode, a fit took twice the memory that was estimated](the-memory-estimate-missed-the-grouping.md) | fits-6 |
 | [`expected --beside --cluster` refused negative values](the-nodes-sums-refused-negative-values.md) |  |
+| [The predictive fit of a model's own rows had no deadline](the-predictive-fit-had-no-deadline.md) |  |
 | [The queue was ordered by the clients' clocks](the-queue-was-ordered-by-the-clients-clocks.md) |  |
 | [The manual's restore failed where `etcd/` was a mount point](the-restore-failed-on-a-mount-point.md) |  |
 | [The final save waited without bound for the fit behind `predictive_fit`](the-save-waited-for-the-predictive-fit.md) | fits-9 |
@@ -495,7 +531,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`1.200` beside `3,5` was read as 1.2, unless the delimiter was a semicolon](thousands-read-as-a-fraction.md) | input-19 |
 | [`--method tied --pull 0` ended with an internal error](tied-pull-of-zero.md) | fits-7 |
 | [Times were moved to another hour or day by the way that their format was matched](times-in-the-wrong-hour.md) | input-2, input-8, input-19 |
+| [`track` took fare codes for days](track-took-fare-codes-for-days.md) |  |
 | [Under a log link, `ElasticCP.transform` of a sample depended on the other samples](transform-depended-on-the-batch.md) | connectors-7a, connectors-7b |
+| [Two dates of late rows counted as whole days](two-dates-of-late-rows-were-days.md) |  |
 | [Two hangs of the input in a row kept a job from ending in time](two-hangs-in-a-row-outlasted-a-seed.md) |  |
 | [Two large jobs ran at once](two-large-jobs-ran-at-once.md) |  |
 | [A machine that briefly had a ledger host's name fought for its seat without end](two-machines-fought-for-a-ledger-seat.md) | upkeep-4 |
