@@ -36,6 +36,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Cents in a column called `count` are taken for counts](an-amount-called-count.md) |  |
 | [`resume --lose-history` does nothing before a node has noticed the loss](an-early-consent-to-lost-history-is-dropped.md) |  |
 | [An erasure fails on full disks](an-erasure-needs-room.md) |  |
+| [anomalies held filtered rows against all](anomalies-held-filtered-rows-against-all.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
 | [`gamma` can say `converged` too early beside late blocks](gamma-converges-short-beside-late-blocks.md) |  |
@@ -307,7 +308,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A file that was compressed and unpacked again was not recognized](an-unpacked-file-was-not-recognized.md) |  |
 | [An unused column made a fit take 3 ms a row](an-unused-column-stalled-a-fit.md) |  |
 | [`anomalies --since` filtered by another column than `fit` did](anomalies-filtered-by-another-column.md) | analyst-11 |
-| [anomalies held filtered rows against all](anomalies-held-filtered-rows-against-all.md) |  |
 | [`anomalies` ignored `--earlier` and asked for it again](anomalies-ignored-earlier.md) |  |
 | [`anomalies` listed a hundred cells that had not changed](anomalies-listed-the-models-own-errors.md) | analyst-13 |
 | [`anomalies` said "no anomalies" when a station was shut at the same hours of every working day](anomalies-missed-a-daily-closure.md) |  |

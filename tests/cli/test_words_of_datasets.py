@@ -1,5 +1,7 @@
 """What a dataset has said is not its fits' word, and changes no result that came before it."""
 
+import contextlib
+
 import pandas as pd
 import pytest
 
@@ -115,6 +117,16 @@ def test_anomalies_holds_no_part_of_the_rows_against_all(cluster, tmp_path):
     file.unlink()
     with pytest.warns(UserWarning, match="without --where fare=pass"):
         anomalies(result, TAPS, ["station"], where="fare=pass", **period(7))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gone input may have been filtered already")
+def test_nor_does_it_once_the_results_input_is_gone(cluster, tmp_path):
+    TAPS.to_csv(file := tmp_path / "taps.csv", index=False)
+    result = fit(file, 1, cluster=cluster, modes=MODES[:3], **period(0))
+    file.unlink()
+    tenth = TAPS.assign(fare=["pass" if row % 10 == 0 else "cash" for row in range(len(TAPS))])
+    with contextlib.suppress(InputError):
+        assert not anomalies(result, tenth, ["weekday"], where="fare=pass", **period(7))
 
 
 @pytest.mark.parametrize("option", ["leave_out", "where"])
