@@ -18,6 +18,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [One giant card took a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
 | [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A late file in a feed's second dated folder needs a word](a-late-file-in-the-second-folder-needs-a-word.md) |  |
+| [A late uploaded file is refused if a later one has corrected it](a-late-uploaded-file-needs-a-word.md) |  |
 | [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
 | [One ledger host that loses its large packets can stop the whole ledger](a-ledger-host-that-loses-large-packets-stops-the-ledger.md) |  |
 | [A link is refused as a pipe if its disk is mounted during the listing](a-link-whose-disk-comes-in-a-listing-is-refused.md) |  |

@@ -105,3 +105,10 @@ def test_a_late_file_in_the_second_days_folder_needs_no_word(add, tmp_path):
     add(first := write(tmp_path / f"{day(5)}/{day(4)}.csv", taps(4) + CORRECTIONS))
     shutil.rmtree(first.parent)
     assert add(write(tmp_path / f"{day(6)}/{day(0)}.csv", taps(0))) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the later file may have moved")
+def test_nor_does_a_late_file_beside_one_that_the_nodes_cannot_see(add, tmp_path):
+    add(later := write(tmp_path / f"{day(1)}.csv", CORRECTIONS + taps(1)))
+    later.unlink()
+    assert add(write(tmp_path / f"{day(0)}.csv", taps(0))) == 50
