@@ -20,7 +20,7 @@ The first full run of the tests after the fixes had 47 failures, and the second 
 
 ### The second pass
 
-Three new testers tried `1fa76b1a`, and six more the fixes that followed.
+Three new testers tried `1fa76b1a`, and eight more the fixes that followed.
 
 | Part | Finds | Regressions among them |
 |---|---|---|
@@ -33,8 +33,10 @@ Three new testers tried `1fa76b1a`, and six more the fixes that followed.
 | To adds and long keys | 8 | 5 |
 | To the analysts' figures | 10 | 7 |
 | To the ledger and disk records | 3 | |
+| The mends of adds, briefly; both finds are open | 2 | 2 |
+| Hung disks and the cluster's mends, briefly, with a record of datasets under faults | 2 | 2 |
 
-Again no group came back clean. Two silent wrong tensors came from widening a rule to admit rare sound input.
+Again no group came back clean. No tester ran the mends of dates, figures and time limits. Two silent wrong tensors came from widening a rule to admit rare sound input.
 
 Two faults showed only in full runs of the tests. One was [a real deadlock](bugs/a-finalizer-deadlocked-a-node.md). The other was a strict expected failure that rested on a real fit, and passed by chance. Such a test needs a wide margin, or one process.
 
@@ -54,6 +56,7 @@ The testers also read every changed test. They judged these less strict, and the
 | `test_small_shares.py`, `test_open_memory.py`, `test_stored.py` | A wider tolerance, two deleted tests, an unread column | Restored |
 | `test_estimator_batches.py` | The large case bounded an empty sample by cell | Restored; what it misses is [an expected failure](bugs/transform-of-wide-data-is-not-the-fitted-model.md) |
 | `test_results_on_changed_datasets.py` | Two expected failures wanted an answer, and now follow a refusal's advice | Kept, since the bytes cannot tell |
+| `test_files_go_by_the_datasets_column_though_it_is_no_mode`, `test_a_week_with_a_long_outage_is_in_the_same_unit` | New expected failures, changed with their fixes: one has another key, and one no longer wants anomalies | Not yet judged |
 | `test_spilling.py` | Its job waits only if no other machine has room | Kept, as meant |
 
 Three of the earlier finds' scripts no longer stage their case, and pass in adapted forms. `upkeep-12` now runs `keep-files`, and `answers-2a` says `--public station`; both were judged as strict. `upkeep-9a` first gives every node files, which was judged narrower.
@@ -97,6 +100,7 @@ None of these has a script that repeats.
 - Restoring only a ledger host without nodes brought `keep-files` back. After older restores, the newest backup needed `--lose-history`. Each was seen once.
 - By the code: a lost week may stop a fit of other dates that reads all weeks; a dataset that is begun again may get its old open outage back from a warm start; a result without a mode of dates fails `verify` once its dataset is filed by another column.
 - Outages are spread over a column that is always one day later, such as a day of settlement.
+- Beside a hung disk, a fit of several ranks ends 8 s later than at `e85b66e`, and shows no stall for 17 s. By the code, `secure_again` waits out one more listing.
 - `ranks.given_up` may commit an earlier version without counting its copies.
 - The comparison among several ledger hosts may swell etcd as [a lone host's check did](bugs/a-lone-hosts-check-of-keys-swelled-etcd.md).
 - Nobody tried the syncing of fresh input that is read-only or another user's, or erasures beside a warm start that sends private rows from another dataset.

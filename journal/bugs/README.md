@@ -12,6 +12,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A damaged copy counts as a copy until it is read](a-damaged-copy-counts-until-it-is-read.md) | cluster 9 |
 | [Using the name of a dataset with a damaged key again stalls the cluster](a-dataset-with-a-damaged-key-keeps-its-name.md) |  |
 | [A disk that came after the nodes' start is missed only if a listing has led into it](a-disk-that-no-listing-reached-is-not-missed.md) |  |
+| [A file that moves to the folder above takes back its corrections](a-file-that-moves-up-takes-back-its-corrections.md) |  |
 | [A file from which an erased rider was removed is refused as changed](a-file-without-its-erased-rider-is-refused.md) |  |
 | [A last day that `--where` has emptied is not in an unnamed period](a-filter-can-empty-an-unnamed-end.md) |  |
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
@@ -50,6 +51,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [New cards without habits count as growth of the old patterns](new-cards-without-habits-count-as-growth.md) |  |
 | [A wait names only the first of a machine's missing disks](only-the-first-missing-disk-is-named.md) |  |
 | [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
+| [Repeats in crowded minutes pass for chance](repeats-in-crowded-minutes-pass-for-chance.md) |  |
 | [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
 | [With fsyncs of 1.4 s, a command can use up its 30 s](slow-fsyncs-change-the-ledgers-leader.md) | cluster 28 |
 | [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
