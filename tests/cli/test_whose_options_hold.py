@@ -6,7 +6,7 @@ from typing import NamedTuple
 import pandas as pd
 import pytest
 
-from elastic_cp import anomalies, assign, expected, fit, verify
+from elastic_cp import InputError, anomalies, assign, expected, fit, verify
 from tests.cli.alike_weeks import MODES, Outage, at, period, week
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -47,6 +47,13 @@ def column(text):
     return text.partition("=")[0].rstrip("!")
 
 
+def filters(said, own, added, stored):
+    where = [*(said or own.where or ())]
+    if stored:
+        return where + (stored.where or [])
+    return where + [text for text in added.where or () if column(text) not in map(column, said or ())]
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_every_command_reads_the_rows_that_the_manual_says(cluster, tmp_path, seed):
     chance, before, after = random.Random(seed), week(0, cards=150), week(1, cards=150)
@@ -61,15 +68,13 @@ def test_every_command_reads_the_rows_that_the_manual_says(cluster, tmp_path, se
     after.to_parquet(path := tmp_path / "after.parquet")
 
     handed_on = [*(added.outages or ()), *(own.outages or ())]
-    assert first.summary.total == len(kept(before, [*(added.where or ()), *(own.where or ())], handed_on))
+    fitted = kept(before, [*(added.where or ()), *(own.where or ())], handed_on)
+    assert first.summary.total == len(fitted)
     assert all(verify(first, data, cluster=cluster).agrees for data in (same, before))
     for number, (data, stored) in enumerate([(same, added), (other, elsewhere), (path, None)]):
         said = Word.drawn(chance, "Stop 05")
-        where, outages = [*(said.where or own.where or ())], [*(said.outages or handed_on)]
-        if stored:
-            where, outages = where + (stored.where or []), outages + (stored.outages or [])
-        else:
-            where += [text for text in added.where or () if column(text) not in map(column, said.where or ())]
+        where = filters(said.where, own, added, stored)
+        outages = [*(said.outages or handed_on), *((stored and stored.outages) or ())]
         rows, asked = kept(after, where, outages), {"cluster": cluster, **period(7), **said.options}
 
         second = fit(data, warm_start=first, **asked)
@@ -79,6 +84,10 @@ def test_every_command_reads_the_rows_that_the_manual_says(cluster, tmp_path, se
         assert sums.set_index("fare").observed.to_dict() == rows.fare.value_counts().to_dict()
         cards = pd.read_parquet(assign(first, data, out=tmp_path / str(number), **asked))
         assert {*cards.label} == {*rows.card}
+        if len(kept(fitted, said.where or (), ())) < len(fitted):
+            with pytest.raises(InputError, match="the rest would seem to be missing"):
+                anomalies(first, data, "station", **asked)
+            rows, asked = kept(after, filters(None, own, added, stored), outages), asked | {"where": None}
         plain = period(7) | Word("", outages or None).options
         found, due = (
             anomalies(first, data, "station", **asked),
