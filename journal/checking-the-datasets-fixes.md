@@ -56,7 +56,7 @@ The testers also read every changed test. They judged these less strict, and the
 | `test_small_shares.py`, `test_open_memory.py`, `test_stored.py` | A wider tolerance, two deleted tests, an unread column | Restored |
 | `test_estimator_batches.py` | The large case bounded an empty sample by cell | Restored; what it misses is [an expected failure](bugs/transform-of-wide-data-is-not-the-fitted-model.md) |
 | `test_results_on_changed_datasets.py` | Two expected failures wanted an answer, and now follow a refusal's advice | Kept, since the bytes cannot tell |
-| `test_files_go_by_the_datasets_column_though_it_is_no_mode`, `test_a_week_with_a_long_outage_is_in_the_same_unit` | New expected failures, changed with their fixes: one has another key, and one no longer wants anomalies | Not yet judged |
+| `test_files_go_by_the_datasets_column_though_it_is_no_mode`, `test_a_week_with_a_long_outage_is_in_the_same_unit` | New expected failures, changed with their fixes: one has another key, and one no longer wants anomalies | A further reader judged both as strict, and so too `test_whose_options_hold.py`, which now expects a refusal of `anomalies --where` |
 | `test_spilling.py` | Its job waits only if no other machine has room | Kept, as meant |
 
 Three of the earlier finds' scripts no longer stage their case, and pass in adapted forms. `upkeep-12` now runs `keep-files`, and `answers-2a` says `--public station`; both were judged as strict. `upkeep-9a` first gives every node files, which was judged narrower.
@@ -101,6 +101,7 @@ None of these has a script that repeats.
 - By the code: a lost week may stop a fit of other dates that reads all weeks; a dataset that is begun again may get its old open outage back from a warm start; a result without a mode of dates fails `verify` once its dataset is filed by another column.
 - Outages are spread over a column that is always one day later, such as a day of settlement.
 - Beside a hung disk, a fit of several ranks ends 8 s later than at `e85b66e`, and shows no stall for 17 s. By the code, `secure_again` waits out one more listing.
+- In one record of datasets under faults, on busy cores, a drained machine was not safe to stop after 120 s. A job that was submitted after the drain "may have input on it".
 - `ranks.given_up` may commit an earlier version without counting its copies.
 - The comparison among several ledger hosts may swell etcd as [a lone host's check did](bugs/a-lone-hosts-check-of-keys-swelled-etcd.md).
 - Nobody tried the syncing of fresh input that is read-only or another user's, or erasures beside a warm start that sends private rows from another dataset.
