@@ -58,7 +58,8 @@ class _Ledger(dict):
 class Estate:
     def __init__(self, folder):
         self.folder, self.server = folder, folder / "server"
-        self.declared, self.registry = Declaration(), Registry(_Ledger())
+        self._ledger = _Ledger()
+        self.declared, self.registry = Declaration(), Registry(self._ledger)
         self.joined, self.tables = set(MACHINES), defaultdict(dict)
         self.on_step = lambda _: None
         self._numbers = itertools.count()
@@ -126,12 +127,16 @@ class Estate:
         words = self.found.verdict.troubles[machine].text.partition("run there: ")[2]
         subprocess.run(words, shell=True, check=True, cwd=self.folder / machine)
 
-    def _answer(self, machine, request):
-        host = SimpleNamespace(
+    def host(self, machine):
+        return SimpleNamespace(
+            ledger=self._ledger,
+            threads=SimpleNamespace(mounted=asyncio.to_thread),
             me=SimpleNamespace(machine=machine),
             declared=self.declared,
             data_folders=[each.path for each in self.declared.folders],
             mounts=lambda: dict(self.tables[machine]),
         )
+
+    def _answer(self, machine, request):
         with contextlib.chdir(self.folder / machine):
-            return Lister(host, None)._listing(request, self.on_step)
+            return Lister(self.host(machine), None)._listing(request, self.on_step)

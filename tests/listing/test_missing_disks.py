@@ -5,16 +5,12 @@ import asyncio
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.listing.memory import note_mounts
+from elastic_cp.protocol.listing import mount_watch
 from elastic_cp.tensor.input import mounts
 from tests.listing.estate import DATA, MACHINES, link, write
 from tests.listing.test_mounts_and_links import with_a_second_disk
 
 THROUGH_THE_LINK = ["", "taps", "taps/*.csv", "taps/**/*.csv", "taps/monday.csv"]
-
-
-def is_open(name, raises):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{name}")
 
 
 def test_a_disk_that_goes_during_a_listing_is_missed(estate):
@@ -24,7 +20,6 @@ def test_a_disk_that_goes_during_a_listing_is_missed(estate):
     assert estate.waits() == ["m1"] and not points
 
 
-@is_open("only-the-first-missing-disk-is-named.md", AssertionError)
 def test_every_missing_disk_is_named(estate):
     second = with_a_second_disk(estate)
     write((third := estate["m1"] / "third") / "most.csv")
@@ -38,15 +33,28 @@ def test_every_missing_disk_is_named(estate):
 
 def test_a_disk_that_was_noted_at_the_start_is_missed_by_the_first_listing(estate):
     estate.unmount(point := with_a_second_disk(estate))
-    asyncio.run(note_mounts(estate.registry, "m1", [str(point)]))
+    asyncio.run(mount_watch.note_mounts(estate.registry, "m1", [str(point)]))
     assert estate.waits() == ["m1"]
 
 
-@is_open("a-disk-that-no-listing-reached-is-not-missed.md", AssertionError)
 def test_a_disk_that_came_after_the_start_is_missed_though_only_other_input_was_listed(estate):
     point = with_a_second_disk(estate)
     estate.find(DATA / "first")
     estate.unmount(point)
+    assert estate.waits() == ["m1"]
+
+
+def test_a_disk_that_came_and_went_between_two_jobs_is_missed(estate, monkeypatch):
+    estate.unmount(point := with_a_second_disk(estate))
+    steps = [lambda: estate.mount(point, "m1"), lambda: estate.unmount(point)]
+
+    async def take_a_step(_):
+        steps.pop(0)()
+
+    with monkeypatch.context() as patch, pytest.raises(IndexError):
+        patch.chdir(estate.folder / "m1")
+        patch.setattr(mount_watch.asyncio, "sleep", take_a_step)
+        asyncio.run(mount_watch.watch_mounts(estate.host("m1")))
     assert estate.waits() == ["m1"]
 
 
@@ -74,7 +82,6 @@ def test_a_link_to_nowhere_is_bad_input_beside_a_missing_disk(estate, pattern):
         estate.names(DATA / pattern)
 
 
-@is_open("a-link-whose-disk-comes-in-a-listing-is-refused.md", InputError)
 def test_a_link_whose_disk_comes_during_a_listing_is_no_bad_input(estate):
     point = with_a_second_disk(estate)
     write(point / "week" / "monday.csv")

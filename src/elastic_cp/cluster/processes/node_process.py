@@ -28,11 +28,9 @@ from elastic_cp.cluster.storage import bookmarks, disk, reserve
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.model.paging.pool import Pools
 from elastic_cp.protocol.core.ports import Bookmark, Host, Ledger, Member, Network, Request
-from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import every
-from elastic_cp.protocol.listing.memory import note_mounts
+from elastic_cp.protocol.listing.mount_watch import watch_mounts
 from elastic_cp.tensor.input import mounts
-from elastic_cp.tensor.input.access import is_within
 
 SWITCH_INTERVAL_S = 0.0005
 """The loop gives up the interpreter lock for each TLS record, and may wait this long to get it back."""
@@ -82,17 +80,9 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
                 on_ready()
                 assert host.pools is not None
                 trimming = keep_within(me.memory_bytes, host.pools.are_in_use)
-                await every([node.run(), _note_mounts(host), trimming])
+                await every([node.run(), watch_mounts(host), trimming])
 
     uvloop.run(main())
-
-
-async def _note_mounts(host: Host) -> None:
-    """So that a disk below a data folder is missed even if it goes before the first job."""
-    folders = [each.path for each in host.declared.folders]
-    below = {point for point in host.mounts() if any(is_within(point, each) for each in folders)}
-    if points := set(filter(str.isprintable, below)).difference(folders):
-        await note_mounts(Registry(host.ledger), host.me.machine, points)
 
 
 def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:

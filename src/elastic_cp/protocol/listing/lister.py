@@ -52,6 +52,8 @@ class Lister:
                 on_manifest=manifests.append,
             )
         except InputError as error:
+            if routes.has_mount_changed(latest):
+                return self._listing(request, on_step)
             if not (cause := access.unreadable_behind(error, latest)):
                 raise
             trouble = self._trouble(cause)
@@ -63,7 +65,7 @@ class Lister:
             return m.Listing(trouble=trouble or self._trouble(fault), outside=outside)
         if routes.have_mounts_changed():  # The files may be from under a stamp that came later.
             return self._listing(request, on_step)
-        return m.Listing(tuple(found), folders, trouble, outside, tuple(manifests))
+        return m.Listing(tuple(found), folders, trouble, outside, tuple(manifests), routes.points())
 
     def _trouble(self, cause: access.Unreadable) -> m.Trouble:
         text = fault_text(cause, self._host.me.machine) if cause.is_fault else str(cause)

@@ -1,6 +1,6 @@
 """What the ledger remembers of the data folders: it is read before a listing, and added to after it."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Self
@@ -15,6 +15,7 @@ from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing import union
 from elastic_cp.protocol.listing.messages import Briefing, Listing, ListInputs
+from elastic_cp.protocol.listing.mount_watch import note_mounts
 
 
 @dataclass(frozen=True)
@@ -59,8 +60,7 @@ class Memory:
         ):
             await registry.change_folders(learned)
         points = {
-            machine: {each.point for each in answer.folders if each.is_mounted}
-            - self.mounts.get(machine, Mounts()).sources.keys()
+            machine: set(answer.points) - self.mounts.get(machine, Mounts()).sources.keys()
             for machine, answer in answers.items()
         }
         await every(note_mounts(registry, machine, new) for machine, new in points.items() if new)
@@ -74,9 +74,3 @@ def is_in_data_folders(view: View) -> bool:
 
 async def recall(view: View) -> Memory:
     return await Memory.read(view.cluster.registry) if is_in_data_folders(view) else Memory()
-
-
-async def note_mounts(registry: Registry, machine: str, points: Iterable[str]) -> None:
-    """From now on they are missed if they are bare."""
-    new = dict.fromkeys(sorted(points), "")
-    await registry.change_mounts(machine, lambda note: Mounts(sources=note.sources | new))

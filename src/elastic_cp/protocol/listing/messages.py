@@ -46,6 +46,8 @@ class Listing(msgspec.Struct, frozen=True):
     outside: tuple[str, ...] = ()
     """The patterns that were passed over."""
     manifests: tuple[Manifest, ...] = ()
+    points: tuple[str, ...] = ()
+    """Its mounts below the data folders, wherever the patterns lead."""
 
 
 class Briefing(msgspec.Struct, frozen=True):

@@ -17,6 +17,7 @@ from elastic_cp.protocol.core.folders import ALL, DataFolder, Declaration
 from elastic_cp.protocol.core.ports import Host
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.listing.messages import Briefing, Shown
+from elastic_cp.protocol.listing.mount_watch import points_below
 from elastic_cp.tensor.input import folder_stamps, mounts, search
 from elastic_cp.tensor.input.access import is_allowed, is_within, readable
 
@@ -86,9 +87,21 @@ class Routes:
             shown.append(self._shown(home, reached))
         return tuple(shown)
 
+    def points(self) -> tuple[str, ...]:
+        tops = {home.real for home in self._reached if not home.is_a_mount}
+        reached = {home.real for home in self._reached if home.is_a_mount} & self._mounts.keys()
+        folders = tops.union(each.path for each in self._declared.folders)
+        return tuple(sorted(reached | points_below(folders, self._mounts)))
+
     def have_mounts_changed(self) -> bool:
-        before, after = self._mounts_before, self._mounts
-        return any(mounts.holding(h.real, before) != mounts.holding(h.real, after) for h in self._reached)
+        return any(self._has_moved(home.real, self._mounts) for home in self._reached)
+
+    def has_mount_changed(self, path: str) -> bool:
+        """For a search that has ended there."""
+        return bool(self._declared.folders) and self._has_moved(self._real(path), self._host.mounts())
+
+    def _has_moved(self, real: str, table: Mapping[str, str]) -> bool:
+        return mounts.holding(real, self._mounts_before) != mounts.holding(real, table)
 
     def _declared_below(self, pattern: str, root: str) -> list[DataFolder]:
         if objects.is_url(pattern) or os.path.isfile(root):

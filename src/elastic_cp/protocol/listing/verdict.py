@@ -70,6 +70,8 @@ class Verdict:
         self._paths = {file.path for answer in answers.values() for file in answer.files}
         self._lacks: dict[str, str] = {}
         self._named = set[str]()
+        self._disks: dict[str, list[tuple[Shown, str]]] = defaultdict(list)
+        """By machine, the local folders that it lacks, each with its stamp."""
 
         folders: dict[str, dict[str, Shown]] = defaultdict(dict)
         for machine, answer in answers.items():
@@ -85,6 +87,10 @@ class Verdict:
             # A machine's own files may lie behind a shared folder that it lacks, or in it.
             for machine in self._named & self._lacks.keys():
                 self._await_mount(machine, self._lacks[machine])
+        for machine, (first, *others) in self._disks.items():
+            if others and self.troubles[machine].text == (text := advice.lacks(*first, [machine])):
+                paths = ", ".join(each.folder.path for each, _ in others)
+                self.troubles[machine] = Trouble(f"like {paths}, {text}")
 
     def without(self, file: str) -> set[str]:
         """The machines that cannot tell, or lack the shared folder in which the file lies."""
@@ -109,10 +115,10 @@ class Verdict:
                 ids.setdefault(machine, each.stamp.id)
             if wanted := folder_stamps.MARKED if each.marker else ids.get(machine):
                 if each.stamp.id != wanted:
-                    self._await_mount(machine, advice.lacks(each, wanted, [machine]))
+                    self._await_disk(machine, each, wanted)
             elif each.stamp.is_empty:
                 if not each.is_mounted:
-                    self._await_mount(machine, advice.lacks(each, "", [machine]))
+                    self._await_disk(machine, each, "")
             elif machine in self._listed:
                 self.refusals.append(advice.unstamped(path, [machine]))
         theirs = {file for machine in on & shown.keys() for file in self._files(machine, shown)}
@@ -194,6 +200,10 @@ class Verdict:
 
     def _files(self, machine: str, shown: Mapping[str, Shown]) -> frozenset[str]:
         return frozenset(self._answers[machine].files[index].path for index in shown[machine].files)
+
+    def _await_disk(self, machine: str, shown: Shown, wanted: str) -> None:
+        self._disks[machine].append((shown, wanted))
+        self._await_mount(machine, advice.lacks(shown, wanted, [machine]))
 
     def _await_mount(self, machine: str, text: str) -> None:
         self.awaited.add(machine)
