@@ -58,7 +58,7 @@ spec:
           env:
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
-            - {name: XDG_STATE_HOME, value: /var/lib/elastic-cp/state}
+            - {name: XDG_STATE_HOME, value: /var/lib/elastic-cp-state}
           resources:
             limits: {cpu: "8", memory: 32Gi}
           securityContext:
@@ -69,6 +69,7 @@ spec:
             - {name: cluster, mountPath: /etc/elastic-cp/cluster.json, subPath: cluster.json, readOnly: true}
             - {name: keys, mountPath: /etc/elastic-cp/cluster.keys, readOnly: true}
             - {name: data, mountPath: /var/lib/elastic-cp}
+            - {name: state, mountPath: /var/lib/elastic-cp-state}
             - {name: tmp, mountPath: /tmp}
       volumes:
         - name: cluster
@@ -84,3 +85,10 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 200Gi}
+    # The pod's record of its disks, by which it tells a lost data volume from a first start.
+    - metadata:
+        name: state
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 1Gi}

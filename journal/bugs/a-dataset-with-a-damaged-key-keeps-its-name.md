@@ -1,14 +1,14 @@
-# Using the name of a dataset with a damaged key again stalls the cluster
+# Using the name of a dataset with a damaged key again stalled the cluster
 
-Status: open.
+Status: fixed.
 Cases: `damaged_name`
 
 **Found by** independent testing of the fix (model-run).
 
-**How it shows.** After the operator has chosen to go on without such a dataset, an add under its name stalls with `the ledger has gone back`.
+**How it showed.** After the operator had chosen to go on without such a dataset, an add under its name stalled with `the ledger has gone back`.
 
-**Cause**, by reading. A listing goes by the name inside a record, and a read by the key, so two records have one name.
+**Cause.** A listing went by the name inside a record, and a read by the key, so two records had one name.
 
-**No fix was built.** Leaving out a record whose key differs from its name was weighed. But a running member can list a damaged key for some seconds, and the leader would then take a whole ledger for one that has gone back. A read of the rightful key could tell the two apart.
+**Fix.** A job or a dataset counts only under its own key. If a listing meets it under another, its own key is read, since another member may be sound. A leader that knew the record ends without reporting a rollback, and the next one goes on without it. Its files stay until the operator deletes them.
 
-**Test.** A strict expected failure in `tests/cluster/test_after_ledger_damage.py`.
+**Tests.** Those of a damaged key in `tests/cluster/test_after_ledger_damage.py` and `tests/simulation/test_operators_steps.py`.

@@ -23,4 +23,4 @@ Cases: cluster 11
 
 **Cost.** A restore of only the ledger hosts now needs `resume --lose-history`, as it did beside running workers. The leader writes an attribute every 2 s, without a sync. There is no new message.
 
-**Tests.** `tests/cluster/test_unseen_rollback.py`, and the two tests of a ledger that `lost_while_no_node_ran` in `tests/simulation/test_operators_steps.py`. The one for datasets clears the attribute, so that it still shows the first fix.
+**Tests.** `tests/cluster/test_unseen_rollback.py`, and the two tests of a ledger that `lost_while_no_node_ran` in `tests/simulation/test_operators_steps.py`. The one for datasets clears the attribute, so that it still shows the first fix. The test after it keeps the attribute.

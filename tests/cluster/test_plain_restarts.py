@@ -34,11 +34,12 @@ def test_only_a_resume_that_may_lose_history_says_that_datasets_went_back(
     tmp_path, monkeypatch, lose_history
 ):
     registry = mock.AsyncMock(**{"rollback.return_value": Rollback()})
+    record = DatasetRecord(name="taps", id="1", version=2, schema=SCHEMA)
+    registry.readable_datasets.return_value = {"taps": record}, {}
     monkeypatch.setattr(operating, "_until_serving", mock.AsyncMock(return_value=True))
     monkeypatch.setattr(operating, "connect", lambda _: contextlib.nullcontext((None, None)))
     monkeypatch.setattr(operating, "Registry", lambda *_: registry)
     config = init(tmp_path / "cluster.json", ["alpha"], ())
     asyncio.run(operating.resume_ledger(config, lose_history=lose_history))
-    record = DatasetRecord(name="taps", id="1", version=2, schema=SCHEMA)
     changed = [call.args[0](record) for call in registry.update_datasets.await_args_list]
     assert [each.restored_in for each in changed] == [2] * lose_history

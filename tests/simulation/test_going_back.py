@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.overview import delete_job, unended_jobs
+from elastic_cp.protocol.core import consenting
 from elastic_cp.protocol.core.ports import Refused
-from elastic_cp.protocol.core.tasks import now
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play, request, scenario, training, written
 from tests.simulation.world import World
@@ -50,7 +50,8 @@ async def outage(world, seconds):
 
 async def consent(world):
     """As `cluster resume --lose-history` does."""
-    await world.control.registry.update_rollback(lambda found: found.accepted(str(now())))
+    registry = world.control.registry
+    await consenting.give(registry, is_loss_known=bool((await registry.rollback()).lost))
 
 
 async def lose_a_finished_fit(world, but=(), meanwhile=lambda: None):

@@ -6,12 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.jobs.messages import GetOverview
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S
 from elastic_cp.protocol.nodes.membership import LEFT_FOR_GOOD_S
 from tests.simulation import users
 from tests.simulation.scenarios import followers, scenario
-from tests.simulation.stored_datasets import add, erase, idle_job, record_of, state_of
+from tests.simulation.stored_datasets import add, erase, idle_job, names_of, on_disks, record_of, state_of
 from tests.simulation.test_dataset_upkeep import notes
 from tests.simulation.test_going_back import Backup, consent
 from tests.simulation.test_namesakes import FIRST, TWIN_AGAIN, hear, node, refused
@@ -37,7 +38,7 @@ def test_a_replacement_that_started_too_early_joins_once_the_drained_machine_has
     assert hear(members, later := node("b:1", incarnation="3")).roster.members == {"m-0": later}
 
 
-async def go_back_unseen_over(world, change, *, bookmarks=False):
+async def go_back_unseen_over(world, change, *, bookmarks=True):
     backup, records = Backup(world), dict(world.datasets.records)
     await change(world)
     await asyncio.sleep(10)
@@ -53,16 +54,60 @@ async def go_back_unseen_over(world, change, *, bookmarks=False):
 
 @scenario()
 async def test_an_add_that_the_ledger_lost_while_no_node_ran_comes_back_from_the_disks(world):
+    """On disks without extended attributes."""
     await add(world)
-    await go_back_unseen_over(world, add)
+    await go_back_unseen_over(world, add, bookmarks=False)
     assert record_of(world).version == 2 and "has gone back to version 2" in await notes(world)
+
+
+@pytest.mark.parametrize(("change", "version"), [(add, 1), (erase, 2)])
+def test_a_change_that_the_ledger_lost_stays_on_the_disks_until_the_operators_word(change, version):
+    async def story(world):
+        async def changed(world):
+            await change(world)
+            later.update(names_of(world))
+
+        await users.assembled(world)
+        await add(world)
+        await go_back_unseen_over(world, changed)
+        said = await notes(world)
+        assert "the ledger has gone back" in said and "delete" not in said and later <= on_disks(world)
+        await consent(world)
+        await asyncio.sleep(30)
+        assert f"has gone back to version {version}" in await notes(world)
+        assert record_of(world).version == version and names_of(world) <= on_disks(world)
+
+    later = set()
+    World(0).run(story)
+
+
+@scenario()
+async def test_a_dataset_that_the_ledger_lost_is_not_offered_for_deletion_in_the_stall(world):
+    await go_back_unseen_over(world, add)
+    assert "the ledger has gone back" in (said := await notes(world)) and "delete" not in said
+    await consent(world)
+    await asyncio.sleep(10)
+    assert "elastic-cp delete dataset-" in await notes(world)
+    await delete_job(world.control, min(on_disks(world)).partition("/")[0])
+
+
+@scenario()
+async def test_the_name_of_a_dataset_with_a_damaged_key_is_used_again_under_a_running_leader(world):
+    await add(world)
+    await asyncio.sleep(10)
+    world.ledger.entries["datasets/tapr"] = world.ledger.entries.pop("datasets/taps")
+    given_up = world.datasets.records.pop("taps")
+    await add(world)
+    await asyncio.sleep(30)
+    assert "--lose-history" not in await notes(world) and (await state_of(world)).copies.fewest == 3
+    await delete_job(world.control, given_up.id)
 
 
 @pytest.mark.parametrize("seed", range(4))
 def test_a_job_that_the_ledger_lost_while_no_node_ran_is_missed(seed):
     async def story(world):
         await users.assembled(world)
-        await go_back_unseen_over(world, idle_job, bookmarks=True)
+        await go_back_unseen_over(world, idle_job)
         assert "gone back" in await notes(world)
         await consent(world)
         for place in world.places:

@@ -5,7 +5,6 @@ The hosts are asked what they hear of each other, so one that only this client c
 
 import asyncio
 import contextlib
-import secrets
 from collections.abc import AsyncIterator, Sequence
 
 from elastic_cp.cluster.config import ClusterConfig, connect
@@ -22,6 +21,7 @@ from elastic_cp.cluster.ledger.fellows import (
 )
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.core import consenting
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Network
 from elastic_cp.protocol.core.registry import Registry
@@ -167,19 +167,17 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
 
 
 async def resume_ledger(config: ClusterConfig, *, lose_history: bool) -> None:
-    """Starts the ledger if it waits, and gives the operator's consent to what it has lost."""
+    """Starts the ledger if it waits. Only `lose_history` is a consent to what it has lost."""
     has_ordered = not config.is_local and await _until_serving(config, lose_history)
     async with connect(config) as (_, ledger):
-        registry, token = Registry(ledger, PATIENCE_S), secrets.token_hex(8)
+        registry = Registry(ledger, PATIENCE_S)
         rollback = await registry.rollback()
         if rollback.lost and not lose_history:
             raise ElasticError(rollback.reason)
-        if rollback.lost or has_ordered:
-            if lose_history:
-                await registry.update_datasets(lambda found: found.restored())
-            await registry.update_rollback(lambda found: found.accepted(token))
-        elif config.is_local:
+        if config.is_local and not rollback.lost:
             raise InputError(f"{config.path} is a local cluster; start it with `elastic-cp cluster up`")
+        if lose_history:
+            await consenting.give(registry, is_loss_known=bool(rollback.lost) or has_ordered)
 
 
 async def _until_serving(config: ClusterConfig, lose_history: bool) -> bool:

@@ -17,5 +17,9 @@ class FilesKept(msgspec.Struct, frozen=True):
         """Format 3 has it in each dataset's record."""
         return bool(self.token) or any(each.keeps_files for each in datasets)
 
+    def restored(self) -> "FilesKept":
+        """After the ledger has gone back to this record. The backup that it served is over."""
+        return FilesKept("", self.datasets) if self.token else self
+
     def began_before(self, dataset: str) -> bool:
         return self.datasets is not None and dataset not in self.datasets

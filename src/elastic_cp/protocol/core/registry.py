@@ -94,6 +94,10 @@ def follows(record: RecordT, known: RecordT) -> bool:
     )
 
 
+def _key_of(record: JobRecord | DatasetRecord) -> str:
+    return f"jobs/{record.id}" if isinstance(record, JobRecord) else f"datasets/{record.name}"
+
+
 async def _tell_of_silence(on_stall: OnStall) -> Never:
     await asyncio.sleep(STALLED_AFTER_S)
     while True:
@@ -122,6 +126,8 @@ class Registry:
         explain: Explain | None = None,
         on_stall: OnStall | None = None,
     ) -> None:
+        self.misplaced: set[str] = set()
+        """The ids of the jobs and datasets that the latest listing met only under a damaged key."""
         self._on_stall = on_stall
         self._explain = explain
         self._failure = ""
@@ -380,7 +386,7 @@ class Registry:
         except _UNREADABLE as error:
             return str(error)
 
-    async def _read_all(self, prefix: str, kind: type[T]) -> tuple[list[T], dict[str, str]]:
+    async def _read_all(self, prefix: str, kind: type[RecordT]) -> tuple[list[RecordT], dict[str, str]]:
         """Only what has changed is fetched."""
         known, entries = self._scanned.get(prefix), dict[str, Entry | None]()
         if known is not None:
@@ -402,7 +408,19 @@ class Registry:
         unreadable = {
             key.removeprefix(prefix): why for key, (_, why) in known.items() if isinstance(why, str)
         }
-        return [each for _, each in known.values() if isinstance(each, kind)], unreadable
+        records = {key: each for key, (_, each) in known.items() if isinstance(each, kind)}
+        return await self._rightly_placed(records, kind), unreadable
+
+    async def _rightly_placed(self, listed: dict[str, RecordT], kind: type[RecordT]) -> list[RecordT]:
+        """A record counts only under its own key, where reads and writes find it."""
+        placed = {key: each for key, each in listed.items() if key == _key_of(each)}
+        others = [listed[key] for key in sorted(listed.keys() - placed.keys())]
+        for key in map(_key_of, others):  # Another member may have a sound copy.
+            if key not in placed and (found := await self._read(key, kind)):
+                placed[key] = found
+        self.misplaced.update(each.id for each in others)
+        self.misplaced.difference_update(each.id for each in placed.values())
+        return list(placed.values())
 
     async def _swap(self, key: str, kind: type[T], change: Callable[[T | None], T]) -> T:
         async def write(revision: int, new: T) -> T | None:

@@ -5,12 +5,23 @@ import msgspec
 REMEMBERED_CONSENTS = 64
 
 
+class Accepted(msgspec.Struct, frozen=True):
+    """The ledger as it stood at a consent."""
+
+    versions: dict[str, int]
+    """By the dataset's id."""
+    kept: str
+    """The token of `keep-files`."""
+
+
 class Rollback(msgspec.Struct, frozen=True):
     """The consent may come before any node has noticed the loss, so each consent has a random token."""
 
     lost: str = ""
     """What the ledger was seen to lack. While this is set, no job runs and no file is deleted."""
     consents: tuple[str, ...] = ()
+    state: Accepted | None = None
+    """At the latest of them."""
 
     @property
     def reason(self) -> str:
@@ -25,7 +36,7 @@ class Rollback(msgspec.Struct, frozen=True):
             return self
         return Rollback(lost, self.consents)
 
-    def accepted(self, token: str) -> "Rollback":
+    def accepted(self, token: str, state: Accepted | None = None) -> "Rollback":
         if token in self.consents:
             return self
-        return Rollback("", (*self.consents, token)[-REMEMBERED_CONSENTS:])
+        return Rollback("", (*self.consents, token)[-REMEMBERED_CONSENTS:], state)

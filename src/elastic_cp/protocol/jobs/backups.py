@@ -105,7 +105,7 @@ class Backups:
             is_news and not _is_vouched_for(record, listings, marked, keeps_files=catalog.keeps_files)
         ) or self._is_nowhere(listed, listings):
             known = tuple(sorted(self._members.nodes))
-            await catalog.update_files_kept(lambda old: replace(old, token="") if old.token else old)
+            await catalog.update_files_kept(FilesKept.restored)
             for each in sorted(catalog.datasets, key=name.__eq__):  # Its own last, in case the leader ends.
                 await catalog.update_dataset(each, lambda old: replace(old.restored(), marked=known))
         clean = {node.id for node in listings.keys() - marked}

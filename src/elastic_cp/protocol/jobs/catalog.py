@@ -8,7 +8,7 @@ delete until it has been compared with the ledger. Nor does it while a `Rollback
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from elastic_cp.protocol.core import packing
@@ -70,7 +70,7 @@ class Catalog:
         self.is_whole = False
         """Whether the ledger has been scanned."""
         self.went_back: asyncio.Future[str] = asyncio.get_running_loop().create_future()
-        """With what the ledger lacks."""
+        """With what the ledger lacks, or "" if a key is damaged."""
         self.rollback = Rollback()
         self.files_kept = FilesKept()
         """These two as of the last scan."""
@@ -201,8 +201,11 @@ class Catalog:
             # After the records, so that no sweep acts on one that is younger than `keep-files`.
             if datasets or any(each.startswith(ID_PREFIX) for each in self._asked_about):
                 self.files_kept = await registry.files_kept()
-            await self._compare("job", before, found, self.unreadable)
-            await self._compare("dataset", datasets_before, datasets, self.unreadable_datasets)
+            if losses := [
+                *self._losses("job", before, found, self.unreadable),
+                *self._losses("dataset", datasets_before, datasets, self.unreadable_datasets),
+            ]:
+                await self._end_leader(next(filter(None, losses), ""))
             if rollback.lost and self.is_whole and not self.rollback.lost:  # Another node has noticed it.
                 await self._end_leader(rollback.lost)
             if self.rollback.lost and not rollback.lost:
@@ -218,12 +221,13 @@ class Catalog:
             self.is_whole, self._scan_began_at, self._scan_began_in = True, began, generation
             self.changed.notify()
 
-    async def _compare(
+    def _losses(
         self, kind: str, before: dict[str, RecordT], found: dict[str, RecordT], unreadable: dict[str, str]
-    ) -> None:
+    ) -> Iterator[str]:
         for name, known in before.items():
             if name not in unreadable and not (name in found and follows(found[name], known)):
-                await self._end_leader(f"a write to {kind} {name}")
+                # The ledger's hosts see to a damaged key. The next leader goes on without its record.
+                yield "" if known.id in self._registry.misplaced else f"a write to {kind} {name}"
 
     async def _end_leader(self, lost: str) -> None:
         """Never returns."""

@@ -11,6 +11,7 @@ import math
 
 import msgspec
 
+from elastic_cp.protocol.core import consenting
 from elastic_cp.protocol.core.ports import Bookmark
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.rollback import Rollback
@@ -50,7 +51,7 @@ class Witness:
     def remember(self, revision: int, rollback: Rollback) -> None:
         if now() - self._saved_at >= SAVE_EVERY_S:
             self._saved_at = now()
-            self._bookmark.save(msgspec.json.encode((revision, rollback)))
+            self._bookmark.save(msgspec.json.encode((revision, Rollback(consents=rollback.consents))))
 
     async def compare_with_disk(self, revision: int) -> None:
         """At the node's first sight of the lease, before renewals can make up for what was lost."""
@@ -65,4 +66,4 @@ class Witness:
 
     async def report(self, lost: str, before: Rollback) -> None:
         log.info("the ledger has gone back: it lacks %s", lost)
-        await self._registry.update_rollback(lambda found: found.noticed(lost, before))
+        await consenting.note_loss(self._registry, lost, before)
