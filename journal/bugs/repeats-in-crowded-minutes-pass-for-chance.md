@@ -1,6 +1,6 @@
 # Repeats in crowded minutes pass for chance
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** independent testing of the fix (model-run).
@@ -10,4 +10,12 @@ This is within the manual's limits for repeats, and reading the files without a 
 
 **Cause.** [Chance is measured](double-taps-let-repeats-in.md) five minutes away. Where nearly every minute has every station, repeats survive that too, so the laxer verdict of a fit counts.
 
-**Test.** `tests/cli/test_crowded_minutes.py`, expected to fail. Its control has no repeats.
+The shift also wraps within a quarter of an hour, so rows from after the stored ones' end were counted as chance.
+
+**Fix.** Only the new rows that lie amid stored ones are looked at: between the first and the last stored row of their quarter. Chance is measured on those, and excuses a file only if at least half of them equal no stored row. Where chance makes nearly all equal, the measure cannot tell repeats from late rows, so the add asks for `--allow-overlap`, as e85b66e did.
+
+**Not taken.** Repeats have a cell as often as the stored file, which chance rarely does. But by calculation 40 repeated rows fill 13 cells, too few for proof.
+
+**Tests.** `tests/cli/test_crowded_minutes.py`.
+
+**Cost.** True late rows in such crowded minutes need `--allow-overlap` again. One more pass over the compared rows, which was not timed.

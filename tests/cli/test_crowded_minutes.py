@@ -8,22 +8,37 @@ import pytest
 from elastic_cp import InputError
 from tests.cli.dataset_support import day, write
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeats pass for chance")
 
-
-def taps(number):
+def taps(number, stations=10):
     draw = random.Random(number)
     minutes = sorted(draw.randrange(360, 1320) for _ in range(30_000))
     return [
-        {"time": f"{day(number)} {own // 60:02}:{own % 60:02}:00", "station": f"S{draw.randrange(10)}"}
+        {"time": f"{day(number)} {own // 60:02}:{own % 60:02}:00", "station": f"S{draw.randrange(stations)}"}
         for own in minutes
     ]
 
 
-@pytest.mark.parametrize("repeats", [pytest.param(100, marks=OPEN), 0])
+@pytest.mark.parametrize("repeats", [100, 40, 0])
 def test_the_last_rows_of_yesterday_do_not_count_twice(cluster, tmp_path, repeats):
     dataset, old = cluster.dataset(tmp_path.name), taps(0)
     dataset.add(write(tmp_path / "a.csv", old), modes=["station", "time"])
     write(tmp_path / "b.csv", old[len(old) - repeats :] + taps(1))
     with contextlib.suppress(InputError) if repeats else contextlib.nullcontext():
         assert dataset.add(tmp_path).rows == 60_000
+
+
+@pytest.mark.parametrize("stations", [10, 200])
+def test_nor_do_those_of_a_file_that_ends_within_a_quarter_of_an_hour(cluster, tmp_path, stations):
+    dataset, rows = cluster.dataset(tmp_path.name), taps(0, stations)
+    end = sum(row["time"] < f"{day(0)} 14:07" for row in rows)
+    dataset.add(write(tmp_path / "a.csv", rows[:end]), modes=["station", "time"])
+    with pytest.raises(InputError, match="would count twice"):
+        dataset.add(write(tmp_path / "b.csv", rows[end - 50 :]))
+    assert dataset.add(write(tmp_path / "b.csv", rows[end:])).rows == 30_000
+
+
+def test_late_rows_pass_where_most_minutes_of_a_station_are_empty(cluster, tmp_path):
+    dataset, rows = cluster.dataset(tmp_path.name), taps(0, 200)
+    random.Random(0).shuffle(rows)
+    dataset.add(write(tmp_path / "a.csv", rows[1000:]), modes=["station", "time"])
+    assert dataset.add(write(tmp_path / "b.csv", rows[:1000] + taps(1, 200))).rows == 60_000

@@ -34,10 +34,11 @@ _ADVICE = "Say --allow-overlap if all count; or begin a dataset with --key, wher
 async def refuse_stored_rows(
     view: View, name: str, inputs: Inputs, added: Sequence[Added], counts: Sequence[Counts]
 ) -> None:
-    pieces, shared, chance = shuffling.pieces_of(inputs), Counter[int](), Counter[int]()
+    pieces, shared, chance, amid = shuffling.pieces_of(inputs), Counter[int](), Counter[int](), Counter[int]()
     for own in counts if inputs.schema.dated_mode else ():
         shared.update(own.equal_to_stored)
         chance.update(own.equal_by_chance)
+        amid.update(own.amid_stored)
 
     def refuse_but_for(excused: Collection[int]) -> None:
         for piece, rows in shared.most_common():
@@ -52,6 +53,8 @@ async def refuse_stored_rows(
 
     # Without a column of cards, rows are equal by chance. Only whole rows tell then.
     crowded = {at for at, rows in chance.items() if shared[at] <= BURSTS * rows + DEVIATIONS * rows**0.5}
+    # Where chance would explain that every row is equal, repeats cannot be told from it.
+    crowded = {at for at in crowded if BURSTS * shared[at] <= amid[at]}
     refuse_but_for(crowded)
     overlaps = await view.cluster.host.threads.compute(
         lambda: largest((overlap for own in counts for overlap in own.overlaps), MOST_PAIRS)

@@ -56,6 +56,8 @@ class Matcher:
         """By each file's first piece."""
         self.equal_by_chance = np.zeros(len(file_of_piece), np.int64)
         """The same, had the new rows come at another time of their quarter of an hour."""
+        self.amid_stored = np.zeros(len(file_of_piece), np.int64)
+        """Those whose times lie among the stored rows', whether they equal one or not."""
         self.contests: set[tuple[int, int]] = set()
         """The numbers of two files, of which the first has lost a key to the second."""
         self.overlaps: list[Overlap] = []
@@ -118,9 +120,11 @@ class Matcher:
         is_stored = origins >= _STORED
         self._rows_met += met.size - int(np.count_nonzero(is_stored))
         shared, groups = self._shared(met, origins)
+        owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
+        is_amid = self._are_amid(met, is_stored)
+        np.add.at(self.amid_stored, owners[is_amid], 1)
         if not len(shared):
             return
-        owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
         np.add.at(self.equal_to_stored, owners[shared], 1)
         found = overlaps_among(groups, owners, is_stored, is_sample=self._is_sample)
         self.overlaps = largest([*self.overlaps, *found])
@@ -128,9 +132,21 @@ class Matcher:
             columns, shifts = list(met.columns), np.where(is_stored, 0, _SHIFT_S)
             for index in (index for index, own in enumerate(self._columns) if own.role == "second"):
                 columns[index] = (columns[index] + shifts) % QUARTER_S
-            np.add.at(
-                self.equal_by_chance, owners[self._shared(met._replace(columns=columns), origins)[0]], 1
-            )
+            by_chance = self._shared(met._replace(columns=columns), origins)[0]
+            np.add.at(self.equal_by_chance, owners[by_chance[is_amid[by_chance]]], 1)
+
+    def _are_amid(self, met: Rows, is_stored: Array) -> Array:
+        """The new rows that lie between the first and the last stored row of their quarter of an hour."""
+        columns, is_amid = self._by_minute(met).columns, ~is_stored
+        clocks = {own.name: columns[at] for at, own in enumerate(self._columns) if own.role == "second"}
+        for index, column in enumerate(self._columns):
+            if column.role == "quarter":
+                quarters, seconds = each(columns[index], met.size), each(clocks.get(column.name, 0), met.size)
+                first, last = (np.full(quarters.max() + 1, own) for own in (QUARTER_S, -1))
+                np.minimum.at(first, quarters[is_stored], seconds[is_stored])
+                np.maximum.at(last, quarters[is_stored], seconds[is_stored])
+                is_amid &= (first[quarters] <= seconds) & (seconds <= last[quarters])
+        return is_amid
 
     def _shared(self, met: Rows, origins: Array) -> tuple[Array, Array]:
         """The new rows that equal a stored one, and if any do, each row's group. Stored rows come first."""
