@@ -6,10 +6,13 @@
 |---|---|
 | The order of the adds | Rejected. A late file would undo corrections, and a fit of the files would differ. |
 | Keep the stored order, and place new files by bisection | Rejected. It mends the cost, but `day-9` would still beat `day-10` after both are renamed. |
-| Sort by present paths, and refuse if that reorders stored files | Rejected. Renaming is what the manual advises. |
-| Sort by present paths, and read again what has risen | Chosen, and the only one built. |
+| Sort by present paths, and read again what has risen | Built first. Moves took corrections back in silence, and two rules that told archives from renames by the paths' shapes [each missed some](bugs/a-file-that-moves-up-takes-back-its-corrections.md). |
+| The same, but ask once if two files that share a key change places | Chosen. Renames that reverse no such pair need no word. |
 
 An earlier entry rejected present paths because they reorder files, and a superseded row is gone. But a key's winner changes only if some file passes one that took a key from it. So each file notes up to 32 of those, and is read again if it passes one. With more, or from the previous release, any that it passes counts. If it must be read and is not named, the add is refused.
+
+**A move before the correction.** A new file loses to a moved one unasked only if it would have lost before the move too, or lies nearer to its present path, as after a move of the whole feed.
+A new file that wins by path is not asked about, even if it wins only since the other has moved. The order of the adds and a fit agree there, and asking would stop an inbox with fixed names every night.
 
 **Moves.** One recognized file says little about its folder, since a file that is sent again looks the same. So up to 16 of the folder's other files are looked for at both places. If none is found, the folder has moved, unless the two are of one series, such as two days. If the choice would change a row, the user is asked.
 

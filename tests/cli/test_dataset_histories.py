@@ -184,6 +184,12 @@ def test_a_dataset_has_the_tensor_of_its_files_or_both_refuse(cluster, tmp_path,
         options = history.options | {"unknown": history.outages or None}
         data = new if step == "table" else rng.choice([new, history.folder])
         added = outcome(dataset.add, data, modes=STORED, upload=rng.random() < 0.2, **options)
+        if (
+            "renamed_file" in steps[:number]
+            and isinstance(added, InputError)
+            and "has moved from" in str(added)
+        ):
+            added = outcome(dataset.add, data, allow_overlap=True, **options)
         of_files = outcome(fit, history.all_files(), 1, cluster=cluster, modes=FITTED, **options)
         story = steps[:number], added, of_files
         assert isinstance(added, InputError) == isinstance(of_files, InputError), story

@@ -1,5 +1,7 @@
 """Files of a dataset with a key correct each other by name, wherever their folder moves."""
 
+import itertools
+import os
 import random
 import re
 import shutil
@@ -35,6 +37,46 @@ def test_any_history_of_moves_is_exact_or_refused_until_they_are_declared(cluste
             path.unlink()
         (target := tmp_path / rng.choice(["a", "m", "z", "b/deep", "y/deep"])).parent.mkdir(exist_ok=True)
         folder = folder.rename(target)
+    dataset.delete()
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("DATASET_MOVES", 3))))
+def test_no_move_of_stored_files_changes_a_row_unasked(cluster, tmp_path, seed):
+    rng, dataset = random.Random(seed), cluster.dataset(f"any-move-{seed}")
+    folders = ["", "in", "in/done", "0", "out", "2025-03-01", "2025-03-02"]
+    free = [tmp_path / folder / f"{name}.parquet" for folder in folders for name in ("1", "2", "j", "z")]
+    for path in free:
+        path.parent.mkdir(exist_ok=True)
+    rng.shuffle(free)
+    files = {free.pop(): dict.fromkeys(rng.sample(range(16), 4), 10 + number) for number in range(4)}
+
+    def winners():
+        return {tap: day for path in sorted(files, key=str) for tap, day in files[path].items()}
+
+    def rivals():
+        pairs = itertools.combinations((files[path] for path in sorted(files, key=str)), 2)
+        return {(one[tap], other[tap]) for one, other in pairs for tap in one.keys() & other}
+
+    def move(pairs):
+        for old, new in pairs:
+            files[old.rename(new)] = files.pop(old)
+            free[free.index(new)] = old
+
+    dataset.add([taps_on(*own) for own in files.items()], **KEYED)
+    for _ in range(6):
+        count, stored, order = rng.choice([1, 1, 2, 4]), winners(), rivals()
+        move(pairs := list(zip(rng.sample(list(files), count), rng.sample(free, count), strict=True)))
+        try:
+            dataset.add(tmp_path, upload=seed % 3 == 2)
+            assert winners() == stored
+        except InputError:
+            assert rivals() != order
+            if rng.random() < 0.5:
+                move((new, old) for old, new in pairs)
+            else:
+                dataset.add(tmp_path, allow_overlap=True)
+            dataset.add(tmp_path)
+        assert dataset.show().rows_by_day == Counter(f"2025-03-{day}" for day in winners().values())
     dataset.delete()
 
 

@@ -34,6 +34,10 @@ def test_a_file_that_is_sent_again_on_a_later_day_takes_back_a_correction(add, t
     for number, rows in enumerate([taps(0), CORRECTIONS, taps(0), CORRECTIONS]):
         path = write(tmp_path / str(day(number)) / "taps.csv", rows)
         write(path.with_name("other.csv"), taps(number + 1))
+        if way == "deleted" and number > 1:  # The first copy may have been moved there.
+            with pytest.raises(InputError, match="has moved from"):
+                add(path.parent)
+            add(path.parent, allow_overlap=True)
         voids += (add(tmp_path if way == "whole folder" else path.parent) for _ in range(2))
         if way == "deleted":
             shutil.rmtree(path.parent)
@@ -54,7 +58,9 @@ def test_renamed_files_sort_by_their_new_names(add, tmp_path):
     assert add(tmp_path) == 0
     ninth.rename(tmp_path / "09.csv")
     tenth.rename(tmp_path / "10.csv")
-    assert add(tmp_path) == 50
+    with pytest.raises(InputError, match=r"--allow-overlap once if the rows of \S+/10.csv count"):
+        add(tmp_path)
+    assert add(tmp_path, allow_overlap=True) == add(tmp_path) == 50
     assert add(write(tmp_path / "11.csv", voided(taps(0)[:70]))) == 70
 
 

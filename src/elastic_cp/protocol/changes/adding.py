@@ -109,8 +109,8 @@ async def _to_read(
         for at in () if options.allow_overlap else sorted((passing.keys() & anew.keys()) - named.keys()):
             raise InputError(
                 f"since files have moved, {added[at].path} sorts after {added[passing[at]].path}, which may "
-                "have corrected it. Name it in this add too, so that its rows count again; or add --moved "
-                "OLD/=NEW/ if it has moved as well; or say --allow-overlap to keep the corrections"
+                "have corrected it. Add --moved OLD/=NEW/ if it has moved as well; or say --allow-overlap to "
+                "keep the corrections; or say that and name it in this add too, so that its rows count again"
             )
         risen = sorted(passing.keys() & named.keys())
         paths = [] if is_table else [own.file.path for own in (*new, *(named[at] for at in risen))]
@@ -123,7 +123,8 @@ async def _to_read(
             listed=view.spec.inputs,
         )
         numbers = {named[at].file.path: at for at in (*again, *risen)}
-        plan = replace(recognized.naming(named), again=numbers, risen=tuple(risen))
+        former = tuple(sorted(numbers.values(), key=lambda at: notes.added[at].sorted_as))
+        plan = replace(recognized.naming(named), again=numbers, risen=tuple(risen), former_order=former)
         return [*(named[at] for at in numbers.values()), *new], plan
 
     return await view.cluster.host.threads.compute(choose)

@@ -28,6 +28,8 @@ from elastic_cp.tensor.source import InputFile, InputOptions
 
 WITNESSES = 16
 """So many of a folder's unnamed files are looked for, to learn whether it has moved."""
+LATER_PATHS = 3
+"""So many of the paths that a file has left are remembered, beside its first."""
 
 
 def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
@@ -40,9 +42,9 @@ def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
         file = replace(file, path=path, mtime_ns=mtime_ns)
         plain = own.plain_digest or (own.digest if at in plan.compressed else None)
         first = None if own.origin == path else own.origin
-        return replace(
-            own, file=file, digest=digest, plain_digest=plain, first_path=first, place=None, moved_to=None
-        )
+        left = () if own.path in (path, own.origin) else (own.path,)
+        own = replace(own, first_path=first, later_paths=(*own.later_paths, *left)[-LATER_PATHS:])
+        return replace(own, file=file, digest=digest, plain_digest=plain, place=None, moved_to=None)
 
     return tuple(own if own.is_table else now(at, own) for at, own in enumerate(added))
 

@@ -5,7 +5,6 @@ Rules:
 - If the add does not name a stored file, that may have moved unseen to where the new one lies. So it is
   looked for wherever the two would sort the other way round.
 - A new file supersedes a table, unless it sorts before a file of its series that was added before the table.
-- A file that was put away, as in an archive, does not for that reason supersede one that it left behind.
 """
 
 import posixpath
@@ -13,9 +12,9 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes import looking
+from elastic_cp.protocol.changes import looking, reversals
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.paths import Series, folders_of, move_between, series_of
+from elastic_cp.protocol.changes.paths import Series, folders_of, move_between, series_of, shared_folder
 from elastic_cp.protocol.core.datasets import Recognized
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.epochs.view import View
@@ -31,10 +30,11 @@ async def refuse_doubts(
     """The first so many `files` were `stored`. `contests` has one that lost a key, and one that took it."""
     compute, sources = view.cluster.host.threads.compute, {own.file.path: own for own in inputs.sources}
     declared = {new for _, new in view.spec.change.moved} if view.spec.change else set()
+    plan = inputs.recognized or Recognized()
 
     def unseen_rivals() -> dict[str, list[Added]]:
         _refuse_late_files(files, stored, contests)
-        named, rivals = (inputs.recognized or Recognized()).numbers_named(), defaultdict(list)
+        named, rivals = plan.numbers_named(), defaultdict(list)
         for old, new in sorted(map(sorted, contests)):
             if not old < stored <= new or old in named or files[old].is_table or files[new].is_table:
                 continue
@@ -58,8 +58,7 @@ async def refuse_doubts(
             view, await compute(lambda: [(sources[own], places(own)) for own in rivals])
         )
         await compute(judge)
-    if contests:
-        await compute(lambda: _refuse_archived_winners(files, contests))
+    await compute(lambda: reversals.refuse(files, stored, plan, contests))
 
 
 def _refuse_unseen(path: str, other: Added, found: Mapping[str, Source], series: Series) -> None:
@@ -107,30 +106,9 @@ def _refuse_late_files(files: Sequence[Added], stored: int, contests: Iterable[t
                 )
 
 
-def _refuse_archived_winners(files: Sequence[Added], contests: Iterable[tuple[int, int]]) -> None:
-    for loser, winner in ((files[one], files[other]) for one, other in sorted(contests)):
-        is_away = series_of(winner.path) not in (series_of(winner.origin), series_of(loser.path))
-        if loser.is_table or winner.is_table or not is_away:
-            continue
-        was_shared, is_shared = (_shared_folder(loser.origin, own) for own in (winner.origin, winner.path))
-        folder = _shared_folder(loser.path, winner.path)
-        archive = posixpath.dirname(winner.path.removeprefix(folder)).partition("/")[0]
-        if archive and winner.origin <= loser.origin and was_shared.startswith(is_shared):
-            raise InputError(
-                f"{winner.path} would supersede rows of {loser.path}, only because it has moved from "
-                f"{winner.origin}. Move it to a folder that sorts before the other file, such as "
-                f"{folder}0-{archive}; or say --allow-overlap if its rows count"
-            )
-
-
-def _shared_folder(one: str, other: str) -> str:
-    """With its last slash."""
-    return posixpath.commonprefix([one, other]).rpartition("/")[0] + "/"
-
-
 def _reversing_paths(path: str, theirs: str) -> dict[str, tuple[str, str]]:
     """Where a move into a folder of `path` would put the other file on its other side, with that move."""
-    shared = posixpath.commonprefix([path, theirs]).rpartition("/")[0]
+    shared = shared_folder(path, theirs)
     heads = [own for own in folders_of(path) if own >= shared]
     tails = [theirs.removeprefix(own) for own in reversed(folders_of(theirs)) if own >= shared]
     places = (head + tail for tail in tails for head in heads)

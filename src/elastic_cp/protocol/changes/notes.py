@@ -34,6 +34,8 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """Only in a dataset without a key and without dates."""
     first_path: str | None = None
     """Where it was added, if it has moved since."""
+    later_paths: tuple[str, ...] = ()
+    """The last few others that it has left."""
 
     @property
     def is_table(self) -> bool:
@@ -47,7 +49,16 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     @property
     def origin(self) -> str:
         """Where it was added."""
-        return self.first_path or self.place or self.file.path
+        return self.first_path or self.sorted_as
+
+    @property
+    def former_paths(self) -> tuple[str, ...]:
+        return tuple(own for own in (self.origin, *self.later_paths) if own != self.path)
+
+    @property
+    def sorted_as(self) -> str:
+        """The path by which its rows were last ordered."""
+        return self.place or self.file.path
 
     def name(self, number: int) -> str:
         return f"input {number + 1} (a table)" if self.is_table else self.path

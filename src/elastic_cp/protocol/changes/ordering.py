@@ -28,7 +28,7 @@ def ranks(files: Sequence[Added]) -> Array:
 def risen(earlier: Sequence[Added], now: Sequence[Added]) -> dict[int, int]:
     """The numbers of the files that have risen, each with one that it has passed."""
     files = (at for at, own in enumerate(earlier) if not own.is_table)
-    order = sorted(files, key=lambda at: earlier[at].place or earlier[at].file.path)
+    order = sorted(files, key=lambda at: earlier[at].sorted_as)
     rank, found, lowest = ranks(now).tolist(), dict[int, int](), None
     for at in reversed(order):
         if lowest is None or rank[at] < rank[lowest]:

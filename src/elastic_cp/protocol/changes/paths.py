@@ -15,6 +15,10 @@ def folders_of(path: str) -> list[str]:
     return ["/".join(parts[:end]) for end in range(len(parts) - 1, 0, -1)]
 
 
+def shared_folder(one: str, other: str) -> str:
+    return posixpath.commonprefix([one, other]).rpartition("/")[0]
+
+
 def move_between(old: str, new: str) -> tuple[str, str] | None:
     """The widest folder whose move takes a file from one path to the other, and where it goes."""
     pairs = zip(folders_of(old), folders_of(new), strict=False)

@@ -137,6 +137,8 @@ class Recognized(msgspec.Struct, frozen=True, kw_only=True):
     """Those among the job's sources, by path."""
     risen: tuple[int, ...] = ()
     """Those of them whose rows all count anew, since their place in the order has changed."""
+    former_order: tuple[int, ...] = ()
+    """All that are read again, as they sorted before this add."""
 
     def naming(self, numbers: Iterable[int]) -> "Recognized":
         runs = itertools.groupby(enumerate(sorted(numbers)), lambda pair: pair[1] - pair[0])
