@@ -61,7 +61,7 @@ class Scheduler:
             process = call.process
             if process is None:
                 call.function(*call.arguments)
-            elif process.paused:
+            elif process.paused or process.lacks_core:
                 process.backlog.append(call)
             else:
                 asyncio._set_running_loop(process)
@@ -75,7 +75,7 @@ class Process(asyncio.AbstractEventLoop):
     def __init__(self, scheduler, name, complain, clock_rate=1.0, clock_start=0.0):
         self.name = name
         self.alive = True
-        self.paused = False
+        self.paused = self.lacks_core = False
         self.backlog = []
         self.tasks = {}
         self._scheduler = scheduler
@@ -87,7 +87,7 @@ class Process(asyncio.AbstractEventLoop):
         return self.name
 
     def resume(self):
-        self.paused = False
+        self.paused = self.lacks_core = False
         self._scheduler.ready.extend(self.backlog)
         self.backlog.clear()
 

@@ -64,6 +64,8 @@ class Place:
         self.process = self.node = self.member = self.threads = None
         self.platter = Platter(world, self)
         self.on_ledger_host = False
+        self.core_share = 0.01
+        """What its threads get while its event loop lacks a core."""
         self.disk_bytes = 10**12
         self._world = world
         self._starts = 0
@@ -117,6 +119,7 @@ class Place:
             mounts=lambda: world.mounts.table(self.machine),
             speed=self._speed,
             ping=network.ping,
+            ask_kernel=self.ask_kernel,
             bookmark=Bookmark(self.platter.bookmark, self.platter.save_bookmark),
         )
         self.node = Node(host, counting.numerics(world.center, self.threads.spend))
@@ -151,6 +154,16 @@ class Place:
         self._world.note(f"{self} is paused")
         process.paused = True
         return process.resume
+
+    def crowd_out(self):
+        """As `pause`, but its host's kernel says that it waits for a core."""
+        self.process.lacks_core = True
+        return self.process.resume
+
+    def ask_kernel(self, address, _pid):
+        world, other = self._world, self._world.wires.by_address[address]
+        is_near = (world.one_host or other.machine == self.machine) and other.listens_at(address)
+        return other.core_share * world.now if is_near and other.process.lacks_core else None
 
     async def _live(self, node, process):
         try:
@@ -203,7 +216,9 @@ class World:
                 self.add_place(f"m{machine}")
         self.client = Place(self, "client", "client")
         self.client.process = Process(self.scheduler, "client", self.complain)
-        self.control = Control(*self.ports(self.client), self.client.wall_clock)
+        self.control = Control(
+            *self.ports(self.client), self.client.wall_clock, ask_kernel=self.client.ask_kernel
+        )
         self._log = log
 
     @property

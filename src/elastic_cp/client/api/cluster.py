@@ -29,6 +29,7 @@ from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig, connect
+from elastic_cp.cluster.processes.run_queue import ask_kernel
 from elastic_cp.errors import InputError, require_local
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
@@ -91,9 +92,8 @@ class Cluster:
             network, ledger = bridge.run(connection.enter_async_context(connect(self.config)))
             self._close = scratch.finalize(self, cleanup.pop_all().close)
         self._bridge, self._run = bridge, bridge.run
-        self._control = Control(
-            network, ledger, explain=functools.partial(_why_waiting, self.config, network), on_stall=on_stall
-        )
+        explain = functools.partial(_why_waiting, self.config, network)
+        self._control = Control(network, ledger, explain=explain, on_stall=on_stall, ask_kernel=ask_kernel)
 
     @classmethod
     def up(cls, folder: Location, nodes: int | None = None, *, memory: int | str | None = None) -> Self:

@@ -131,6 +131,8 @@ class Job:
 
         async def keep_telling() -> Never:
             await asyncio.sleep(_SILENCE_S)
+            while (left_s := self._control.leader_excused_at + _SILENCE_S - now()) > 0:
+                await asyncio.sleep(left_s)
             is_told.set()
             while True:
                 if is_told.is_set():

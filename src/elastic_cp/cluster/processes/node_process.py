@@ -1,5 +1,6 @@
 """The life of one node's process: claim the folder, listen, build the Host, run the Node."""
 
+import functools
 import logging
 import math
 import os
@@ -22,6 +23,7 @@ from elastic_cp.cluster.ping import ping
 from elastic_cp.cluster.processes.launch import NodePlan
 from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.own_memory import resident_bytes
+from elastic_cp.cluster.processes.run_queue import ask_kernel
 from elastic_cp.cluster.processes.threads import ThreadPools
 from elastic_cp.cluster.processes.trimming import keep_within
 from elastic_cp.cluster.storage import bookmarks, disk, reserve
@@ -104,6 +106,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         mounts=mounts.table,
         speed=threads.speedometer.read,
         ping=ping,
+        ask_kernel=functools.partial(ask_kernel, asker=me.address),
         bookmark=Bookmark() if config.is_local else bookmarks.of_node(Path(me.data_dir)),
         pools=Pools(
             SpillFolder(Path(me.data_dir, "scratch"), reserve_bytes=reserve_bytes),

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import math
 import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -15,7 +16,15 @@ from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.ports import Ledger, LedgerUnavailable, Member, Network, Request
+from elastic_cp.protocol.core.ports import (
+    AskKernel,
+    Ledger,
+    LedgerUnavailable,
+    Member,
+    Network,
+    Request,
+    cannot_tell,
+)
 from elastic_cp.protocol.core.records import (
     RENEW_HOLD_S,
     SUCCEEDED,
@@ -29,6 +38,7 @@ from elastic_cp.protocol.core.records import (
 from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Explain, OnStall, Registry, encode
 from elastic_cp.protocol.core.tasks import abandon, every, first, first_found, now
 from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
+from elastic_cp.protocol.nodes.crowding import Excuses, fair_timeout
 from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.protocol.nodes.twins import are_twins
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -62,6 +72,7 @@ class Control:
         wall_clock: Callable[[], float] = time.time,
         explain: Explain | None = None,
         on_stall: OnStall | None = None,
+        ask_kernel: AskKernel = cannot_tell,
     ) -> None:
         self.network = network
         self.registry = Registry(ledger, LEDGER_PATIENCE_S, explain, on_stall)
@@ -71,6 +82,9 @@ class Control:
         self._lease: tuple[Lease | None, int, float] = None, 0, 0.0
         self._silence = 0, 0.0
         """The lease's revision when its leader last gave no answer, and until when that counts."""
+        self._excuses = Excuses(ask_kernel)
+        self.leader_excused_at = -math.inf
+        """When it was last found waiting for a core."""
 
     def with_stall_timeout(self, timeout_s: float) -> "Control":
         """For one submission. It raises Stalled after so long without the ledger, or a second machine."""
@@ -354,9 +368,18 @@ class Control:
             self._lease = lease, revision, now()
         if lease is None or (revision == self._silence[0] and now() < self._silence[1]):
             return None
-        began = now()
-        answer = await ask(self.network, lease.leader.address, request, max(due_at - began, LEAST_TIMEOUT_S))
-        if answer is None and now() - began >= LEAST_TIMEOUT_S:
+        began, leader, answer = now(), lease.leader, None
+
+        def is_excused(_: float) -> bool:
+            if has_excuse := self._excuses.has_one(leader.address, leader.pid, now()):
+                self.leader_excused_at = now()
+            return has_excuse
+
+        with contextlib.suppress(TimeoutError):
+            async with fair_timeout(max(due_at - began, LEAST_TIMEOUT_S), is_excused):
+                answer = await ask(self.network, leader.address, request, None)
+            self._excuses.hear(leader.address)
+        if answer is None and self.leader_excused_at < began and now() - began >= LEAST_TIMEOUT_S:
             self._silence = revision, now() + SILENCE_KEPT_S
         return answer
 

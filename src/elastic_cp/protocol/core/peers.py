@@ -50,7 +50,7 @@ class Caller(Protocol):
     async def call(self, address: str, request: Request[T]) -> T: ...
 
 
-async def ask(caller: Caller, address: str, request: Request[T], timeout_s: float) -> T | None:
+async def ask(caller: Caller, address: str, request: Request[T], timeout_s: float | None) -> T | None:
     """One attempt. None if the peer does not answer in time or refuses, unless it refuses the input."""
     try:
         async with asyncio.timeout(timeout_s):
@@ -69,7 +69,7 @@ class Peers:
     def __init__(self, host: Host, handle: Callable[[Request[Any]], Awaitable[Any]]) -> None:
         self._host = host
         self._handle = handle
-        self.pings = Pings(host.ping)
+        self.pings, self.ask_kernel = Pings(host.ping), host.ask_kernel
         self._failing: dict[object, str] = {}
         self._avoided: dict[str, asyncio.Task[None]] = {}
         self.on_gone: Callable[[], None] = lambda: None

@@ -179,6 +179,15 @@ def fail_together(addresses: Iterable[str]) -> bool:
     return len(hosts) == 1 or {host.startswith(("127.", "[::1]")) for host in hosts} == {True}
 
 
+AskKernel = Callable[[str, int], float | None]
+"""Takes a node's address and process id. If it runs on this host, and its event loop has work that only a
+core is needed for, gives the processor time that it has had."""
+
+
+def cannot_tell(_address: str, _pid: int) -> None:
+    """An `AskKernel`."""
+
+
 @dataclass(frozen=True)
 class Bookmark:
     """A kilobyte or two that outlast a restart of the node, but not a restore by the manual's scripts."""
@@ -215,6 +224,7 @@ class Host:
     """Keeps a thread busy for so many seconds. Then tells the node's speed at work since it last did."""
     ping: Callable[[str], Awaitable[None]] = lambda _: asyncio.sleep(0)
     """Returns once the kernel at a node's address has answered, which may be never."""
+    ask_kernel: AskKernel = cannot_tell
     bookmark: Bookmark = field(default_factory=Bookmark)
     """For how far the ledger has got."""
     pools: "Pools | None" = None

@@ -13,7 +13,9 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Refused, Unreachable
 from elastic_cp.protocol.core.tasks import Scope, now
+from elastic_cp.protocol.nodes.crowding import Excuses
 from elastic_cp.protocol.nodes.heartbeats import (
+    INTERVAL_S,
     LATE_S,
     TICK_S,
     Heard,
@@ -34,7 +36,7 @@ class Branch:
         self.children: frozenset[str] = frozenset()
         """By the tree. Any other sender is forgotten when it is late."""
         self._me, self._peers, self._pulse_for, self._changed = me, peers, pulse_for, changed
-        self._heard = Heard()
+        self._heard, self._excuses = Heard(), Excuses(peers.ask_kernel)
         self._silent_s: dict[str, float] = {}
         self._places: dict[str, str] = {}
         self._has_any = asyncio.Event()
@@ -58,6 +60,7 @@ class Branch:
             self._silent_s.get(address, LATE_S) >= LATE_S or before is None or before[0] != heartbeat.serial
         )
         self._silent_s[address], self._places[address] = 0.0, heartbeat.places
+        self._excuses.hear(address)
         self._has_any.set()
         if is_news:
             self._changed()
@@ -70,6 +73,8 @@ class Branch:
                 began = now()
                 await asyncio.sleep(TICK_S)
                 for address, silent_s in list(self._silent_s.items()):
+                    if INTERVAL_S <= silent_s < LATE_S and self._waits_for_a_core(address):
+                        continue
                     self._silent_s[address] += min(now() - began, 2 * TICK_S)
                     if self._silent_s[address] >= LATE_S and address not in self.children:
                         del self._silent_s[address], self._heard.by_sender[address], self._places[address]
@@ -84,6 +89,10 @@ class Branch:
                     self._has_any.clear()
         finally:
             scope.close()
+
+    def _waits_for_a_core(self, address: str) -> bool:
+        _, lines = self._heard.by_sender[address]
+        return self._excuses.has_one(address, lines[0].member.pid, now())
 
     async def _rouse(self, address: str) -> None:
         serial, _ = self._heard.by_sender.get(address, (0, ()))

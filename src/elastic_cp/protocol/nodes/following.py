@@ -7,6 +7,7 @@ also to the leader.
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import random
@@ -16,10 +17,11 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.pings import Vanished
-from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.core.ports import Member, Refused, Unreachable, fail_together
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.nodes.branch import Branch
+from elastic_cp.protocol.nodes.crowding import Excuses, fair_timeout
 from elastic_cp.protocol.nodes.heartbeats import (
     INTERVAL_S,
     LATE_S,
@@ -72,6 +74,9 @@ class Following:
         self._lines: tuple[Line, ...] = ()
         self._serial = random.Random(me.incarnation).getrandbits(48)
         self._acknowledged: dict[tuple[str, bool], int] = {}
+        self._excuses = Excuses(peers.ask_kernel)
+        self._pids: dict[str, int] = {}
+        """Of its parents, by address."""
 
     @property
     def is_newcomer(self) -> bool:
@@ -132,6 +137,8 @@ class Following:
     async def roused(self, request: Rouse) -> Heartbeat:
         """The parent's call stands for a heartbeat, as long as all is well."""
         from_leader = request.sender is None
+        if request.sender is not None:
+            self._pids[request.sender] = request.pulse.pid
         self._take(request.pulse, from_leader=from_leader)
         if isinstance(self.failure, Vanished):  # Only the way to it is cut.
             self.failure, self._reached = Unreachable(str(self.failure)), None
@@ -147,7 +154,8 @@ class Following:
 
     def _pulse_for(self, version: str) -> Pulse:
         places = None if self._places.version in ("", version) else self._places
-        return replace(self.pulse, age_s=now() - self._given_at, successor=False, places=places)
+        age_s = now() - self._given_at
+        return replace(self.pulse, age_s=age_s, successor=False, places=places, pid=self._me.pid)
 
     async def run(self) -> None:
         while True:
@@ -219,12 +227,27 @@ class Following:
 
     async def _beat(self, address: str, timeout_s: float, *, to_leader: bool) -> None:
         heartbeat = self._heartbeat(self._acknowledged.pop((address, to_leader), None), to_leader=to_leader)
-        async with asyncio.timeout(timeout_s):
+        async with fair_timeout(timeout_s, functools.partial(self._excuse, address)):
             pulse = await self._peers.call(address, heartbeat)
+        self._excuses.hear(address)
+        if not to_leader:
+            self._pids[address] = pulse.pid
         self._acknowledged[address, to_leader] = pulse.heard
         if pulse.heard != heartbeat.serial:
             self.hurry()
         self._take(pulse, from_leader=to_leader)
+
+    def _excuse(self, address: str, seconds: float) -> bool:
+        """If it waits for a core. A leader on another host could not know that, and would miss all below."""
+        assert self.lease is not None
+        me, leader = self._me, self.lease.leader
+        pid = leader.pid if address == leader.address else self._pids.get(address)
+        is_near = leader.host == me.host or fail_together([leader.address, me.address])
+        if not (pid and is_near and self._excuses.has_one(address, pid, now())):
+            return False
+        # Any other node turns to the leader only when its silence is long.
+        self._heard_at = min(now(), self._heard_at + seconds) if self.pulse.successor else now()
+        return True
 
     def _heartbeat(self, acknowledged: int | None, *, to_leader: bool) -> Heartbeat:
         missed = (*self.branch.missed(), *([self.parent] if self.parent and self.above is None else []))

@@ -64,6 +64,8 @@ class Pulse(msgspec.Struct, frozen=True, kw_only=True):
     """The `serial` of the lines that the sender has from the receiver."""
     refuses: str = ""
     """The incarnation of a node that must end, since another machine has its machine's name."""
+    pid: int = 0
+    """Of the node that has handed it on."""
 
 
 class Line(msgspec.Struct, frozen=True, array_like=True):

@@ -18,9 +18,10 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.mesh import Mesh, arrange
-from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.ports import Member, cannot_tell
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.core.tasks import Signal, first
+from elastic_cp.protocol.nodes.crowding import Excuses
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, LATE_S, TICK_S, Line
 from elastic_cp.protocol.nodes.speeds import Speeds, described
 from elastic_cp.protocol.nodes.twins import Twin, are_twins, is_stand_in, stand_in, stands_for
@@ -98,6 +99,7 @@ class Membership:
         """Nodes that were forgotten while they seemed alive. That may be old news, so they must prove it."""
         self.on_lost: Callable[[Member], None] = lambda _: None
         """Called as a live node is given up, before any job has acted on it."""
+        self.excuses = Excuses(cannot_tell)
         self.roster = Roster()
         self.speeds = Speeds()
         self.slow: dict[str, float] = {}
@@ -109,7 +111,7 @@ class Membership:
         """Rises whenever a drain begins or is undone."""
         self.clock = 0.0
         self._ticked_at = now
-        self._awake_from = -math.inf
+        self._awake_from = self._excused_at = -math.inf
         self._set_aside_at = 0.0
         self._harmless = (0.0, 0.0)
         """The longest silence that a node has lately come back from, and when."""
@@ -199,6 +201,7 @@ class Membership:
     def hear_all(self, lines: Sequence[Line], before: Sequence[Line]) -> None:
         """A heartbeat's, and those of its sender's last. It drops a node only once that is late."""
         sender = lines[0].member.address
+        self.excuses.hear(sender)
         if lines is before and sender in self._steady:
             self._steady[sender] = self.clock, self._steady[sender][1]
             return
@@ -233,6 +236,7 @@ class Membership:
         elif presence.alive is not None and self.clock - presence.heard_at > ROUND_S:
             self._note_harmless(self.clock - presence.heard_at)
         presence.heard_at, presence.missed, presence.voucher = self.clock, missed, voucher
+        self.excuses.hear(member.address)
         if unreachable or presence.unreachable:
             presence.unreachable = {peer: presence.unreachable.get(peer, self.clock) for peer in unreachable}
         if not presence.alive:
@@ -258,11 +262,14 @@ class Membership:
 
     def tick(self, now: float) -> None:
         passed_s, self._ticked_at = now - self._ticked_at, now
-        self.clock += min(passed_s, 2 * TICK_S)
+        self.clock += (step_s := min(passed_s, 2 * TICK_S))
         self._note_harmless(passed_s)
         if passed_s > ASLEEP_AFTER_S:
             log.info("the leader stood still for %.1f s", passed_s)
             self._awake_from = self.clock + TICK_S / 2  # Heartbeats read before the next tick may be old.
+        self._excuse(step_s, now)
+        if self.clock - self._excused_at < SUSPECT_AFTER_S:  # The leader was not paused, but crowded out too.
+            self._awake_from = -math.inf
         for voucher in [voucher for voucher, (at, _) in self._steady.items() if self.clock - at > ROUND_S]:
             self._watch(voucher)
         hosts, missed = self._hosts, self._missed_from_other_hosts()
@@ -506,6 +513,26 @@ class Membership:
             if not presence.alive or presence.heard_at > forgotten_at + self.patience_s:
                 del self._forgotten_at[node]
                 self._change()
+
+    def _excuse(self, step_s: float, now: float) -> None:
+        """This tick does not count against late nodes that wait for a core, nor those that they speak for."""
+        since = self.clock - INTERVAL_S - TICK_S
+        late = {
+            p.member.address: p for p in self._watched.values() if p.alive is not False and p.heard_at < since
+        }
+
+        @functools.cache
+        def waits(member: Member) -> bool:
+            if has_one := self.excuses.has_one(member.address, member.pid, now):
+                self._excused_at = self.clock
+            return has_one
+
+        for voucher, (heard_at, group) in self._steady.items():
+            if heard_at < since and waits(group[0].member):
+                self._steady[voucher] = heard_at + step_s, group
+        for each in late.values():
+            if waits(late.get(each.voucher, each).member) or waits(each.member):
+                each.heard_at += step_s
 
     def _enter(self, member: Member, alive: bool | None) -> Presence:
         self._on_machine[member.machine].add(member.id)

@@ -11,6 +11,7 @@ from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Member, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.tasks import Scope, now
+from elastic_cp.protocol.nodes.crowding import Excuses
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, TICK_S, Heard, Heartbeat, Places, Pulse, Rouse
 from elastic_cp.protocol.nodes.membership import ROUND_S, Membership
 from elastic_cp.protocol.nodes.vanishing import Vanishings
@@ -33,6 +34,7 @@ class Root:
         self._lease, self._members, self._peers = lease, members, peers
         self._all_stalled, self._catalog = all_stalled, catalog
         self._scope = Scope()
+        members.excuses = Excuses(peers.ask_kernel)
         self._complaints: set[str] = set()
         """What heartbeats have reported as unreachable or missed since the last tick."""
         self._probing: set[Member] = set()
