@@ -37,6 +37,7 @@ class Excuses:
 async def fair_timeout(seconds: float, is_excused: Callable[[float], bool]) -> AsyncIterator[None]:
     """Counts only time in which this process runs. `is_excused` takes the seconds since it was last asked."""
     loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
 
     def look(since: float, left_s: float) -> None:
         nonlocal timer
