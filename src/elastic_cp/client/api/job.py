@@ -130,9 +130,9 @@ class Job:
             is_told.set()
 
         async def keep_telling() -> Never:
-            await asyncio.sleep(_SILENCE_S)
-            while (left_s := self._control.leader_excused_at + _SILENCE_S - now()) > 0:
-                await asyncio.sleep(left_s)
+            with contextlib.suppress(TimeoutError):
+                async with self._control.timeout(_SILENCE_S):
+                    await asyncio.Future()
             is_told.set()
             while True:
                 if is_told.is_set():
@@ -378,7 +378,7 @@ async def status_of(
 async def _progress_in_queue(control: Control, job: str, wait_s: float, *, insists: bool) -> Progress | None:
     """A job that is new, or whose leader is being replaced, has no coordinator for a moment."""
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(wait_s if insists else _ROLL_CALL_S):
+        async with control.timeout(wait_s if insists else _ROLL_CALL_S):
             while not (progress := await control.progress(job)) and insists:
                 if (record := await _undeleted(control, job)) is None or record.ended:
                     return Progress(epoch=0, phase="")  # It needs none any more, as the next look will show.

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import copy
-import math
 import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -83,8 +82,6 @@ class Control:
         self._silence = 0, 0.0
         """The lease's revision when its leader last gave no answer, and until when that counts."""
         self._excuses = Excuses(ask_kernel)
-        self.leader_excused_at = -math.inf
-        """When it was last found waiting for a core."""
 
     def with_stall_timeout(self, timeout_s: float) -> "Control":
         """For one submission. It raises Stalled after so long without the ledger, or a second machine."""
@@ -368,20 +365,23 @@ class Control:
             self._lease = lease, revision, now()
         if lease is None or (revision == self._silence[0] and now() < self._silence[1]):
             return None
-        began, leader, answer = now(), lease.leader, None
-
-        def is_excused(_: float) -> bool:
-            if has_excuse := self._excuses.has_one(leader.address, leader.pid, now()):
-                self.leader_excused_at = now()
-            return has_excuse
-
+        began, leader, answer, was_only_late = now(), lease.leader, None, False
         with contextlib.suppress(TimeoutError):
-            async with fair_timeout(max(due_at - began, LEAST_TIMEOUT_S), is_excused):
+            async with self.timeout(max(due_at - began, LEAST_TIMEOUT_S)):
                 answer = await ask(self.network, leader.address, request, None)
-            self._excuses.hear(leader.address)
-        if answer is None and self.leader_excused_at < began and now() - began >= LEAST_TIMEOUT_S:
+            was_only_late = self._excuses.hear(leader.address)
+        if answer is None and now() - began >= LEAST_TIMEOUT_S and not was_only_late:
             self._silence = revision, now() + SILENCE_KEPT_S
         return answer
+
+    def timeout(self, seconds: float) -> contextlib.AbstractAsyncContextManager[None]:
+        """For work that needs the leader. The time for which that waits for a core does not count."""
+
+        def is_excused(_: float) -> bool:
+            lease = self._lease[0]
+            return lease is not None and self._excuses.has_one(lease.leader.address, lease.leader.pid, now())
+
+        return fair_timeout(seconds, is_excused)
 
     def _noted(self, record: JobRecord, text: str) -> JobRecord:
         return record.with_event(Event(self.wall_clock(), "note", text))

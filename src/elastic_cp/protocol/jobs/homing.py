@@ -9,15 +9,20 @@ from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.storage.inventory import FILES_AT_A_TIME, targets
 
+NODES_AT_A_TIME = 500
+
 
 async def homes_by_file(record: DatasetRecord, known: Sequence[Member]) -> dict[str, tuple[Member, ...]]:
     """For the files of the current version."""
     keepers, topology, by_range = placement.keepers(known), Topology(known), []
-    for worker in homes.in_order(known, known):
+    copies = placement.copy_count(known)
+    for number, worker in enumerate(homes.in_order(known, known), 1):
         nodes: list[Member] = []
-        for node in targets(nodes, [worker, *keepers[worker.id]], placement.copy_count(known), topology):
+        for node in targets(nodes, [worker, *keepers[worker.id]], copies, topology):
             nodes.append(node)
         by_range.append(tuple(nodes))
+        if number % NODES_AT_A_TIME == 0:
+            await asyncio.sleep(0)
     if not by_range:
         return {}
     found = {file.name: by_range[0] for file in record.note_files()}

@@ -29,8 +29,9 @@ class Excuses:
         since, spent_then_s = self._first.setdefault(address, (now, spent_s))
         return now - since < LONGEST_EXCUSE_S and spent_s - spent_then_s < ENOUGH_CORE_S
 
-    def hear(self, address: str) -> None:
-        self._first.pop(address, None)
+    def hear(self, address: str) -> bool:
+        """Whether its silence had been excused."""
+        return self._first.pop(address, None) is not None
 
 
 @contextlib.asynccontextmanager
