@@ -1,16 +1,25 @@
-# A restore brings back riders who were erased after the backup
+# A restore brought back riders who were erased after the backup
 
-Status: open.
+Status: fixed, where the machines have kept their disks.
 Cases: cluster 24
 
 **Found by** a reading of the project's own records (model-run).
 
-**How it showed.** After a restore or `resume --lose-history`, erased riders and deleted datasets are back, with a note. A later reading found that `status` dropped that note at the next nightly add.
+**How it showed.** After a restore or `resume --lose-history`, erased riders were back, with only a note. Fits had their rows.
 
-**Cause.** A backup cannot hold what happened after it, and the restore sets everything later aside.
+**Cause.** A backup cannot hold what happened after it, and the restore set everything later aside.
 
-**Why it is open.** On fresh machines nothing is left that knows of the erasure, so no fix is possible there. Two parts are mended. For a dataset that has had erasures, the note now stays in `status` until the next one. A ledger that went back [unseen](a-ledger-that-goes-back-can-pass-unseen.md) takes the later version from the disks. Any one erasure clears the note, since nothing says which were lost.
+**Fix.** The disks already had what was needed: a dataset's saved record, and its notes with the digests of all erased labels. The restore script now copies those into the dataset's folder `undone`. After a rollback of the ledger alone they are still where they were. The leader compares their digests with the dataset's, and submits an erasure of what is lacking. Until that is committed, no new job reads the dataset, `dataset show` says `pending`, and those files are not swept. A failed erasure is tried again.
 
-**A design for the same machines, not built.** The restore script could carry the later notes over from `before-restore.*`, and the leader could submit their digests as an erasure. It would not help with the released script, or on new machines. Nor could it know that it had the last erasure, so the operator would still have to repeat them all. Carrying the later *records* over would be harmful: after a mistaken drop their version is whole, and would be taken up in place of the backup's.
+Only digests are taken, so a mistaken drop is still undone. A mistaken erasure is undone with `UNDO_ERASURES=yes`. If the operator forgets that, the backup is still there.
 
-**Test.** `test_the_note_of_undone_erasures_outlasts_the_nightly_add` in `tests/simulation/test_operators_steps.py`. `test_an_erasure_outlives_the_restore_of_an_earlier_backup` in `test_open_limits.py` is expected to fail.
+| Not chosen | Why |
+|---|---|
+| A receipt of each erasure, outside `nodes/` | It would need its own copies and repair, and know nothing of earlier releases' erasures. |
+| Carrying over the later records as records | After a mistaken drop their version is whole, and would be taken up. |
+
+**What no fix can reach.** On new or emptied disks nothing knows of the erasure. So the note stays in `status` until the operator's next erasure, also after the cluster's own. The same holds with the script of `e85b66e`, which copies nothing, and for an erasure in the last seconds before all machines stopped, whose record was not yet saved. A deleted dataset comes back, with its riders.
+
+**Cost.** Under a new leader, the first job on a dataset may wait for a listing of the disks, for at most 1 s beside a hung disk.
+
+**Tests.** `tests/simulation/test_undone_erasures.py`, and `tests/cluster/test_dataset_backups.py` with the manual's scripts.

@@ -1,5 +1,7 @@
 """The manual's steps for backup and restore, on clusters that hold a dataset."""
 
+import pytest
+
 from elastic_cp import Cluster
 from elastic_cp.cluster import local
 from tests.cli.running import run
@@ -9,23 +11,29 @@ from tests.cluster.waiting import eventually
 from tests.simulation.checkers.changes import Contents
 from tests.simulation.feeds import write_feed
 
+RIDERS = ["card 1", "card 2"]
 
-def assert_is_back_and_says_so(path, feed, result):
+
+def assert_is_back_and_says_so(path, feed, result, erased=()):
     with Cluster(path) as cluster:
         dataset = cluster.dataset("taps")
-        eventually(lambda: dataset.show().restored_in == 1)
+        job = cluster.submit(dataset, 1, modes=["rider", "station"])
+        eventually(lambda: dataset.show().restored_in == 1 + bool(erased) and not dataset.show().erasure)
         assert not dataset.show().keeps_files
-        summary = cluster.submit(dataset, 1, modes=["rider", "station"]).finish(result).summary
-    assert summary.total == sum(row.count for *_, row in Contents().after(feed, feed.files).rows)
+        summary = job.finish(result).summary
+    assert summary.total == sum(
+        row.count for *_, row in Contents().after(feed, feed.files, erased=erased).rows
+    )
     assert "Later erasures cannot be applied" in " ".join(run("status", "--cluster", path).stdout.split())
 
 
-def test_a_dataset_that_is_rewritten_between_two_machines_backups_comes_back_whole(tmp_path):
+@pytest.mark.parametrize("undo", ["yes", "no"])
+def test_a_dataset_that_is_rewritten_between_two_machines_backups_comes_back_whole(tmp_path, undo):
     feed = write_feed(tmp_path / "feed", 1)
 
     def on(some, block):
         for machine in some:
-            follow(block, DATA=machine.data_dir, BACKUP=tmp_path / f"{machine.name}.tgz")
+            follow(block, DATA=machine.data_dir, BACKUP=tmp_path / f"{machine.name}.tgz", UNDO_ERASURES=undo)
 
     machines = Machines(tmp_path, count=5, data_folders=[tmp_path / "feed"])
     for ledger_host in machines[:3]:
@@ -35,7 +43,7 @@ def test_a_dataset_that_is_rewritten_between_two_machines_backups_comes_back_who
             (dataset := cluster.dataset("taps")).add(list(feed.files), **feed.options)
             run("dataset", "keep-files", "--cluster", machines.path)
             on(machines[:3], 0)
-            dataset.erase({"rider": ["card 1", "card 2"]})
+            dataset.erase({"rider": RIDERS})
             eventually(lambda: dataset.show().erasure.machines)
             on(machines[3:], 0)
             run("dataset", "keep-files", "--undo", "--cluster", machines.path)
@@ -46,7 +54,7 @@ def test_a_dataset_that_is_rewritten_between_two_machines_backups_comes_back_who
         for machine in machines:
             machine.start()
         machines.wait_ready()
-        assert_is_back_and_says_so(machines.path, feed, tmp_path / "result")
+        assert_is_back_and_says_so(machines.path, feed, tmp_path / "result", RIDERS * (undo == "no"))
 
 
 def test_the_copy_of_a_local_cluster_says_that_it_lacks_later_erasures(tmp_path):
@@ -56,6 +64,11 @@ def test_the_copy_of_a_local_cluster_says_that_it_lacks_later_erasures(tmp_path)
         with Cluster(path) as cluster:
             cluster.dataset("taps").add(list(feed.files), **feed.options)
         follow(2, CLUSTER=path, COPY=copy)
+        with Cluster(path) as cluster:
+            (dataset := cluster.dataset("taps")).erase({"rider": RIDERS})
+            eventually(lambda: not dataset.show().erasure)
+        follow(3, CLUSTER=path, COPY=copy)
+        assert_is_back_and_says_so(path, feed, tmp_path / "in-place", RIDERS)
     finally:
         local.down(path)
     try:

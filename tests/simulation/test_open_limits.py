@@ -7,8 +7,6 @@ import pytest
 from tests.simulation import stored_datasets, users
 from tests.simulation.dataset_users import Taps
 from tests.simulation.scenarios import finished, followers, holders, play, spoil_a_copy_at_rest
-from tests.simulation.test_backups_beside_changes import contents, put_back
-from tests.simulation.test_operators_steps import go_back_unseen_over
 from tests.simulation.world import World
 
 
@@ -43,24 +41,6 @@ def test_a_dataset_outlives_machines_that_go_faster_than_a_file_is_copied():
         return holders(world, name)[0]
 
     World(0, 8).run(story)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that is restored knows of it")
-def test_an_erasure_outlives_the_restore_of_an_earlier_backup():
-    async def erase_and_restore(world):
-        disks = {place: contents(place) for place in world.places}
-        await stored_datasets.erase(world)
-        for place in world.places:
-            place.kill()
-            put_back(place, disks[place])
-
-    async def story(world):
-        await users.assembled(world)
-        await stored_datasets.add(world)
-        await go_back_unseen_over(world, erase_and_restore)
-        return stored_datasets.record_of(world).erased_in
-
-    assert World(0).run(story)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="both versions must be whole at the commit")

@@ -127,7 +127,7 @@ def _notes(facts: "DatasetFacts") -> Iterator[str]:
     if facts.restored_in is not None:
         yield (
             f"note: a restore or `cluster resume` took it back to version {facts.restored_in}. "
-            "Any later erasures were undone, so repeat them"
+            "Later erasures may be undone, so repeat them"
         )
     if facts.erasure:
         awaited = [*(f"job {job}" for job in facts.erasure.jobs), *facts.erasure.machines]

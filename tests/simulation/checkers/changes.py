@@ -55,6 +55,11 @@ class ChangeChecker:
         elif happening.what == "swap" and happening.detail and happening.detail.spec:
             self._wrote_job(happening.detail)
 
+    def go_back_to(self, version, erased_later):
+        """After a restore. The cluster's own jobs have the seed 0."""
+        del self.versions[version + 1 :], self._files[version + 1 :]
+        self.erasures[0], self._purged_in = erased_later, 0
+
     def tensor_of(self, job):
         version, options = job.layout.dataset.version, job.spec.options
         if version < self._submitted[job.id][1]:

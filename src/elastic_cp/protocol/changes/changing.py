@@ -20,6 +20,7 @@ from elastic_cp.protocol.changes import (
     overlaps,
     rereading,
     spellings,
+    undone,
     unloading,
     writing,
 )
@@ -33,6 +34,7 @@ from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
 from elastic_cp.protocol.epochs.view import Recover, View
 from elastic_cp.protocol.listing.readers import check_readers
 from elastic_cp.protocol.load import gridding, judging, shuffling
+from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import complete_options, current, existing
@@ -92,7 +94,7 @@ class Changing:
         if not view.spec.inputs:
             columns = existing(dataset.name, dataset)[1].schema
             erased = await self._compute(lambda: erasing.erased_after(notes.erased, dataset, change))
-            self._notes = replace(notes, erased=erased)
+            self._notes = replace(notes, erased=await self._with_undone(erased))
         else:
             given = await self._compute(
                 lambda: unlisting.without(view.spec.options, dataset.options.unlisted, dataset.salt)
@@ -109,9 +111,21 @@ class Changing:
             return self._dataset
         return rereading.without_week(self._dataset, int(week_of(day_of(day))), self._notes.added)
 
+    def _repeats_erasures(self) -> bool:
+        return undone.REPEATS_NOTE in self._view.spec.notes
+
+    async def _with_undone(self, erased: dict[str, bytes]) -> dict[str, bytes]:
+        if not self._repeats_erasures():
+            return erased
+        view = self._view
+        listings = await saved_records.list_disks(view.down, view.cluster.members, self._dataset.id)
+        found = await undone.find(view.cluster, view.down, self._dataset, listings)
+        return await self._compute(lambda: undone.joined(erased, found.erased))
+
     def _erases(self) -> bool:
         has_new_labels = self._notes.erased != self._stored_notes.erased
-        return bool(self._change.erases) and (has_new_labels or self._dataset.may_lack_erasures)
+        ends_a_doubt = self._dataset.may_lack_erasures and not self._repeats_erasures()
+        return bool(self._change.erases) and (has_new_labels or ends_a_doubt)
 
     async def _have_files_changed(self) -> bool:
         """Only with a key do their paths matter. A trimmed file could not be recognized once it has moved."""
@@ -175,6 +189,8 @@ class Changing:
             before=before,
             erased_in=dataset.version + 1 if self._change.erases else dataset.erased_in,
         )
+        if self._repeats_erasures() and dataset.may_lack_erasures:  # The operator must still hear of it.
+            new = replace(new, restored_in=dataset.version + 1)
         new = lists.with_dates_left_out(new, unsent.seen)
         contests = await self._compute(lambda: {pair for own in counts for pair in own.contests})
         if inputs:

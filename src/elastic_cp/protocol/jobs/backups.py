@@ -151,7 +151,7 @@ class Backups:
         )
 
     def _are_all(self, listings: Listings) -> bool:
-        return self._members.nodes.keys() <= {node.id for node in listings}
+        return saved_records.are_all(listings, self._members)
 
     def _is_nowhere(self, record: DatasetRecord, listings: Listings) -> bool:
         """If only the log's backup came after a dataset's first add, a restore has no folder to mark."""

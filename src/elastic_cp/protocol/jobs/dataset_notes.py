@@ -31,5 +31,5 @@ def of(
     if record.exists and (record.is_as_restored or (record.erased_in and record.may_lack_erasures)):
         yield (
             f"dataset {record.name} has gone back to version {record.restored_in}. Later erasures cannot be "
-            "applied, since the ledger no longer has them: repeat them, and any later adds and drops"
+            "applied unless the machines have kept their disks: repeat them, and any later adds and drops"
         )

@@ -25,6 +25,7 @@ from elastic_cp.protocol.core.tasks import Scope, every
 from elastic_cp.protocol.jobs.backups import Backups
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.duties import Duties, Rota
+from elastic_cp.protocol.jobs.erasing_again import ErasingAgain
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, TURN_S, Upkeep
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import saved_records
@@ -38,9 +39,15 @@ REMOVE_TIMEOUT_S = 120.0
 
 class Purging:
     def __init__(
-        self, members: Membership, catalog: Catalog, upkeep: Upkeep, backups: Backups, duties: Duties
+        self,
+        members: Membership,
+        catalog: Catalog,
+        upkeep: Upkeep,
+        backups: Backups,
+        erasing: ErasingAgain,
+        duties: Duties,
     ) -> None:
-        self._backups = backups
+        self._backups, self._erasing = backups, erasing
         self._members, self._catalog, self._upkeep = members, catalog, upkeep
         self._rota = Rota(duties, lambda: members.clock, AGAIN_S)
 
@@ -70,7 +77,8 @@ class Purging:
     def _occasion(self, record: DatasetRecord) -> object:
         own = self._oldest_read(record), self._ended_claims(record), record.version, record.restored_in
         kept = self._catalog.files_kept, self._catalog.keeps_files
-        return self._members.generation, self._upkeep.stock(record), own, kept
+        is_unready = bool(self._erasing.why_unready(record.name))
+        return self._members.generation, self._upkeep.stock(record), own, kept, is_unready
 
     def _oldest_read(self, record: DatasetRecord) -> int:
         """The version before which no job reads any. One whose record cannot be decoded may read all."""
@@ -94,7 +102,8 @@ class Purging:
         listed, littered = await self._sweep(name)
         if has_removed := bool(littered) and not self._catalog.keeps_files:
             listed, littered = await self._sweep(name)
-        if littered or len(listed) < len(self._members.alive()) or self._catalog.keeps_files:
+        waits = self._catalog.keeps_files or self._erasing.why_unready(name)
+        if littered or len(listed) < len(self._members.alive()) or waits:
             return AGAIN_S
         # If a late copy of a removed file arrives, the audit finds the same as before.
         return AUDIT_EVERY_S if has_removed else math.inf
@@ -134,6 +143,7 @@ class Purging:
             await self._backups.make_whole(record, listings, present)
             if catalog.datasets[name].version != record.version:
                 return set(), set()
+        spared = await self._mind_erasures(catalog.datasets[name], listings, present)
         if keeps_files:
             copies = await saved_records.save(down, record, saved, members.usable()) if is_whole else None
             await self._backups.keep(record, kept, listings, copies)
@@ -141,7 +151,7 @@ class Purging:
             await self._backups.release(record, kept, listings, is_whole=is_whole)
         if not is_whole and (catalog.datasets[name].is_as_restored or not record.is_purging):
             return {node.id for node in listings}, set()
-        files, litter = record.files(), dict[Member, tuple[str, ...]]()
+        files, litter = {*record.files(), *spared}, dict[Member, tuple[str, ...]]()
         folders = set(folders_of(files))
         for node, listing in listings.items():
             if names := tuple(_litter(record, files, folders, listing)):
@@ -166,6 +176,22 @@ class Purging:
             await catalog.update_dataset(name, note_purged)
         return listed, littered
 
+    async def _mind_erasures(
+        self, record: DatasetRecord, listings: Listings, present: Container[str]
+    ) -> set[str]:
+        """Returns the files to spare. An erasure would sweep a later version that may yet be taken up."""
+        spared = await self._erasing.look(record, listings)
+        is_decided = saved_records.are_all(listings, self._members) or not self._backups.may_be_behind(
+            record, listings
+        )
+        if (
+            spared
+            and is_decided
+            and all(file.name in present for own in record.tile_files for file in own.named())
+        ):
+            await self._erasing.repeat(record)
+        return spared
+
 
 def _litter(
     record: DatasetRecord, files: Container[str], folders: Container[str], listing: Mapping[str, list[str]]
@@ -177,6 +203,7 @@ def _litter(
                 for name in names
                 if (record.is_purging or saved_records.version_in(name) <= record.version)
                 and not saved_records.is_of(name, record)
+                and f"{path}/{name}" not in files
             )
             continue
         is_open = record.claimed_by is not None and path == record.claim_folder

@@ -33,13 +33,19 @@ Listings: TypeAlias = Mapping[Member, Mapping[str, list[str]]]
 """For the nodes that have answered, the names in each folder of one dataset."""
 
 
-async def list_disks(caller: Caller, members: Membership, dataset_id: str) -> Listings:
+async def list_disks(
+    caller: Caller, members: Membership, dataset_id: str, timeout_s: float = TIMEOUT_S
+) -> Listings:
     alive = members.alive()
     answers = await every(
-        members.while_alive(node, ask(caller, node.address, ListAll(dataset_id), TIMEOUT_S)) for node in alive
+        members.while_alive(node, ask(caller, node.address, ListAll(dataset_id), timeout_s)) for node in alive
     )
     pairs = zip(alive, answers, strict=True)
     return {node: each for node, each in pairs if each is not None and not node.lacks_disk}
+
+
+def are_all(listings: Listings, members: Membership) -> bool:
+    return members.nodes.keys() <= {node.id for node in listings}
 
 
 async def present_in(listings: Listings) -> set[str]:
@@ -57,7 +63,13 @@ def version_in(name: str) -> int:
 
 
 def is_of(name: str, record: DatasetRecord) -> bool:
-    return record.exists and name.rpartition("-")[0] == _stem(record)
+    return record.exists and name.rpartition("-")[0] == _stem(record.version, record.changes[-1].job)
+
+
+def leads_to(name: str, record: DatasetRecord) -> bool:
+    """Whether it is of this version or of an earlier one, as far as the record remembers."""
+    stems = {_stem(each.version, each.job) for each in record.changes}
+    return name.rpartition("-")[0] in stems or all(version_in(name) < each.version for each in record.changes)
 
 
 async def save(caller: Caller, record: DatasetRecord, copies: Copies, usable: Sequence[Member]) -> int:
@@ -67,7 +79,7 @@ async def save(caller: Caller, record: DatasetRecord, copies: Copies, usable: Se
     encoded = functools.cache(lambda: packing.as_array(registry.encode(record)))
     for node in itertools.islice(nodes, MOST_TRIES if record.exists else 0):
         checksum = packing.checksum(encoded())
-        name = f"{record.id}/{RECORDS}/{_stem(record)}-{checksum:x}"
+        name = f"{record.id}/{RECORDS}/{_stem(record.version, record.changes[-1].job)}-{checksum:x}"
         with contextlib.suppress(Refused, Unreachable, TimeoutError):
             async with asyncio.timeout(TIMEOUT_S):
                 await caller.call(node.address, Put(node.incarnation, name, checksum, encoded()))
@@ -75,8 +87,8 @@ async def save(caller: Caller, record: DatasetRecord, copies: Copies, usable: Se
     return len(kept)
 
 
-def copies_in(record: DatasetRecord, listings: Listings) -> Copies:
-    return {node: each.get(f"{record.id}/{RECORDS}", []) for node, each in listings.items()}
+def copies_in(record: DatasetRecord, listings: Listings, folder: str = RECORDS) -> Copies:
+    return {node: each.get(f"{record.id}/{folder}", []) for node, each in listings.items()}
 
 
 async def later(
@@ -84,7 +96,7 @@ async def later(
 ) -> DatasetRecord | None:
     """The latest that comes from `record`, and whose files are all present."""
     for name in _names(copies, lambda version: version > record.version):
-        saved = await _read(caller, record, name, copies)
+        saved = await read(caller, record, name, copies)
         if saved and record.changes[-1] in saved.changes and is_whole(saved, present):
             return saved
     return None
@@ -95,7 +107,7 @@ async def earlier(
 ) -> DatasetRecord | None:
     """The latest from which `record` comes, as far as it remembers, and whose files are all present."""
     for name in _names(copies, lambda version: version < record.version):
-        saved = await _read(caller, record, name, copies)
+        saved = await read(caller, record, name, copies)
         is_forgotten = version_in(name) <= record.changes[0].version
         if saved and (is_forgotten or saved.changes[-1] in record.changes) and is_whole(saved, present):
             return saved
@@ -108,9 +120,11 @@ def _names(copies: Copies, is_wanted: Callable[[int], bool]) -> list[str]:
     )
 
 
-async def _read(caller: Caller, record: DatasetRecord, name: str, copies: Copies) -> DatasetRecord | None:
+async def read(
+    caller: Caller, record: DatasetRecord, name: str, copies: Copies, folder: str = RECORDS
+) -> DatasetRecord | None:
     for node in (node for node, names in copies.items() if name in names and version_in(name)):
-        request = Get(f"{record.id}/{RECORDS}/{name}", int(name.rpartition("-")[2], 16))
+        request = Get(f"{record.id}/{folder}/{name}", int(name.rpartition("-")[2], 16))
         if (data := await ask(caller, node.address, request, TIMEOUT_S)) is not None:
             return registry.decode(Entry(data.tobytes(), 0), DatasetRecord)
     return None
@@ -128,6 +142,6 @@ def taken_up(saved: DatasetRecord, version: int, record: DatasetRecord) -> Datas
     return replace(restored, claim=max(saved.claim, record.claim), claimed_by=None, marked=record.marked)
 
 
-def _stem(record: DatasetRecord) -> str:
+def _stem(version: int, job: str) -> str:
     """With its job, since a ledger that has gone back gives the same number to another version."""
-    return f"{record.version:010d}-{record.changes[-1].job}"
+    return f"{version:010d}-{job}"

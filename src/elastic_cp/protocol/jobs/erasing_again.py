@@ -1,0 +1,136 @@
+"""The leader repeats the erasures that a restore has undone. Until then, no job begins to read that dataset.
+
+See journal/bugs/a-restore-brings-back-erased-riders.md.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from elastic_cp.model.problem import Settings
+from elastic_cp.protocol.changes import undone
+from elastic_cp.protocol.core import traces
+from elastic_cp.protocol.core.backup_folders import MEANT, UNDONE
+from elastic_cp.protocol.core.dataset_states import Pending
+from elastic_cp.protocol.core.datasets import PREFIX, Change, DatasetRecord
+from elastic_cp.protocol.core.job_ids import new_job_id
+from elastic_cp.protocol.core.peers import Caller
+from elastic_cp.protocol.core.records import Event, JobRecord, Spec
+from elastic_cp.protocol.core.tasks import Scope, every, first
+from elastic_cp.protocol.epochs.view import QUEUE_PHASE, Cluster
+from elastic_cp.protocol.jobs.catalog import Catalog
+from elastic_cp.protocol.jobs.messages import Progress
+from elastic_cp.protocol.storage import saved_records
+from elastic_cp.protocol.storage.saved_records import Listings
+from elastic_cp.tensor.source import InputOptions
+
+GLANCE_S = 1.0
+"""For a disk to answer while a job waits, unless there is a sign of a restore."""
+FIRST_RETRY_S, RAREST_RETRY_S = 15.0, 3600.0
+
+
+class ErasingAgain:
+    def __init__(self, cluster: Cluster, catalog: Catalog, down: Callable[[], Caller], scope: Scope) -> None:
+        self._cluster, self._members, self._catalog = cluster, cluster.members, catalog
+        self._down, self._scope = down, scope
+        self._lacks: dict[str, tuple[bytes, undone.Undone]] = {}
+        """By dataset, with its salt."""
+        self._seen_on_all: set[str] = set()
+        self._glances: dict[str, tuple[int, asyncio.Task[None]]] = {}
+        """With the generation of the membership."""
+
+    def why_unready(self, name: str) -> str | None:
+        if name not in self._lacks or self._lacks[name][0] != self._catalog.datasets[name].salt:
+            return None
+        state = "that begins once its files and machines are back"
+        if jobs := self._jobs(self._catalog.datasets[name]):
+            state = f"see `elastic-cp status {jobs[-1].id}`"
+        return f"dataset {name} is not read until the erasures that it has lost are repeated; {state}"
+
+    def pending(self, record: DatasetRecord) -> Pending:
+        return Pending(tuple(job.id for job in self._jobs(record) if not job.ended), ())
+
+    def progress(self, job: str) -> Progress | None:
+        """If it waits for this. That is a stall unless the erasures are under way."""
+        if (name := self._opened_by(job)) is None or (why := self.why_unready(name)) is None:
+            return None
+        moves = any(
+            not own.ended and own.state != "stalled" for own in self._jobs(self._catalog.datasets[name])
+        )
+        return Progress(epoch=0, phase=QUEUE_PHASE, why_waiting=why, failure=None if moves else why)
+
+    def _opened_by(self, job: str) -> str | None:
+        """The dataset, if the job has yet to choose its version."""
+        record = self._catalog.records.get(job)
+        if record is None or record.ended or record.layout or not (record.spec and record.spec.inputs):
+            return None
+        return next((name for name in self._catalog.datasets if record.spec.inputs == (PREFIX + name,)), None)
+
+    async def until_ready_for(self, job: str) -> None:
+        while (name := self._opened_by(job)) is not None:
+            if name not in self._seen_on_all:
+                await self._members.changed.until(self._members.settled)
+                await self._glance(name)
+            if not self.why_unready(name):
+                return
+            await self._catalog.changed.wait(GLANCE_S)
+
+    async def glance_at_all(self) -> None:
+        """Briefly, since the leader would otherwise seem silent."""
+        if names := sorted(self._catalog.datasets.keys() - self._seen_on_all):
+            await first(every(map(self._glance, names)), asyncio.sleep(GLANCE_S / 2, []))
+
+    async def _glance(self, name: str) -> None:
+        """For those who come before this leader's first sweep."""
+
+        async def look() -> None:
+            record = self._catalog.datasets[name]
+            listings = await saved_records.list_disks(self._down(), self._members, record.id, GLANCE_S)
+            has_sign = record.is_as_restored or any(
+                f"{record.id}/{UNDONE}" in own for own in listings.values()
+            )
+            if len(listings) < len(self._members.alive()) and (has_sign or not listings):
+                listings = await saved_records.list_disks(self._down(), self._members, record.id)
+            await self._catalog.scan()
+            await self.look(self._catalog.datasets[name], listings)
+
+        if name not in self._seen_on_all:
+            if name not in self._glances or self._glances[name][0] != self._members.generation:
+                self._glances[name] = self._members.generation, self._scope.spawn(look())
+            await asyncio.wait([self._glances[name][1]])
+
+    async def look(self, record: DatasetRecord, listings: Listings) -> set[str]:
+        """Returns the files that must not be swept yet."""
+        found = await undone.find(self._cluster, self._down(), record, listings)
+        if are_all := saved_records.are_all(listings, self._members):
+            self._seen_on_all.add(record.name)
+        if found.erased or (found.is_unread and not are_all):
+            self._lacks[record.name] = record.salt, found
+            return found.files
+        if are_all or found.files:
+            self._lacks.pop(record.name, None)
+        return {name for name in found.files if not are_all or name.endswith(MEANT)}
+
+    async def repeat(self, record: DatasetRecord) -> None:
+        """Submits the job, if one is due."""
+        salt, found = self._lacks.get(record.name, (b"", undone.Undone()))
+        jobs, time = self._jobs(record), self._cluster.host.wall_clock()
+        if not found.erased or salt != record.salt or not all(job.ended for job in jobs):
+            return
+        if jobs and abs(time - jobs[-1].submitted_at) < min(FIRST_RETRY_S * len(jobs) ** 2, RAREST_RETRY_S):
+            return
+        spec = Spec(
+            inputs=(),
+            options=InputOptions.for_new_job({"unlisted": found.unlisted}),
+            settings=Settings(rank=1, loss="gaussian"),
+            change=Change(dataset=record.name, erases=tuple((own, b"") for own in found.erased), salt=salt),
+            notes={undone.REPEATS_NOTE: str(record.version)},
+        )
+        event = Event(time, "note", "submitted by the cluster, to repeat the erasures that a restore undid")
+        job = JobRecord(id=new_job_id(time), submitted_at=time, spec=spec).with_event(event)
+        self._cluster.learn(await self._cluster.registry.create_job(job))
+
+    def _jobs(self, record: DatasetRecord) -> list[JobRecord]:
+        """Those that repeat its erasures now, or have tried to for this version."""
+        changes = traces.changes_of(record.name, self._catalog.records.values())
+        noted = ((job, job.spec.notes.get(undone.REPEATS_NOTE)) for job in changes if job.spec)
+        return [job for job, note in noted if note and (note == str(record.version) or not job.ended)]
