@@ -1,6 +1,7 @@
 """Backups of running machines, taken one by one while a dataset changes, and restored in another world."""
 
 import asyncio
+from collections import Counter
 from datetime import date
 
 import pytest
@@ -8,6 +9,8 @@ import pytest
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import dataset_states
+from elastic_cp.protocol.changes.undone import REPEATS_NOTE
+from elastic_cp.tensor.days.calendar import day_of
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.checkers.datasets import version_files
@@ -80,7 +83,11 @@ class Backup:
 
     def restore(self, story, *, late=()):
         world = World(0, MACHINES)
-        world.datasets.wrote = lambda record: world.datasets.records.update({record.name: record})
+
+        def wrote(record):
+            world.datasets.records[record.name] = self._restored[record.version] = record
+
+        world.datasets.wrote, self._restored = wrote, {}
         world.datasets.deleting = lambda _: None
         for key, value in self.ledger.items():
             if not key.startswith("jobs/"):
@@ -96,10 +103,20 @@ class Backup:
 
         world.run(whole)
 
+    def _less_later_erasures(self, version):
+        """Its rows by day, without the riders who were erased up to each later version."""
+        own, *later = self._taps.checker.versions[version:]
+        for erased in {each.erased for each in later} - {own.erased}:
+            yield Counter(day_of(row.time.date()) for *_, row in own.rows if row.rider not in erased)
+
     async def check(self, world):
         record = world.datasets.records.get(NAME)
         if record and record.exists:
-            assert (version_files(record).keys(), record.rows_by_day) == self.versions[record.version]
+            restored = record
+            if (job := world.records.get(record.changes[-1].job)) and REPEATS_NOTE in job.spec.notes:
+                restored = self._restored[record.version - 1]
+                assert record.rows_by_day in self._less_later_erasures(restored.version)
+            assert (version_files(restored).keys(), restored.rows_by_day) == self.versions[restored.version]
             assert not rest.lost(world, version_files(record))
             state = await state_of(world)
             assert (state.copies.fewest, state.keeps_files, state.erasure) == (3, False, None)
