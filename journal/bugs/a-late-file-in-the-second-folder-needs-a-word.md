@@ -11,4 +11,6 @@ Cases: none
 
 **Why it stays.** The add sees the same paths and bytes if the first folder was renamed to the second. The stored rows count then, and otherwise the new ones, so no rule is right for both. Without the question, a renamed folder loses its corrections in silence, which is worse.
 
-**Test.** `test_a_late_file_in_the_second_days_folder_needs_no_word`, expected to fail, in `tests/cli/test_untidy_feeds.py`.
+The same holds in one folder. If `2.csv` is gone and `1.csv` shares its keys, then either `1.csv` is late, or `2.csv` was corrected and renamed. [Looking on the client](a-late-uploaded-file-needs-a-word.md) helps neither, since the file is nowhere.
+
+**Tests.** The last two in `tests/cli/test_untidy_feeds.py`, expected to fail.

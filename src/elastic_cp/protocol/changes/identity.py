@@ -61,8 +61,8 @@ async def of_files(
     unpacked = await looking.by_able_readers(view, packed, looking.unpacked_digests)
     await _refuse_changed(view, dataset, notes, await compute(lambda: listing.changed(digests)))
     await compute(lambda: listing.pair_by_bytes(digests, unpacked))
-    found = await looking.find(view, await compute(listing.to_seek))
-    await compute(lambda: listing.settle_moves(found, options, dataset.lacking))
+    lies_at = await looking.whereabouts(view, await compute(listing.to_seek))
+    await compute(lambda: listing.settle_moves(lies_at, options, dataset.lacking))
     if not (options.key or options.allow_overlap):
         await compute(lambda: listing.refuse_copies(digests))
     if not options.key:
@@ -201,17 +201,17 @@ class _Listing:
             wanted.append((self.named[files[0]], [*paths, *(self._paths[at] for at in files[-WITNESSES:])]))
         return wanted
 
-    def settle_moves(self, found: Mapping[str, Source], options: InputOptions, awaited: set[int]) -> None:
+    def settle_moves(self, lies_at: looking.IsAt, options: InputOptions, awaited: set[int]) -> None:
         """Any copy of an `awaited` file will do for the week that lacks its rows."""
 
         def is_at(at: int, path: str) -> bool:
-            return path in found and found[path].file.fingerprint == self._added[at].file.fingerprint
+            return lies_at(self._added[at].file, path)
 
         def has_moved(move: tuple[str, str], files: list[int], unnamed: list[int]) -> bool:
             if any(is_at(at, moved(self._paths[at], dict([move]))) for at in unnamed[-WITNESSES:]):
                 return True
             is_next = series.has_both(self._paths[files[0]], self.named[files[0]].file.path)
-            if is_next or any(is_at(at, self._paths[at]) for at in unnamed):
+            if is_next or any(is_at(at, self._paths[at]) for at in unnamed[-WITNESSES:]):
                 return False
             if (doubt := options.key and self._doubt(move, files, unnamed)) and not options.allow_overlap:
                 raise InputError(doubt)

@@ -9,14 +9,14 @@ Rules:
 
 import posixpath
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import looking, reversals
 from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.changes.paths import Series, folders_of, move_between, series_of, shared_folder
 from elastic_cp.protocol.core.datasets import Recognized
-from elastic_cp.protocol.core.records import Inputs, Source
+from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.view import View
 
 
@@ -51,23 +51,20 @@ async def refuse_doubts(
         series = Series(own.path for own in files[:stored] if not own.is_table)
         for path, others in rivals.items():
             for other in others:
-                _refuse_unseen(path, other, found, series)
+                _refuse_unseen(path, other, is_at, series)
 
     if contests and (rivals := await compute(unseen_rivals)):
-        found = await looking.find(
+        is_at = await looking.whereabouts(
             view, await compute(lambda: [(sources[own], places(own)) for own in rivals])
         )
         await compute(judge)
     await compute(lambda: reversals.refuse(files, stored, plan, contests))
 
 
-def _refuse_unseen(path: str, other: Added, found: Mapping[str, Source], series: Series) -> None:
-    def is_at(place: str) -> bool:
-        return place in found and found[place].file.fingerprint == other.file.fingerprint
-
+def _refuse_unseen(path: str, other: Added, is_at: looking.IsAt, series: Series) -> None:
     theirs, reversing = other.path, _reversing_paths(path, other.path)
-    likely = [own for own in reversing if is_at(own)]
-    if not is_at(theirs) and not series.has_both(path, theirs):
+    likely = [own for own in reversing if is_at(other.file, own)]
+    if not is_at(other.file, theirs) and not series.has_both(path, theirs):
         outside = [own for own, (old, _) in reversing.items() if not path.startswith(old + "/")]
         beside = [own for own in outside if own.count("/") == path.count("/")]
         likely += beside if beside or series.knows(path) or path.count("/") == theirs.count("/") else outside
@@ -78,10 +75,10 @@ def _refuse_unseen(path: str, other: Added, found: Mapping[str, Source], series:
             f"that decides which of them corrects the other. Add --moved {old}/={new}/ once if the "
             f"folder has moved; or --allow-overlap if the rows of {max(path, theirs)} count"
         )
-    if path < theirs and not is_at(theirs):
+    if path < theirs and not is_at(other.file, theirs):
         raise InputError(
-            f"{path} shares keys with {theirs}, which was added before it but sorts after it, and which the "
-            "nodes do not find there. If the new rows count, give the new file a name that sorts after the "
+            f"{path} shares keys with {theirs}, which was added before it but sorts after it, and which "
+            "is not found there. If the new rows count, give the new file a name that sorts after the "
             "other, or add --moved OLD=NEW for where the other is now; if the stored rows count, say "
             "--allow-overlap"
         )

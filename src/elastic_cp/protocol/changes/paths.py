@@ -1,5 +1,7 @@
 """What paths tell of folders, and of their moves."""
 
+import hashlib
+import os
 import posixpath
 import re
 from collections import Counter
@@ -13,6 +15,11 @@ def folders_of(path: str) -> list[str]:
     """From the innermost outwards, without a slash at their ends."""
     parts = path.split("/")
     return ["/".join(parts[:end]) for end in range(len(parts) - 1, 0, -1)]
+
+
+def mark_of(path: str, size: int) -> int:
+    """By which a client says that it has such a file."""
+    return int.from_bytes(hashlib.blake2b(os.fsencode(f"{size} {path}"), digest_size=6).digest(), "big")
 
 
 def shared_folder(one: str, other: str) -> str:

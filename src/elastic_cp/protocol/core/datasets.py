@@ -100,6 +100,8 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     """The dataset's, with which those were made."""
     moved: tuple[tuple[str, str], ...] = ()
     """Folders from which files were added, each with where it is now."""
+    beside: tuple[int, ...] = ()
+    """Marks of files that the client has beside those that it uploads."""
 
 
 class Changed(msgspec.Struct, frozen=True, kw_only=True):
