@@ -62,7 +62,8 @@ def test_the_sites_own_authority_is_trusted(lakes, kind, tmp_path, monkeypatch):
         assert Counter(read(lakes[kind])) == Counter(rows(CURRENT))
 
 
-def test_a_signal_ends_the_wait_for_a_delta_tables_file(lakes):
+@pytest.mark.parametrize("kind", ["delta", "iceberg"])
+def test_a_signal_ends_the_wait_for_a_tables_file(lakes, kind):
     has_asked, has_ended = threading.Event(), threading.Event()
 
     def answer(request):
@@ -72,7 +73,7 @@ def test_a_signal_ends_the_wait_for_a_delta_tables_file(lakes):
         has_ended.wait()
 
     with front(answer):
-        command = start("inspect", lakes["delta"], *MODES)
+        command = start("inspect", lakes[kind], *MODES)
         try:
             assert has_asked.wait(120)
             command.send_signal(signal.SIGTERM)

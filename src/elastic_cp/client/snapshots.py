@@ -4,14 +4,14 @@ import importlib
 import os
 import sys
 import threading
-from collections.abc import Callable, Iterator
-from concurrent.futures import Future
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
 import pyarrow as pa
 
 from elastic_cp import objects
+from elastic_cp.client.interrupts import interruptibly
 from elastic_cp.client.lake_names import METADATA, VERSION_HINT, Lake, lake_named
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.tensor.input.lakes import SNAPSHOT_KEY
@@ -63,7 +63,7 @@ def _delta_table(lake: Lake) -> Any:
         patience = {"max_retries": "1000000", "retry_timeout": f"{min(objects.patience_s(), 1e9):.0f}s"}
         settings |= patience | {"backoff_config.max_backoff": "4s"}
     with _trusting(objects.authorities() if settings else None):
-        return _interruptibly(lambda: library.DeltaTable(lake.place, storage_options=settings))
+        return interruptibly(lambda: library.DeltaTable(lake.place, storage_options=settings))
 
 
 @contextmanager
@@ -79,20 +79,6 @@ def _trusting(bundle: str | None) -> Iterator[None]:
         finally:
             del os.environ[_AUTHORITIES]
             os.environ.update({} if before is None else {_AUTHORITIES: before})
-
-
-def _interruptibly(call: Callable[[], Any]) -> Any:
-    """deltalake waits in native code, during which the main thread could not handle a signal."""
-    outcome: Future[Any] = Future()
-
-    def work() -> None:
-        try:
-            outcome.set_result(call())
-        except BaseException as error:
-            outcome.set_exception(error)
-
-    threading.Thread(target=work, daemon=True).start()
-    return outcome.result()
 
 
 def _iceberg_table(lake: Lake) -> Any:
@@ -127,18 +113,24 @@ def _library(module: str, extra: str, lake: Lake) -> Any:
 
 
 def _delta_batches(table: Any) -> Iterator[pa.RecordBatch]:
-    batches = _interruptibly(lambda: iter(pa.RecordBatchReader.from_stream(table.scan())))
-    while (batch := _interruptibly(lambda: next(batches, None))) is not None:
+    batches = interruptibly(lambda: iter(pa.RecordBatchReader.from_stream(table.scan())))
+    while (batch := interruptibly(lambda: next(batches, None))) is not None:
         yield batch
 
 
 def _iceberg_batches(table: Any) -> Iterator[pa.RecordBatch]:
     from pyiceberg.io.pyarrow import ArrowScan
 
-    files = list((scan := table.scan()).plan_files())
-    reader = ArrowScan(scan.table_metadata, scan.io, scan.projection(), scan.row_filter)
-    for start in range(0, len(files), _FILES_AT_ONCE):
-        yield from reader.to_record_batches(files[start : start + _FILES_AT_ONCE])
+    from elastic_cp.client.iceberg_files import Files
+
+    try:
+        files = list((scan := table.scan()).plan_files())
+        reader = ArrowScan(scan.table_metadata, scan.io, scan.projection(), scan.row_filter)
+        for start in range(0, len(files), _FILES_AT_ONCE):
+            yield from reader.to_record_batches(files[start : start + _FILES_AT_ONCE])
+    finally:
+        if isinstance(table.io, Files):
+            table.io.end()
 
 
 def _marked(place: str, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.Table]:
