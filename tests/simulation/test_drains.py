@@ -1,12 +1,13 @@
 """ "Safe to stop" is true when it is said, and a drain stalls no job."""
 
 import asyncio
+from datetime import date
 
 import pytest
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.placement import copysets
-from tests.simulation import inputs, users
+from tests.simulation import inputs, test_datasets, users
 from tests.simulation.checkers.records import is_sound, kept_files
 from tests.simulation.scenarios import (
     finished,
@@ -201,3 +202,27 @@ async def test_undoing_or_forgetting_a_machine_leaves_none_of_its_nodes_drained(
     await asyncio.sleep(5)
     await control.forget(machine)
     assert world.roster.drained == ()
+
+
+@pytest.mark.parametrize("is_later", [False, True])
+def test_jobs_that_wait_their_turn_keep_no_machine_that_cannot_have_their_input(is_later):
+    """A new leader cannot tell them from those that came before the drain."""
+
+    async def story(world, taps):
+        leaving, paths = followers(world)[-1].machine, list(taps.feed.files)
+        if is_later:
+            await world.control.drain(leaving)
+        world.wires.delays.append(lambda flight: flight.kind == "Open" and 2.0)
+        queue = [await taps.add(paths) for _ in range(14)] + [await taps.drop(date(2025, 3, 6))]
+        if is_later:
+            (old := world.leader).kill()
+            old.start()
+        else:
+            await world.control.drain(leaving)
+        while not any(node.released for node in await world.control.nodes()):
+            await asyncio.sleep(0.5)
+        assert not world.records[queue[8]].ended
+        world.wires.delays.clear()
+        await world.control.drain(leaving, undo=True)
+
+    test_datasets.play(story, World(0, 5))

@@ -41,3 +41,24 @@ def test_a_job_ends_within_a_minute_although_nobody_can_call_the_leaders_machine
     for seed in range(3):
         play(story, World(seed, 3, 2, width=2))
     assert max(waits_s) < 60
+
+
+def test_a_neighbour_that_can_be_called_takes_over_from_a_leader_that_could_not():
+    async def story(world):
+        old = world.leader
+        (neighbour,) = (place for place in world.on(old.machine) if place is not old)
+        others = [place for place in world.places if place.machine != old.machine]
+        neighbour.kill()
+        await asyncio.sleep(2)
+        mend = world.wires.cut(world.places, [old], replies_pass=True)
+        neighbour.start()
+        await asyncio.sleep(7)
+        assert world.leader is old
+        for place in (old, *others):
+            place.kill()
+        await users.until(world, lambda: neighbour.node._election.leader, within_s=2 * 4 + 7)
+        mend()
+        for place in (old, *others):
+            place.start()
+
+    play(story, World(0, 3, 2))

@@ -149,3 +149,15 @@ def test_a_second_reader_that_sends_the_first_ones_rows_again_is_caught(plant):
     with pytest.raises(Violation, match="loading: found"):
         for seed in range(4):
             two_readers_of_one_piece(seed)
+
+
+@pytest.mark.parametrize("after_s", [0.62, 0.74, 0.86])
+def test_a_paused_worker_shows_as_a_stall_also_if_it_first_fails_a_trial(after_s):
+    async def story(world):
+        job = await training(world, exchanges=20)
+        await asyncio.sleep(after_s)
+        resume = followers(world)[0].pause()
+        await users.until(world, lambda: any(e.kind == "failure" for e in world.records[job].events), 3.5)
+        resume()
+
+    play_measured(story, seed=2, machines=5)

@@ -215,8 +215,10 @@ def test_an_overdue_version_names_the_slow_keeper_and_not_those_who_wait_for_it(
     async def story(world):
         job = await training(world, exchanges=60)
         resume = world.places[5].platter.hang()
+        fill(others := within(world, "b")[:-1])  # Or the save would go round it.
         assert (await stalled(world, job, "taking too long")).reason.endswith("waiting for m5")
         await world.control.drain("m5")
+        fill(others, False)
         await finished(world, job, within_s=30)
         resume()
 

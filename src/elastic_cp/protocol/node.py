@@ -23,7 +23,7 @@ from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import both, every, now
 from elastic_cp.protocol.core.timeline import GetTimeline, NodeTimeline, Timelines, span
-from elastic_cp.protocol.core.watched_disk import WatchedDisk
+from elastic_cp.protocol.core.watched_disk import GetDiskWait, WatchedDisk
 from elastic_cp.protocol.dealing import joining, momentum
 from elastic_cp.protocol.dealing import messages as dealing
 from elastic_cp.protocol.epochs.handouts import PassOn, pass_on
@@ -213,7 +213,8 @@ class Roles:
 
 class Node:
     def __init__(self, host: Host, numerics: Numerics = GENERALIZED_CP) -> None:
-        self._host = host = dataclasses.replace(host, disk=WatchedDisk(host.disk))
+        self._disk = WatchedDisk(host.disk)
+        self._host = host = dataclasses.replace(host, disk=self._disk)
         self._numerics = numerics
         self._timelines = Timelines(host.wall_clock)
         self._registry = Registry(host.ledger)
@@ -226,7 +227,9 @@ class Node:
         self._following = Following(host.me, self._peers)
         self._retentions = Retentions(self._peers, self._following)
         self._peers.on_gone = self._following.hurry
-        self._election = Election(host.me, self._registry, self._following, self._make_leader, host.bookmark)
+        self._election = Election(
+            host.me, self._registry, self._following, self._make_leader, host.network, host.bookmark
+        )
         self._roles: dict[str, Roles] = {}
         self._open_from: dict[str, int] = {}
         self._swept: dict[str, storage.Retention] = {}
@@ -247,6 +250,7 @@ class Node:
             TryPath: _send_back,
             Open: self._open,
             GetRoom: self._room,
+            GetDiskWait: self._disk.tell_wait,
             GetSpeed: functools.partial(tell_speed, host),
             EnterSlow: functools.partial(enter_slow, self._registry, self._following),
             Leave: functools.partial(leave, host),

@@ -44,7 +44,7 @@ async def _are_sound(view: View, tiles: Sequence[TileFile]) -> bool:
     checksums = {file.name: file.stored.checksum for own in tiles for file in own.named()}
 
     async def count() -> Inventory:
-        return await Inventory.for_files(view.down, members.alive(), checksums, 2 * members.patience_s)
+        return await view.find(checksums, members.alive())
 
     found = await count()
     for name, checksum in checksums.items():

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Iterator
 from typing import Any, TypeVar
 
 from elastic_cp.protocol.core.ports import Refused
@@ -67,6 +67,16 @@ async def first_found(work: Iterable[Awaitable[T | None]]) -> T | None:
     finally:
         for task in tasks:
             abandon(task)
+
+
+@contextlib.contextmanager
+def beside(work: Awaitable[object]) -> Iterator[None]:
+    """Runs it for as long as the block does. Its outcome is dropped."""
+    task = asyncio.ensure_future(work)
+    try:
+        yield
+    finally:
+        abandon(task)
 
 
 def abandon(task: "asyncio.Future[Any]") -> None:

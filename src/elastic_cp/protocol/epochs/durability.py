@@ -18,13 +18,11 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import Scope, Signal, first
 from elastic_cp.protocol.core.zones import only_zone
-from elastic_cp.protocol.epochs.view import Recover, View
+from elastic_cp.protocol.epochs.view import Recover, View, some
 from elastic_cp.protocol.storage.inventory import InTurn, Inventory, copy_to, folders_of, scattered
 from elastic_cp.protocol.storage.messages import AwaitCopies, CountCopies, Located
-from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, is_saved
+from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, SLOW_COPY_S, is_saved
 
-SLOW_COPY_S = 1.0
-"""After this long a second machine is asked beside the first, and each further one after twice as long."""
 MOST_TRIED = 8
 """Machines, for one file, beside the keepers of the node that saved it."""
 FILES_AT_ONCE = 256
@@ -82,8 +80,8 @@ class NewFiles:
     ) -> None:
         """With the `senders` that saved them, in `took_s`, they also get their third copies first.
 
-        A loaded job waits for those until every machine that was asked has refused. Any other waits only
-        while there are more machines to ask. Files that were saved earlier are where they were `found`.
+        A loaded job waits for those until every machine that was asked has refused or hangs. Any other waits
+        only while there are more machines to ask. Files that were saved earlier are where they were `found`.
         """
         self._view, self._members, self._files = view, view.cluster.members, files
         self._senders, self._patience_s = senders, max(SLOW_COPY_S, took_s)
@@ -94,8 +92,9 @@ class NewFiles:
         self._sent_to: dict[str, set[str]] = defaultdict(set)
         self._tried: dict[str, set[str]] = defaultdict(set)
         """By file, the machines that its sender has asked, and those that were asked from here."""
-        self._are_sending = False
-        self._under_way = 0
+        self._receiving: list[Member] = []
+        self._under_way: list[Member] = []
+        """The keepers that have yet to answer a sender, and the targets that have yet to answer here."""
         self._ended, self._caller = Signal(), InTurn(view.cluster.peers)
 
     def are_saved(self) -> bool:
@@ -116,6 +115,10 @@ class NewFiles:
             raise Recover("a second zone can be used again, and has not taken its copies")
         if zone := only_zone(self._members.usable()):
             await note_zones(self._view, zone)
+        if self._view.is_insured and (short := self._wanting(self._files)):
+            asked, holders = self._sent_to[short[0]] | self._tried[short[0]], self._holders[short[0]]
+            if without := sorted(asked - {node.machine for node in holders}):
+                await self._view.say_once(f"saving on only two machines, since {some(without)} took no copy")
 
     async def copy(self) -> None:
         scope = Scope()
@@ -148,11 +151,12 @@ class NewFiles:
     async def _ask_senders(self, within_s: float) -> None:
         asking, by_id = CountCopies(self._paths, within_s), self._view.by_id
         answers = await self._view.each(self._senders, lambda _: asking) if self._senders else {}
-        self._are_sending = False
+        receiving = set[str]()
         for name, outcomes in itertools.chain.from_iterable(each.items() for each in answers.values()):
             self._holders[name] |= {by_id[keeper] for keeper, has_it in outcomes.items() if has_it}
             self._sent_to[name] = {by_id[keeper].machine for keeper in outcomes}
-            self._are_sending |= None in outcomes.values()
+            receiving.update(keeper for keeper, has_it in outcomes.items() if has_it is None)
+        self._receiving = [by_id[keeper] for keeper in sorted(receiving)]
 
     @functools.cached_property
     def _paths(self) -> tuple[str, ...]:
@@ -163,26 +167,38 @@ class NewFiles:
         members = self._members
         generation, usable = members.generation, members.usable()
         names = sorted(self._wanting(self._files), key=lambda name: len(self._tried[name]))[:FILES_AT_ONCE]
-        view, under_way = self._view, self._under_way
+        view, under_way = self._view, len(self._under_way)
         for name in names:
             if target := self._target(name, usable):
                 self._tried[name].add(target.machine)
-                self._under_way += 1
+                self._under_way.append(target)
                 scope.spawn(self._copy(name, target))
-        if not (self._under_way or self._are_sending):
+        if not (self._under_way or self._receiving):
             return False
-        if self._under_way == under_way and not view.is_insured and self.are_saved():
+        if len(self._under_way) == under_way and not view.is_insured and self.are_saved():
             view.short_version = (view.writer.record.version or 0) + 1
             return False
         waits = [self._lose_patience(), members.changed.until(lambda: members.generation != generation)]
         if self._under_way:
             waits.append(self._ended.until(lambda: not self._under_way or not self._wanting(names)))
-        if self._are_sending:
+        if self._receiving:
             waits.append(self._await_senders())
+        if len(self._under_way) == under_way:
+            return not await first(*waits, self._until_all_hang())
         await first(*waits)
         return True
 
+    async def _until_all_hang(self) -> bool:
+        """A disk that has answered late before would take longer to refuse."""
+        while True:
+            await asyncio.sleep(SLOW_COPY_S)
+            awaited = list(dict.fromkeys([*self._receiving, *self._under_way]))
+            waits = await self._view.disk_waits(awaited) if self.are_saved() else {}
+            if awaited and all(node in waits and waits[node].is_hung for node in awaited):
+                return True
+
     async def _lose_patience(self) -> None:
+        """Each further machine is asked after twice as long."""
         await asyncio.sleep(self._patience_s)
         self._patience_s *= 2
 
@@ -207,5 +223,5 @@ class NewFiles:
             if await self._members.while_alive(target, copying):
                 self._holders[name] |= {target}
         finally:
-            self._under_way -= 1
+            self._under_way.remove(target)
             self._ended.notify()

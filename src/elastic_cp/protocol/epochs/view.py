@@ -7,7 +7,7 @@ import functools
 import itertools
 import logging
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -23,9 +23,10 @@ from elastic_cp.protocol.core.records import Event, JobRecord, Phase, Spec, Stat
 from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Registry, follows
 from elastic_cp.protocol.core.stored import Folder, Stored
-from elastic_cp.protocol.core.tasks import Signal, both, every, now
+from elastic_cp.protocol.core.tasks import Signal, beside, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.core.traces import for_the_log
+from elastic_cp.protocol.core.watched_disk import DiskWait, GetDiskWait
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs import messages as m
 from elastic_cp.protocol.epochs import refuges
@@ -39,6 +40,8 @@ from elastic_cp.tensor.layout.grid import Sharding
 T = TypeVar("T")
 
 REPEATED_ANSWER_S = 1.0
+SILENT_DISK_S = 2.5
+"""A job that waits for such a disk then shows a stall."""
 
 QUEUE_PHASE = "queue"
 """Time spent in it is not the job's."""
@@ -281,6 +284,9 @@ class View:
         """The job has said that it is loaded, or is about to. Versions then wait for their third copies."""
         self.short_version = 0
         """The latest that was let through without them."""
+        self.silent_disks: list[str] = []
+        """The machines whose disks hold up a listing."""
+        self._said: set[str] = set()
         self._under_way: dict[object, Sequence[tuple[Member, Request[Any]]]] = {}
 
     @property
@@ -330,7 +336,8 @@ class View:
             return await self.cluster.members.while_alive(other, asking)
 
         self.opening = request
-        self.opened, listed = await both(self.each(self.members, request), every(map(list_on, others)))
+        with self._naming_silent_disks([*self.members, *others]):
+            self.opened, listed = await both(self.each(self.members, request), every(map(list_on, others)))
         listings = [(member, opened.files) for member, opened in self.opened.items()]
         self.inventory = Inventory.from_listings([*listings, *zip(others, listed, strict=True)])
         if not all(map(self.inventory.of, files)):
@@ -340,8 +347,46 @@ class View:
         )
 
     async def take_inventory(self) -> Inventory:
-        members, files = self.cluster.members, self.writer.record.files()
-        return await Inventory.for_files(self.down, members.alive(), files, 2 * members.patience_s)
+        return await self.find(self.writer.record.files(), self.cluster.members.alive())
+
+    async def find(
+        self, names: Collection[str], nodes: Sequence[Member], starts: tuple[str, ...] = ("",)
+    ) -> Inventory:
+        """For files without which the job cannot go on."""
+        timeout_s = 2 * self.cluster.members.patience_s
+        with self._naming_silent_disks(nodes):
+            return await Inventory.for_files(self.down, nodes, names, timeout_s, starts)
+
+    @contextlib.contextmanager
+    def _naming_silent_disks(self, nodes: Sequence[Member]) -> Iterator[None]:
+        async def keep_naming() -> None:
+            await asyncio.sleep(SILENT_DISK_S)
+            while True:
+                await asyncio.sleep(REPEATED_ANSWER_S)
+                self.silent_disks = await self.with_silent_disks(nodes)
+                self.changed.notify()
+
+        try:
+            with beside(keep_naming()):
+                yield
+        finally:
+            self.silent_disks = []
+
+    async def with_silent_disks(self, nodes: Sequence[Member]) -> list[str]:
+        """Their machines."""
+        waits = await self.disk_waits(nodes)
+        return sorted({node.machine for node, wait in waits.items() if wait.silent_s >= SILENT_DISK_S})
+
+    async def disk_waits(self, nodes: Sequence[Member]) -> dict[Member, DiskWait]:
+        """Of those that answer."""
+        waits = await every(ask(self.down, node.address, GetDiskWait(), REPEATED_ANSWER_S) for node in nodes)
+        return {node: wait for node, wait in zip(nodes, waits, strict=True) if wait is not None}
+
+    async def say_once(self, text: str) -> None:
+        """In the job's log, once an epoch."""
+        if text not in self._said:
+            self._said.add(text)
+            await self.writer.write(lambda record: self.writer.noted(record, text))
 
     def turn_to(self, room: refuges.Room) -> bool:
         """Gives the next epoch keepers that have room. False if no node would get a new one to try."""

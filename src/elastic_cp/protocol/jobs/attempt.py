@@ -114,11 +114,12 @@ class Attempt:
             return await ranks.conclude(writer)
         if writer.record.layout:
             await make_lost_labels(view, writer.record.layout)
+        if writer.record.setbacks > ranks.MOST_SETBACKS:
+            earned = "stopped"
+            await self._go_back_to_the_best()
         if writer.record.setbacks > ranks.MOST_SETBACKS + 1 and writer.record.latest:
             await durability.secure_again(view, writer.record.latest.shards)
             return await ranks.end_given_up(writer)
-        if writer.record.setbacks > ranks.MOST_SETBACKS:
-            earned = "stopped"
         async with self._past_blind_machines():
             if self.inputs:
                 await loading.load(view, self.inputs)
@@ -128,6 +129,18 @@ class Attempt:
             is_due = searching.is_due(view, layout)
             deal = None if self.inputs else await dealing.place(view, layout, is_searching=is_due)
             await self._search_and_train(layout, deal, earned, on_running)
+
+    async def _go_back_to_the_best(self) -> None:
+        """Ends the epoch, unless that version is the latest already, or is lost."""
+        view, writer, best = self.view, self._writer, self._writer.record.best
+        if best is None or best is writer.record.latest:
+            return
+        if await restoring.is_given_up(view, best):
+            text = f"no live node has version {best.version}; stopping with the latest"
+            return await writer.write(lambda record: writer.noted(record, text))
+        await durability.secure_again(view, best.shards)
+        await ranks.go_back(writer, best)
+        raise Recover
 
     @contextlib.asynccontextmanager
     async def _past_blind_machines(self) -> AsyncIterator[None]:

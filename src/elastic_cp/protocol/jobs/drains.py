@@ -10,8 +10,10 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
+from elastic_cp import objects
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.datasets import PREFIX, DatasetRecord
+from elastic_cp.protocol.core.folders import DataFolder
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import now
@@ -50,6 +52,9 @@ class Drains:
         """The `drain_serial` before the ledger was last read."""
         self._earlier: set[str] = set()
         """The jobs that it then held. A later one puts no file on a drained node."""
+        self._begun: set[str] = set()
+        """Those of them that had had an epoch. The others are given their nodes after the drain."""
+        self._folders: tuple[DataFolder, ...] = ()
         self._earlier_datasets: set[str] = set()
         self._changing: set[str] = set()
         """By name: those that it held or that those jobs make, and those that the jobs may still change."""
@@ -73,6 +78,7 @@ class Drains:
         if (serial := self._members.drain_serial) != self._looked_at:
             await self._catalog.scan()
             self._earlier = set(self._catalog.records)
+            self._begun = {job for job, record in self._catalog.records.items() if record.epoch}
             # Its datasets may have been read before its jobs, so none is taken for settled yet.
             changes = (each.spec.change for each in self._catalog.records.values() if each.spec)
             self._changing = {*self._catalog.datasets, *(each.dataset for each in changes if each)}
@@ -81,6 +87,9 @@ class Drains:
             await self._catalog.scan()
             self._changing = changing | self._may_be_changed()
         reading = {(r.id, r.run): r for r in self._catalog.records.values() if _may_read_input(r)}
+        if reading:
+            changed = (await self._cluster.registry.folders()).changes
+            self._folders = self._cluster.host.declared.changed_by(changed).folders
         self._inputs = {key: places for key, places in self._inputs.items() if key in reading}
         for key, record in reading.items():
             if key not in self._inputs and (inputs := await self._cluster.registry.inputs(record)):
@@ -150,11 +159,19 @@ class Drains:
         if (places := self._inputs.get((record.id, record.run))) is None:
             if node.incarnation in self._members.roster.leaving and record.state in ("queued", "stalled"):
                 return None  # The machine stops either way, and a listing waits for it if it may have input.
-            return "may have input on it" if record.id in self._earlier else None
+            may_be_there = record.id in self._earlier and self._may_hold_input(node.machine, record)
+            return "may have input on it" if may_be_there else None
         needed = (
             path for machines, path in places.items() if node.machine in machines and not machines & others
         )
         return next((f"has yet to load {path} from it" for path in needed), None)
+
+    def _may_hold_input(self, machine: str, record: JobRecord) -> bool:
+        """Of a job that has yet to list it. A local cluster declares no folders."""
+        inputs = record.spec.inputs if record.spec else ()
+        if all(each.startswith(PREFIX) or objects.is_url(each) for each in inputs):
+            return False
+        return not self._folders or any(each.is_assumed or machine in each.on for each in self._folders)
 
     def _files_on(
         self,
@@ -182,11 +199,11 @@ class Drains:
         return None if isinstance(record, JobRecord) and record.deleted else reason
 
     def _may_be_changed(self) -> set[str]:
-        """By one of the earlier jobs. Its commit may land after its end, for as long as its claim stands."""
-        records = (self._catalog.records[job] for job in self._earlier)
+        """By a job that had begun. Its commit may land after its end, for as long as its claim stands."""
+        records = (self._catalog.records[job] for job in self._begun)
         changes = (each.spec.change for each in records if each.spec and not each.ended)
         claims = ((name, each.claimed_by) for name, each in self._catalog.datasets.items())
-        claimed = {name for name, epoch in claims if epoch and epoch.job in self._earlier}
+        claimed = {name for name, epoch in claims if epoch and epoch.job in self._begun}
         return claimed | {each.dataset for each in changes if each}
 
     def _may_write_anywhere(self, record: JobRecord | DatasetRecord) -> bool:

@@ -18,15 +18,16 @@ import math
 import random
 from collections.abc import Callable
 
+from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.pings import Vanished
-from elastic_cp.protocol.core.ports import Bookmark, LedgerUnavailable, Member, Refused, Unreachable
+from elastic_cp.protocol.core.ports import Bookmark, LedgerUnavailable, Member, Network, Refused, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Registry
 from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.jobs.witness import A_RENEWAL, Witness
 from elastic_cp.protocol.nodes.following import GRACE_S, Following
-from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S
+from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, Probe
 from elastic_cp.protocol.nodes.speeds import Starved
 
 RENEW_EVERY_S = 0.5
@@ -45,8 +46,8 @@ SLOW_ANSWERS_ALLOWED = 4
 """A slow ledger delays any leader, so one that can be reached gets this many of its answers' time on top."""
 MOST_OVERTAKING_RENEWALS = 40
 """Of an overdue write. A renewal fits a small packet, so it also gets over a path that loses large ones."""
-OUTLIVED_WAIT = 4.0
-"""In patiences. By then a newcomer of another machine has taken the lease."""
+DEAF_WAIT = 4.0
+"""In patiences, for a node that nobody could follow. By then one of another machine has taken the lease."""
 TERMS_TO_FIND_A_MAJORITY = 4
 FIRST_HOLD_S, MOST_HOLD_DOUBLINGS = 30.0, 5
 
@@ -60,6 +61,7 @@ class Election:
         registry: Registry,
         following: Following,
         make_leader: Callable[[Lease], Leader],
+        network: Network,
         bookmark: Bookmark | None = None,
     ) -> None:
         self.leader: Leader | None = None
@@ -68,6 +70,7 @@ class Election:
         self._registry = registry
         self._following = following
         self._make_leader = make_leader
+        self._network = network
         self._witness = Witness(registry, bookmark)
         self._random = random.Random(me.incarnation)
         self._turn = self._random.random()
@@ -75,13 +78,13 @@ class Election:
         self._led_until = -math.inf
         self._led_in = 0
         """The last term in which it led."""
-        self._outlived: Lease | None = None
-        """One that was still renewed when its holder had long been silent to this node."""
+        self._deaf_under: Lease | None = None
+        """Its holder is a live neighbour, and this node could call neither that nor itself."""
 
     async def run(self) -> None:
         while True:
             while (calm_s := self._calm_for_s()) > 0:
-                self._outlived = None
+                self._deaf_under = None
                 if self._following.pulse.successor and self._witness.is_due():
                     await first(self._following.trouble.wait(calm_s), self._witness.look())
                 else:
@@ -119,9 +122,12 @@ class Election:
                 if following.lease != followed:  # A leader has called meanwhile.
                     continue
                 following.follow(lease)
+                is_outlived = (
+                    watched not in (-1, revision) and following.silent_s > following.pulse.patience_s
+                )
+                if lease and lease.leader.machine == self._me.machine and (is_outlived or self._deaf_under):
+                    self._deaf_under = None if await self._can_be_called() else lease
                 if revision != watched:
-                    if watched >= 0 and following.silent_s > following.pulse.patience_s:
-                        self._outlived = lease
                     watched, watched_since = revision, now()
                     # Whoever has had to wait was not alone in that.
                     stagger_s = (
@@ -138,6 +144,9 @@ class Election:
                         continue
             await asyncio.sleep(self._pause_s(now() - began, due_in_s))
         return None
+
+    async def _can_be_called(self) -> bool:
+        return await ask(self._network, self._me.address, Probe(), RENEW_EVERY_S) is not None
 
     def _next_term(self, lease: Lease | None) -> int:
         """Also above those that a ledger which has gone back no longer knows, since nodes still do."""
@@ -191,7 +200,7 @@ class Election:
         is_neighbour = lease is not None and lease.leader.machine == me.machine
         waits = (
             (is_neighbour, LEASE_IF_GONE_S),
-            (is_neighbour and lease == self._outlived, OUTLIVED_WAIT * pulse.patience_s),
+            (is_neighbour and lease == self._deaf_under, DEAF_WAIT * pulse.patience_s),
             (lease is not None and lease.leader.id == me.id, pulse.patience_s),
             (now() - self._led_until < DEPOSED_S, pulse.patience_s),
         )

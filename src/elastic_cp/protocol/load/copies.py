@@ -24,6 +24,7 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.post import grouped
 from elastic_cp.protocol.storage import inventory
 from elastic_cp.protocol.storage.messages import AwaitCopies, Located
+from elastic_cp.protocol.storage.replication import SLOW_COPY_S
 from elastic_cp.protocol.windows import ranges, tile_copies
 from elastic_cp.protocol.windows.versions import job_inputs, tile_files
 
@@ -310,7 +311,7 @@ async def _say_loaded(view: View) -> None:
         if complete and (seen.version or 0) >= view.short_version:
             break
         if complete:  # A newer version has not waited for its third copies.
-            await asyncio.sleep(durability.SLOW_COPY_S)
+            await asyncio.sleep(SLOW_COPY_S)
             continue
         free, size = await refuges.measure(peers, members), max(file.size for file in files.values())
         if len({node.machine for node in keepers if free.get(node, 0) >= size}) < placement.copy_count(

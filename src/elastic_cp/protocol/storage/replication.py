@@ -1,13 +1,18 @@
 """Writing a file to its keepers, and the moment at which it counts as saved."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Collection, Sequence
 
 from elastic_cp.protocol.core.ports import Refused, Unreachable
-from elastic_cp.protocol.core.tasks import Scope, Signal
+from elastic_cp.protocol.core.tasks import Scope, Signal, beside, every, now
 from elastic_cp.protocol.core.zones import Zoned, only_zone
 from elastic_cp.protocol.storage.messages import Keeper
 
 SAVED_AT_COPIES = 2
+SLOW_COPY_S = 1.0
+"""No machine is asked beside a slow one before this."""
+SLOWER = 4.0
+"""A slow disk takes so many times as long as the first copy. If all are busy, more copies do not help."""
 
 
 def is_saved(holders: Collection[Zoned], keepers: Collection[Zoned]) -> bool:
@@ -16,12 +21,17 @@ def is_saved(holders: Collection[Zoned], keepers: Collection[Zoned]) -> bool:
 
 
 async def replicate(
-    put: Callable[[Keeper], Awaitable[None]], keepers: Sequence[Keeper], copies: int, scope: Scope
+    put: Callable[[Keeper], Awaitable[None]],
+    keepers: Sequence[Keeper],
+    copies: int,
+    scope: Scope,
+    writing_s: Callable[[Keeper], Awaitable[float]] | None = None,
 ) -> tuple[str, ...]:
     """Starts `copies` copies, and returns the holders once the file is saved. The rest follow within `scope`.
 
     Keepers must be on different machines. One that fails is replaced by the next: the next in another zone,
-    if the other copies share one.
+    if the other copies share one. One more is asked if the file waits only for slow disks. `writing_s` says
+    for how long a keeper's has been at one write.
     """
     waiting = list(keepers)
     chosen: list[Keeper] = []
@@ -50,8 +60,25 @@ async def replicate(
             busy -= 1
             changed.notify()
 
+    def would_save(keeper: Keeper) -> bool:
+        return keeper not in holders and is_saved([*holders, keeper], keepers)
+
+    async def go_round_slow_disks() -> None:
+        nonlocal busy
+        began = now()
+        await changed.until(lambda: holders)
+        slow_s = max(SLOW_COPY_S, SLOWER * (now() - began))
+        while writing_s and any(map(would_save, waiting)):
+            await asyncio.sleep(slow_s)
+            waits_s = await every(map(writing_s, filter(would_save, chosen)))
+            if min(waits_s, default=0.0) >= slow_s / 2 and any(map(would_save, waiting)):
+                waiting.sort(key=lambda each: not would_save(each))
+                busy += 1
+                tasks.append(scope.spawn(make_copy()))
+
     tasks = [scope.spawn(make_copy()) for _ in range(copies)]
-    await changed.until(lambda: is_saved(holders, keepers) or not busy)
+    with beside(go_round_slow_disks()):
+        await changed.until(lambda: is_saved(holders, keepers) or not busy)
     if not is_saved(holders, keepers):
         for task in tasks:
             if task.done() and not task.cancelled():

@@ -7,8 +7,8 @@ Rules:
 - Each rank's final version is kept. After the last, the one that predicts best is committed again as the
   job's latest, once its files have been found on live nodes.
 - A fit that keeps diverging ends as stopped on its best version, unless that would leave the job with nothing
-  better than the null model. That version is made the latest, and the next epoch refits its private rows. If
-  even that diverges, the epoch after it ends on the version as it stands.
+  better than the null model. That version is made the latest once its copies are counted, and the next epoch
+  refits its private rows. If even that diverges, the epoch after it ends on the version as it stands.
 - The job has converged only if every rank has, since one that was cut short might have won.
 """
 
@@ -42,10 +42,15 @@ def given_up(writer: JobWriter, record: JobRecord) -> JobRecord:
     """The record once the fit has diverged too often to be trained on."""
     best = record.best
     assert best is not None
-    if best is not record.latest:
-        record = record.with_version(_again(record, best)).pruned()
     record = replace(record, setbacks=record.setbacks + 1, rolled_back_in=record.epoch)
     return writer.noted(record, f"the fit keeps diverging; stopping with version {best.version}, its best")
+
+
+async def go_back(writer: JobWriter, best: Manifest) -> None:
+    def change(record: JobRecord) -> JobRecord:
+        return replace(record.with_version(_again(record, best)).pruned(), rolled_back_in=record.epoch)
+
+    await writer.write(change)
 
 
 async def end_given_up(writer: JobWriter) -> None:

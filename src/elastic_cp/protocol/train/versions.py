@@ -25,7 +25,7 @@ from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
-from elastic_cp.protocol.core.tasks import Signal, abandon, every, first, now
+from elastic_cp.protocol.core.tasks import Signal, abandon, beside, every, first, now
 from elastic_cp.protocol.dealing.deal import Deal, is_scored_whole
 from elastic_cp.protocol.epochs import durability, thin_links
 from elastic_cp.protocol.epochs.fairness import SHARE_BESIDE_PRIORITY
@@ -33,6 +33,7 @@ from elastic_cp.protocol.epochs.messages import Confirm, GetRoom
 from elastic_cp.protocol.epochs.view import REPEATED_ANSWER_S, View, some
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.messages import AwaitCopies
+from elastic_cp.protocol.storage.replication import SLOW_COPY_S
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import predicting, rank_scores, ranks, restoring, whole_scores
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
@@ -51,7 +52,8 @@ SAVE_AGAIN_S = 1.0
 SLOWEST_SAVE_BYTES_PER_S = 0.25e6
 """Of a host's rows. They cross its link twice, which other jobs may be filling."""
 SLOWEST_SAVE_BASE_S = 20.0
-SILENT_DISK_S = 3.0
+SLOW_HOLDER_S = 3.0
+"""A save that has waited so long for one machine says so."""
 SAME_REST = 0.005
 """Objectives within this part of the gain on the null model belong to one optimum. "Converged" allows 1%."""
 NOISE_IN_STANDARD_ERRORS = 2.0
@@ -81,6 +83,7 @@ class Versions:
         self._steps = steps
         self._pin: Pin | None = None
         self._overdue: str | None = None
+        self._hung: list[str] = []
         self._pinned = Signal()
         self._pinned_at, self._idle_s = now(), 0.0
         expected_s = placement.copy_count(view.members) * self._bytes_a_host() / EXPECTED_SAVE_BYTES_PER_S
@@ -102,7 +105,7 @@ class Versions:
 
     def overdue(self) -> str | None:
         """Why saves seem to have stopped, if they do."""
-        return self._overdue
+        return _too_long(self._hung) if self._hung else self._overdue
 
     async def _name_what_is_slow(self, pin: Pin) -> Never:
         """Beside a job with priority, scoring has only a part of each second. Writing needs little of it."""
@@ -123,21 +126,22 @@ class Versions:
             if slow or (has_had_time and not self._overdue):
                 self._overdue = _too_long(slow)
 
-    async def _name_hung_disks(self, pin: Pin) -> Never:
-        """A copy may only be on a full link, which is no stall. But then its keeper can tell its room."""
-        view, hung = self._view, list[str]()
-        while True:
-            await asyncio.sleep(durability.SLOW_COPY_S)
-            keepers = await self._awaited(view.owners, pin)
-            free = await every(
-                ask(view.cluster.peers, each.address, GetRoom(), SILENT_DISK_S) for each in keepers
-            )
-            before, hung = (
-                hung,
-                sorted({each.machine for each, its in zip(keepers, free, strict=True) if its is None}),
-            )
-            if hung or before:
-                self._overdue = _too_long(hung) if hung else None
+    async def _name_holders(self, pin: Pin) -> Never:
+        """A copy may only be slow, which is no stall. But then its keeper's disk can tell its room."""
+        view, began, slow = self._view, now(), list[str]()
+        try:
+            while True:
+                await asyncio.sleep(SLOW_COPY_S)
+                keepers = await self._awaited(view.owners, pin)
+                await every(ask(view.down, each.address, GetRoom(), REPEATED_ANSWER_S) for each in keepers)
+                before, slow = slow, sorted({each.machine for each in keepers})
+                if now() - began < SLOW_HOLDER_S:
+                    continue
+                self._hung = await view.with_silent_disks(keepers)
+                if len(slow) == 1 and slow == before and not (self._hung or view.obstacle):
+                    await view.say_once(f"a save is waiting for {slow[0]}, which is slow to take its copy")
+        finally:
+            self._hung = []
 
     async def _awaited(self, senders: Iterable[Member], pin: Pin) -> list[Member]:
         """The keepers to which their copies are on the way."""
@@ -216,7 +220,8 @@ class Versions:
         path, began = self._path(pin), now()
         scoring = asyncio.ensure_future(self._score(pin))
         try:
-            saved, took_s = await self._save_shards(pin, path), now() - began
+            with beside(self._name_holders(pin)):
+                saved, took_s = await self._save_shards(pin, path), now() - began
             sums, squares = np.array([saved.norms[mode] for mode in sorted(saved.norms)]).swapaxes(0, 1)
             if not np.isfinite(squares).all():
                 raise Diverged
@@ -236,9 +241,7 @@ class Versions:
             held_out_score = await rank_scores.held_out_score(view, layout, pin.step, score.loss)
         # The job depends on a version from its commit on, so that waits for the third copies too.
         began = now()
-        shards = await first(
-            durability.secured(view, shards, view.owners, took_s), self._name_hung_disks(pin)
-        )
+        shards = await first(durability.secured(view, shards, view.owners, took_s), self._name_holders(pin))
         self._idle_s = now() - began
         latest, found = view.writer.record.latest, view.writer.record.searches.get(len(sums[0]), Found())
         return Manifest(

@@ -12,7 +12,6 @@ from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.epochs.view import Hindrance, View, some
-from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.windows.parts import LocatedTiles, rows_between
 from elastic_cp.tensor.days.calendar import date_of
@@ -27,11 +26,11 @@ async def find(view: View, files: Iterable[Named]) -> None:
     members = view.cluster.members
     if names := [each.name for each in files if each.name not in view.inventory.holders]:
         weeks = tuple(sorted({name.rpartition("/")[2].partition("-")[0] for name in names}))
-        alive, timeout_s = members.alive(), 2 * members.patience_s
+        alive = members.alive()
         quick = [node for node in alive if view.spec.change or not members.is_slow(node)]
-        found = await Inventory.for_files(view.down, quick, names, timeout_s, weeks)
+        found = await view.find(names, quick, weeks)
         if quick != alive and not all(map(found.of, names)):
-            found = await Inventory.for_files(view.down, alive, names, timeout_s, weeks)
+            found = await view.find(names, alive, weeks)
         holders = view.inventory.holders | {name: found.of(name) for name in names}
         if not view.spec.change:
             holders |= {name: found.damaged(name) for name in names if not holders[name]}
