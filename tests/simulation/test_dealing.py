@@ -239,7 +239,7 @@ def test_rows_that_are_fetched_from_the_wrong_place_are_caught(plant):
 
 
 def test_parts_that_are_saved_out_of_order_are_caught(plant):
-    @plant(deal, "_placed")
+    @plant(deal, "placed")
     def bug(original, *arguments):
         for parts in (dealt := original(*arguments)).parts.values():
             parts.reverse()

@@ -1,9 +1,14 @@
 """A loaded job goes on if the machines that are left have room for it."""
 
+import asyncio
+
 import pytest
 
+from elastic_cp.protocol.load import room
 from elastic_cp.tensor.layout import needs
 from tests.simulation import users
+from tests.simulation.by_slice import dealing
+from tests.simulation.faults import Faults
 from tests.simulation.scenarios import finished, followers, play, request, stalled, training
 from tests.simulation.spills import spilling
 from tests.simulation.test_placing import MEMORY, let_the_tensor_need, was_called_too_large
@@ -53,13 +58,43 @@ def test_it_waits_for_the_lost_machine_if_the_others_have_no_room_to_fit(monkeyp
     play(story, World(0))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/a-loaded-job-is-not-cut-anew.md")
-def test_it_is_cut_anew_if_no_survivor_can_fit_two_blocks(monkeypatch):
+@pytest.mark.parametrize("spills", [False, True])
+@pytest.mark.parametrize("moment", ["search", "training", "loaded"])
+def test_it_is_cut_anew_if_no_survivor_can_fit_two_blocks(monkeypatch, moment, spills):
     let_the_tensor_need(monkeypatch, 2.6)
 
     async def story(world):
-        job = await training(world, grid=None, exchanges=40)
+        job = await users.submit(world, grid=None, exchanges=40)
+        await world.when(request("RunTrial" if moment == "search" else "ScoreBlock"))
+        if moment == "loaded":
+            await users.until(world, lambda: world.records[job].layout.loaded)
         followers(world)[0].kill()
-        assert (await finished(world, job)).state == "converged"
+        record = await finished(world, job)
+        assert record.state == "converged" and not was_called_too_large(record)
 
-    play(story, World(0))
+    play(story, too_small_to_deal(spilling(World(0)) if spills else World(0)))
+
+
+def too_small_to_deal(world):
+    """Its model counts exchanges by slice, and so can follow a new cut."""
+    world.limits = [each for each in dealing(world).limits if each[1] != "LEAST_ENTRIES"]
+    world.limits.append((room, "pieces_a_block", lambda *_: 3))
+    return world
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_new_cut_amid_random_faults(monkeypatch, seed):
+    let_the_tensor_need(monkeypatch, 2.6)
+
+    async def story(world):
+        draw, faults = world.random("story"), Faults(world, "m4", subtle=seed % 3 == 0)
+        job = await users.submit(world, exchanges=12, period_ms=900, ranks=1 + (seed % 5 == 3))
+        await users.until(world, lambda: world.records[job].layout)
+        await asyncio.sleep(draw.uniform(0, 8))
+        (lost := world.place("m0.0")).kill()
+        faults.plan(draw.choice((1, 2, 4)), 12.0)
+        await asyncio.sleep(16)
+        await faults.stop()
+        lost.start()
+
+    play(story, too_small_to_deal(spilling(World(seed, 5)) if seed % 2 else World(seed, 5)))

@@ -121,6 +121,7 @@ class Roles:
             GetShareDone: functools.partial(share_done, session),
             dealing.PutOffCopies: functools.partial(joining.put_off_copies, session),
             dealing.GetPace: functools.partial(joining.tell_pace, session),
+            dealing.CountSlices: functools.partial(joining.count_slices, session),
             changes.GetCancelled: rewriting.get_cancelled,
         }
         # The most frequent, which end with the epoch by themselves and so need no task of its scope.

@@ -23,6 +23,7 @@ from elastic_cp.protocol.dealing import holdings
 from elastic_cp.protocol.dealing import messages as m
 from elastic_cp.protocol.dealing.holdings import Holdings
 from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
+from elastic_cp.protocol.epochs.session import Span
 from elastic_cp.protocol.epochs.view import View, by_node
 from elastic_cp.protocol.load import copies, room
 from elastic_cp.protocol.load.messages import SaveBlock
@@ -57,20 +58,37 @@ class Deal:
     parts: dict[int, list[Part]]
     """By stored block, in order."""
     holdings: Holdings
+    shards: dict[int, Range]
+    """The slices of each private shard of the stored layout."""
+    piece: int = 0
+    """As in `Sources`."""
+
+    def parts_of(self, wanted: Range) -> list[Part]:
+        """In order. A shard without slices has one empty part, which gives it its shape."""
+        parts = self.parts[wanted.block]
+        found = ((each, own) for each in parts if (own := each.range.within(wanted)))
+        cut = [Part(own, each.block, each.start + own.start - each.range.start) for each, own in found]
+        return cut or [Part(wanted, parts[0].block, 0)]
+
+    def shards_of(self, wanted: Range) -> dict[int, Range]:
+        """The part of it that each of those has, in order."""
+        shards = self.stored.sharding.layer_shards(wanted.block, self.stored.problem.slice_mode)
+        return {shard: part for shard in shards if (part := wanted.within(self.shards[shard]))}
+
+
+def can_cut(view: View, layout: Layout) -> bool:
+    """Not where the user has chosen the blocks."""
+    is_chosen = bool(view.spec.grid) or layout.grid.bounds is not None
+    is_plain = layout.problem.has_private_slices and layout.grid.threads == 1
+    return is_plain and not is_chosen and all(holdings.sizes(layout))
 
 
 def can_deal(view: View) -> bool:
-    """Not where the user has chosen the blocks, or they were cut for want of memory."""
-    if (layout := view.writer.record.layout) is None or view.spec.grid:
+    """To gain time. Not where the blocks are small, or were cut for want of memory."""
+    if (layout := view.writer.record.layout) is None or not can_cut(view, layout):
         return False
-    problem, blocks = layout.problem, layout.grid.blocks
-    return (
-        problem.has_private_slices
-        and 1 < min(blocks, len(view.workers)) <= most_workers(layout)
-        and layout.grid.bounds is None
-        and all(holdings.sizes(layout))
-        and layout.grid.threads == layout.sharding.per_layer[problem.slice_mode] == 1
-    )
+    is_large = 1 < min(layout.grid.blocks, len(view.workers)) <= most_workers(layout)
+    return is_large and layout.sharding.per_layer[layout.problem.slice_mode] == 1
 
 
 def is_scored_whole(layout: Layout) -> bool:
@@ -99,16 +117,23 @@ async def place(view: View, layout: Layout, *, is_searching: bool) -> Deal | Non
     if can_deal(view) and (not is_searching or any(opened.ranges for opened in view.opened.values())):
         whole, found = await copies.places(view, layout), await holdings.find(view, layout)
         if _is_due(view, layout, whole, found) and _fits(view, layout, found):
-            view.blocks, missing = whole, holdings.missing(layout, found)
-            view.place_shards(layout.sharding)
-            await copies.bring_back(view, layout, set(range(len(whole))).difference(missing))
-            made = [(whole[block], (holdings.whole(layout, block),)) for block in missing]
-            found = sorted(found + made, key=lambda each: each[0] not in view.opened)
-            return _placed(view, layout, found, MOST_FETCHED if missing and view.writer.losses() > 1 else 1.0)
+            is_hurried = holdings.missing(layout, found) and view.writer.losses() > 1
+            found = await with_the_missing(view, layout, whole, found)
+            dealt = dealt_among(view.workers, view, layout, found, MOST_FETCHED if is_hurried else 1.0)
+            return placed(view, layout, found, dealt, _memory(layout, dealt))
     await copies.place_blocks(view, layout, will_deal=can_deal(view) and is_searching)
     if holders := [node for node, opened in view.opened.items() if opened.ranges]:
         await view.each(holders, lambda _: m.DropRanges(view.epoch, is_dealt=False))
     return None
+
+
+async def with_the_missing(view: View, layout: Layout, whole: list[Member], found: Holdings) -> Holdings:
+    """Brings back the blocks of which some part is in no node's memory. `whole` has each one's node."""
+    view.blocks, missing = whole, holdings.missing(layout, found)
+    view.place_shards(layout.sharding)
+    await copies.bring_back(view, layout, set(range(len(whole))).difference(missing))
+    made = [(whole[block], (holdings.whole(layout, block),)) for block in missing]
+    return sorted(found + made, key=lambda each: each[0] not in view.opened)
 
 
 async def bring_back(view: View, layout: Layout) -> None:
@@ -137,7 +162,7 @@ async def hand_out(view: View, deal: Deal) -> None:
     """Has each working block in its node's memory."""
     giving, calls = holdings.Giving(view, deal.holdings), []
     for block, (node, own) in enumerate(zip(view.blocks, deal.ranges, strict=True)):
-        sources = giving.sources(node, own, private_shard(deal.layout, block))
+        sources = giving.sources(node, own, private_shard(deal.layout, block), deal.piece)
         calls.append((node, m.JoinRanges(view.epoch, {block: sources}, own)))
     await giving.run(calls)
     holders = (node for node, _ in deal.holdings if node in view.opened)
@@ -147,7 +172,9 @@ async def hand_out(view: View, deal: Deal) -> None:
 def saving(view: View, deal: Deal, save: SaveBlock) -> tuple[Member, Request[dict[int, Stored]]]:
     """The call that stores a block's copy."""
     node, sources = gathering(view, deal, save.block)
-    return node, m.SaveRanges(view.epoch, save, sources)
+    shards = deal.stored.sharding.layer_shards(save.block, deal.stored.problem.slice_mode)
+    spans = [Span(shard, deal.shards[shard].start, deal.shards[shard].stop) for shard in shards]
+    return node, m.SaveRanges(view.epoch, save, sources, spans)
 
 
 def gathering(view: View, deal: Deal, block: int) -> tuple[Member, m.Sources]:
@@ -157,7 +184,7 @@ def gathering(view: View, deal: Deal, block: int) -> tuple[Member, m.Sources]:
         m.HeldRange(own, holders[at].address, holders[at].host != node.host)
         for own, at, _ in deal.parts[block]
     )
-    return node, m.Sources(tuple(sources), private_shard(deal.stored, block))
+    return node, m.Sources(tuple(sources), private_shard(deal.stored, block), deal.piece)
 
 
 def saver(view: View, parts: Iterable[Part]) -> Member:
@@ -183,9 +210,7 @@ def _is_due(view: View, layout: Layout, whole: Sequence[Member], found: Holdings
 def dealt_among(
     workers: Sequence[Member], view: View, layout: Layout, found: Holdings, most_fetched: float = 1.0
 ) -> dict[Member, tuple[Range, ...]]:
-    held: dict[Member, list[Range]] = defaultdict(list)
-    for node, own in found:
-        held[node] += own
+    held = holdings.by_holder(found)
     sizes, speeds = holdings.sizes(layout), _speeds(workers, view, layout, found)
     for node in speeds:
         speeds[node] *= min(1.0, most_fetched + size_of(held[node]) * len(speeds) / sum(sizes))
@@ -210,23 +235,31 @@ def _fits(view: View, layout: Layout, found: Holdings) -> bool:
     return bool(layout.memory) and len(dealt) > 1 and room.all_fits(view, _memory(layout, dealt))
 
 
-def _placed(view: View, stored: Layout, found: Holdings, most_fetched: float) -> Deal:
-    dealt, mode = dealt_among(view.workers, view, stored, found, most_fetched), stored.problem.slice_mode
+def placed(
+    view: View,
+    stored: Layout,
+    found: Holdings,
+    dealt: Mapping[Member, tuple[Range, ...]],
+    memory: Sequence[needs.Memory],
+) -> Deal:
+    mode = stored.problem.slice_mode
+    per_layer = tuple(1 if n == mode else own for n, own in enumerate(stored.sharding.per_layer))
     counts = tuple(len(dealt) if n == mode else 1 for n in range(len(stored.grid.counts)))
     sizes = tuple(map(size_of, dealt.values()))
     working = replace(
         stored,
         grid=replace(stored.grid, counts=counts),
-        sharding=replace(stored.sharding, counts=counts),
+        sharding=replace(stored.sharding, counts=counts, per_layer=per_layer),
         problem=replace(stored.problem, grid=counts),
         layer_sizes=tuple(sizes if n == mode else own for n, own in enumerate(stored.layer_sizes)),
     )
     view.blocks = list(dealt)
-    room.memory_shortage(view, _memory(stored, dealt))
+    room.memory_shortage(view, memory)
     view.place_shards(working.sharding)
     parts = defaultdict(list)
     for block, own in enumerate(dealt.values()):
         for at, each in enumerate(own):
             parts[each.block].append(Part(each, block, size_of(own[:at])))
     in_order = {block: sorted(own) for block, own in parts.items()}
-    return Deal(stored, working, list(dealt.values()), in_order, found)
+    shards = {private_shard(stored, block): holdings.whole(stored, block) for block in in_order}
+    return Deal(stored, working, list(dealt.values()), in_order, found, shards)

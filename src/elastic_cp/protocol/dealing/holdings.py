@@ -36,6 +36,13 @@ def whole(layout: Layout, block: int) -> Range:
     return Range(block, 0, sizes(layout)[block])
 
 
+def by_holder(holdings: Holdings) -> dict[Member, list[Range]]:
+    held: dict[Member, list[Range]] = defaultdict(list)
+    for node, own in holdings:
+        held[node] += own
+    return held
+
+
 def missing(layout: Layout, holdings: Holdings) -> list[int]:
     """The blocks of which some part is not among these."""
     stock = Stock.of_blocks(sizes(layout))
@@ -83,10 +90,7 @@ async def _least_speed(view: View, layout: Layout) -> float:
 
 
 def _in_pieces(layout: Layout, held: Range) -> tuple[Range, ...]:
-    step = math.ceil(sizes(layout)[held.block] / PIECES)
-    return tuple(
-        Range(held.block, at, min(at + step, held.stop)) for at in range(held.start, held.stop, step)
-    )
+    return held.in_pieces(math.ceil(sizes(layout)[held.block] / PIECES))
 
 
 class Giving:
@@ -98,7 +102,7 @@ class Giving:
                 self._by_block[each.block].append((node, each))
         self._givers: dict[Member, None] = {}
 
-    def sources(self, node: Member, ranges: Iterable[Range], shard: int) -> m.Sources:
+    def sources(self, node: Member, ranges: Iterable[Range], shard: int, piece: int = 0) -> m.Sources:
         found = []
         for wanted in ranges:
             stock, parts = Stock([wanted]), []
@@ -107,7 +111,7 @@ class Giving:
                     self._givers[giver] = None
                     parts.append(m.HeldRange(part, giver.address, giver.host != node.host))
             found += sorted(parts, key=lambda each: each.range)
-        return m.Sources(tuple(found), shard)
+        return m.Sources(tuple(found), shard, piece)
 
     async def run(self, calls: Sequence[tuple[Member, m.JoinRanges]]) -> None:
         """The loss of a giver ends the epoch, also if it is outside the view."""

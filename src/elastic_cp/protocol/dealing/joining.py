@@ -16,9 +16,11 @@ from elastic_cp.protocol.core.ports import Refused, Unreachable
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.dealing import messages as m
+from elastic_cp.protocol.epochs.budgeting import LEAST_ROOM
 from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
-from elastic_cp.protocol.load.keeping import StoredBlock, save_runs
+from elastic_cp.protocol.load.keeping import StoredBlock, joined_in_pages, save_runs
 from elastic_cp.protocol.load.runs import Joiner, run_of
+from elastic_cp.tensor.labelling.dictionary import Dictionary
 from elastic_cp.tensor.layout.ranges import Range, place_in
 from elastic_cp.tensor.values import VALUE_TYPES, value_bytes
 
@@ -46,12 +48,19 @@ async def get_range(session: Session | None, request: m.GetRange) -> StoredBlock
 
 async def join_ranges(session: Session, request: m.JoinRanges) -> None:
     for block, sources in request.blocks.items():
+        if sources.piece:  # Until the fit says what it needs.
+            session.pool.room = min(session.pool.room, LEAST_ROOM * session.pool.budget)
         joined = await gathered(session, sources, keeps=True)
         if request.ranges:
             session.spare, session.blocks = session.holdings(), {}
         session.blocks[block] = replace(joined, ranges=request.ranges)
     if not request.ranges:
         session.spare = []
+
+
+async def count_slices(session: Session, request: m.CountSlices) -> list[int]:
+    load = session.store.load
+    return [len((await load(each, Dictionary)).margins[request.mode]) for each in request.dictionaries]
 
 
 async def drop_ranges(session: Session, request: m.DropRanges) -> None:
@@ -70,7 +79,7 @@ async def tell_pace(session: Session, _: m.GetPace) -> float | None:
 
 async def save_ranges(session: Session, request: m.SaveRanges) -> dict[int, Stored]:
     """With the bytes that the whole block would give, since an earlier epoch's copy may yet land on them."""
-    held = await gathered(session, request.sources)
+    held = _in_shards(await gathered(session, request.sources), request.spans)
     values = held.block.values
     narrow = await session.threads.compute(
         lambda: values.astype(VALUE_TYPES[value_bytes([values])], copy=False)
@@ -90,7 +99,7 @@ async def gathered(session: Session, sources: m.Sources, *, keeps: bool = False)
         except Unreachable as error:  # The loss of a node outside the view ends no epoch.
             raise Refused("missing", f"a part of block {source.range.block} is out of reach") from error
         held = replace(await session.threads.quick(stored.held), ranges=(source.range,))
-        if keeps and source.address != session.host.me.address:
+        if keeps and not sources.piece and source.address != session.host.me.address:
             session.spare.append(held)
         return held
 
@@ -103,6 +112,11 @@ async def gathered(session: Session, sources: m.Sources, *, keeps: bool = False)
             parts[at] = replace(parts[at], block=copy)
         return _joined(parts, sources.shard)
 
+    if sources.piece:
+        pieces = [
+            replace(each, range=own) for each in sources.ranges for own in each.range.in_pieces(sources.piece)
+        ]
+        return _in_one_shard(await joined_in_pages(session, pieces, fetch), sources.shard)
     parts = await every(map(fetch, sources.ranges))
     return await session.threads.quick(join)
 
@@ -121,8 +135,16 @@ def _joined(parts: Sequence[HeldBlock], shard: int) -> HeldBlock:
         _in_place([block.indices for block in blocks]) if blocks[1:] else blocks[0].indices,
         _in_place([block.values for block in blocks]) if blocks[1:] else blocks[0].values,
     )
-    spans, mode = list(held.spans), held.block.slice_mode
-    spans[mode] = [Span(shard, 0, held.block.sizes[mode])]
+    return _in_one_shard(held, shard)
+
+
+def _in_one_shard(held: HeldBlock, shard: int) -> HeldBlock:
+    return _in_shards(held, [Span(shard, 0, held.block.sizes[held.block.slice_mode])])
+
+
+def _in_shards(held: HeldBlock, private: list[Span]) -> HeldBlock:
+    spans = list(held.spans)
+    spans[held.block.slice_mode] = private
     return replace(held, spans=spans)
 
 

@@ -4,9 +4,11 @@ import msgspec
 
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.epochs.session import Span
 from elastic_cp.protocol.load.keeping import StoredBlock
 from elastic_cp.protocol.load.messages import SaveBlock
 from elastic_cp.protocol.nodes.messages import EndWork as EndWork
+from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.layout.ranges import Range
 
 
@@ -41,6 +43,16 @@ class Sources(msgspec.Struct, frozen=True, array_like=True):
     """In order."""
     shard: int
     """Of its private rows."""
+    piece: int = 0
+    """If so, the ranges come this many slices at a time, and may be spilled."""
+
+
+class CountSlices(Request[list[int]], frozen=True):
+    """The rows of each of these private shards."""
+
+    epoch: Epoch
+    mode: int
+    dictionaries: tuple[Located, ...]
 
 
 class JoinRanges(Request[None], frozen=True):
@@ -78,6 +90,8 @@ class SaveRanges(Request[dict[int, Stored]], frozen=True):
     epoch: Epoch
     save: SaveBlock
     sources: Sources
+    spans: list[Span]
+    """Of its private rows."""
 
     @property
     def block(self) -> int:

@@ -16,6 +16,7 @@ from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, Layout, State
 from elastic_cp.protocol.core.tasks import both, every, first, now
 from elastic_cp.protocol.dealing import deal as dealing
+from elastic_cp.protocol.dealing import recutting
 from elastic_cp.protocol.dealing.pacing import Pacing
 from elastic_cp.protocol.epochs import durability, time_shares
 from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
@@ -127,7 +128,7 @@ class Attempt:
             assert layout is not None
             layout = layout.at_rank(writer.record.rank)
             is_due = searching.is_due(view, layout)
-            deal = None if self.inputs else await dealing.place(view, layout, is_searching=is_due)
+            deal = None if self.inputs else await recutting.place(view, layout, is_searching=is_due)
             await self._search_and_train(layout, deal, earned, on_running)
 
     async def _go_back_to_the_best(self) -> None:

@@ -53,7 +53,7 @@ class Drains:
         self._earlier: set[str] = set()
         """The jobs that it then held. A later one puts no file on a drained node."""
         self._begun: set[str] = set()
-        """Those of them that had had an epoch. The others are given their nodes after the drain."""
+        """Those of them that may have been given nodes. The others get theirs after the drain."""
         self._folders: tuple[DataFolder, ...] = ()
         self._earlier_datasets: set[str] = set()
         self._changing: set[str] = set()
@@ -78,7 +78,7 @@ class Drains:
         if (serial := self._members.drain_serial) != self._looked_at:
             await self._catalog.scan()
             self._earlier = set(self._catalog.records)
-            self._begun = {job for job, record in self._catalog.records.items() if record.epoch}
+            self._begun = {job for job, own in self._catalog.records.items() if own.epoch or own.uploading}
             # Its datasets may have been read before its jobs, so none is taken for settled yet.
             changes = (each.spec.change for each in self._catalog.records.values() if each.spec)
             self._changing = {*self._catalog.datasets, *(each.dataset for each in changes if each)}

@@ -45,13 +45,17 @@ Saving: TypeAlias = Callable[[m.SaveBlock], _Call]
 """Who stores a block that has been dealt out, and on which request."""
 
 
+class NoRoom(Stall):
+    """For the whole blocks."""
+
+
 async def place_blocks(view: View, layout: Layout, *, will_deal: bool = False) -> None:
     """Places the blocks and the shards of a loaded job, or stalls it."""
     view.blocks = await places(view, layout, will_deal=will_deal)
     if will_deal and not room.all_fits(view, layout.memory):
         view.blocks = await places(view, layout, will_deal=False)
     if reason := room.find_room(view, layout.memory):
-        raise Stall(f"too few nodes are left for the job: {reason}")
+        raise NoRoom(f"too few nodes are left for the job: {reason}")
     view.place_shards(layout.sharding)
 
 

@@ -2,9 +2,9 @@
 
 import copy
 import math
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import Never
+from typing import Never, TypeVar
 
 import msgspec
 import numpy as np
@@ -20,6 +20,8 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.runs import Joiner, run_of
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.blocks.squeezing import expand_block, squeeze_block
+
+T = TypeVar("T")
 
 
 class StoredBlock(msgspec.Struct, frozen=True):
@@ -64,22 +66,28 @@ class Keeping:
         return await self._session.threads.quick(stored.held)
 
     async def _fetch_runs(self, files: Sequence[Located]) -> HeldBlock:
-        session, pool, first = self._session, self._session.pool, await self._fetch(files[0])
+        session, pool = self._session, self._session.pool
         pool.room = room_for_fetching(pool, [held.block for held in session.blocks.values()])
-        joiner, page_rows = Joiner(first), rows_a_page(pool, first.block.indices)
-        indices, values = (
-            Appender(pool, like, page_rows) for like in (first.block.indices, first.block.values)
-        )
+        return await joined_in_pages(session, files, self._fetch)
 
-        def append(run: HeldBlock) -> None:
-            indices.append(run.block.indices)
-            values.append(run.block.values)
-            joiner.append(run)
 
-        await session.threads.quick(partial(append, first))
-        for file in files[1:]:
-            await session.threads.quick(partial(append, await self._fetch(file)))
-        return await session.threads.quick(lambda: joiner.finish(indices.finish(), values.finish()))
+async def joined_in_pages(
+    session: Session, runs: Sequence[T], fetch: Callable[[T], Awaitable[HeldBlock]]
+) -> HeldBlock:
+    """Fetches one run of slices at a time."""
+    pool, first = session.pool, await fetch(runs[0])
+    joiner, page_rows = Joiner(first), rows_a_page(pool, first.block.indices)
+    indices, values = (Appender(pool, like, page_rows) for like in (first.block.indices, first.block.values))
+
+    def append(run: HeldBlock) -> None:
+        indices.append(run.block.indices)
+        values.append(run.block.values)
+        joiner.append(run)
+
+    await session.threads.quick(partial(append, first))
+    for each in runs[1:]:
+        await session.threads.quick(partial(append, await fetch(each)))
+    return await session.threads.quick(lambda: joiner.finish(indices.finish(), values.finish()))
 
 
 async def save_runs(session: Session, held: HeldBlock, request: m.SaveBlock) -> dict[int, Stored]:

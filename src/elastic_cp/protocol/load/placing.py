@@ -101,11 +101,16 @@ def workers_to_cut_for(view: View) -> list[Member]:
     """Empty if every cut is known not to fit."""
     lessons, choices = _lessons(view), [view.workers]
     for by_block in lessons.needs.values():
-        choices.append(_Hosts(view, by_block, spares_disks=True).roomy())
+        choices.append(roomy(view, by_block))
     for workers in filter(None, choices):
         if (count := lessons.cuts.get(_ids(workers))) is None or not has_no_room(view, count):
             return workers
     return []
+
+
+def roomy(view: View, by_block: Sequence[needs.Memory]) -> list[Member]:
+    """The workers that could each take the largest block."""
+    return _Hosts(view, by_block, spares_disks=True).roomy()
 
 
 def note_cut(view: View, workers: Sequence[Member], count: int) -> None:

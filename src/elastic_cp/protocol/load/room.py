@@ -101,8 +101,17 @@ def all_fits(view: View, by_block: Sequence[needs.Memory]) -> bool:
 
 def files_a_block(view: View, layout: Layout) -> int:
     """A copy is in memory while it is made, sent or fetched, so that of a large block is cut up."""
-    share = max((each.kept for each in layout.memory), default=0) / _least_budget(view)
+    share = _block_share(view, layout)
     return _files(view, share, layout.grid) if share > WHOLE_BLOCK_SHARE else 1
+
+
+def pieces_a_block(view: View, layout: Layout) -> int:
+    """In which its entries go to a node that may have to spill them."""
+    return max(1, math.ceil(_block_share(view, layout) * FILES_A_BUDGET))
+
+
+def _block_share(view: View, layout: Layout) -> float:
+    return max((each.kept for each in layout.memory), default=0) / _least_budget(view)
 
 
 def _least_budget(view: View) -> int:

@@ -102,6 +102,7 @@ class DealtOrder(msgspec.Struct, frozen=True):
     parts: tuple[ShardOrder, ...]
     saves: dict[int, tuple[tuple[str, int, Run], ...]]
     """The stored shards that the node saves in its place, each with its parts' addresses, shards and rows."""
+    spills: bool = False
 
 
 class Serve(Request[None], frozen=True):

@@ -17,6 +17,7 @@ from elastic_cp.protocol.train import ranks
 from elastic_cp.protocol.train.lost_versions import await_holders
 from elastic_cp.protocol.train.resuming import KeptRange, Start, can_go_on_from
 from elastic_cp.protocol.train.routes import Routes
+from elastic_cp.tensor.layout.ranges import Range
 
 
 def require_files(view: View, layout: Layout) -> None:
@@ -113,37 +114,40 @@ async def _hand_momentum_out(view: View, start: Start) -> None:
 def _dealt_orders(view: View, deal: Deal, start: Start) -> dict[Member, m.DealtOrder]:
     mode, locate = deal.stored.problem.slice_mode, view.inventory.locate
 
-    def order(kept: KeptRange) -> m.ShardOrder:
-        shard = private_shard(deal.stored, kept.range.block)
+    def order(kept: KeptRange, shard: int, part: Range) -> m.ShardOrder:
+        start = part.start + (kept.start - kept.range.start if kept.holder else -deal.shards[shard].start)
         return m.ShardOrder(
             locate(deal.stored.dictionaries, shard),
             _saved_rows(view, shard),
             kept_by=(kept.holder.node.address, kept.holder.block) if kept.holder else None,
-            run=m.Run(mode, kept.start, kept.start + kept.range.size),
+            run=m.Run(mode, start, start + part.size),
         )
 
     orders = {
         node: m.DealtOrder(
             private_shard(deal.layout, block),
             start.snapshot.sequences[block],
-            tuple(map(order, start.ranges[block])),
+            tuple(
+                order(kept, *each)
+                for kept in start.ranges[block]
+                for each in deal.shards_of(kept.range).items()
+            ),
             {},
+            bool(deal.piece),
         )
         for block, node in enumerate(view.blocks)
     }
-    for stored, parts in deal.parts.items():
-        orders[saver(view, parts)].saves[private_shard(deal.stored, stored)] = private_parts(
-            view, deal, stored
-        )
+    for shard, slices in deal.shards.items():
+        orders[saver(view, deal.parts_of(slices))].saves[shard] = private_parts(view, deal, slices)
     return orders
 
 
-def private_parts(view: View, deal: Deal, stored_block: int) -> tuple[tuple[str, int, m.Run], ...]:
+def private_parts(view: View, deal: Deal, slices: Range) -> tuple[tuple[str, int, m.Run], ...]:
     """The address, shard and rows of each, in order."""
     mode = deal.stored.problem.slice_mode
     return tuple(
         (view.blocks[block].address, private_shard(deal.layout, block), m.Run(mode, at, at + own.size))
-        for own, block, at in deal.parts[stored_block]
+        for own, block, at in deal.parts_of(slices)
     )
 
 

@@ -145,6 +145,8 @@ def _unfitted(
             stop += part.size
             if holder is None or exact.get(holder.block) != holder:
                 found[block] += (m.Run(deal.stored.problem.slice_mode, stop - part.size, stop),)
+        if deal.piece and block in found:  # Only a whole block is refitted page by page.
+            found[block] = (m.Run(deal.stored.problem.slice_mode, 0, stop),)
     return dict(found)
 
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Rule
-from elastic_cp.model.paging.paged import is_paged, paged
+from elastic_cp.model.paging.paged import Appender, is_paged, paged
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.sparse_rows import SparseRows
 from elastic_cp.model.training.fixing import held_rows
@@ -98,8 +98,20 @@ class Serving:
                     rows[mode] = await session.threads.compute(lambda: paged(session.pool, rows[mode]))
             return Owner(Shard(rows, sequences), session.scope)
 
+        async def join_in_pages(dealt: m.DealtOrder) -> Rows:
+            session, mode = self._session, request.problem.slice_mode
+            pages = Appender(session.pool, np.empty((0, request.problem.settings.rank), np.float32))
+            for each in dealt.parts:
+                rows = (await rows_of(dealt.shard, each))[mode]
+                await session.threads.compute(functools.partial(pages.append, rows))
+            return {mode: pages.finish()}
+
         async def join(dealt: m.DealtOrder) -> Owner:
-            rows = await self._joined(await every(rows_of(dealt.shard, each) for each in dealt.parts))
+            if dealt.spills:
+                self._paged.update(dealt.saves)
+                rows = await join_in_pages(dealt)
+            else:
+                rows = await self._joined(await every(rows_of(dealt.shard, each) for each in dealt.parts))
             sequences = dict.fromkeys(request.sharding.blocks_of(dealt.shard), dealt.sequence)
             return Owner(Shard(rows, sequences), self._session.scope)
 

@@ -11,6 +11,7 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core.ports import Epoch, Member, Request
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.dealing import deal as dealing
+from elastic_cp.protocol.dealing.holdings import whole
 from elastic_cp.protocol.dealing.joining import gathered
 from elastic_cp.protocol.dealing.messages import Sources
 from elastic_cp.protocol.epochs.session import Session
@@ -37,7 +38,7 @@ async def score(view: View, deal: dealing.Deal, pin: Pin) -> Score:
 
     def call(block: int) -> tuple[Member, ScoreWhole]:
         node, sources = dealing.gathering(view, deal, block)
-        rows = (*shared, *private_parts(view, deal, block))
+        rows = (*shared, *private_parts(view, deal, whole(deal.stored, block)))
         return node, ScoreWhole(view.epoch, pin.step, block, deal.stored.problem, sources, rows)
 
     validating = [

@@ -159,10 +159,20 @@ def block_memory(extent: Extent, grid: Grid, settings: Settings) -> Memory:
     )
 
 
-def _training_bytes(extent: Extent, grid: Grid, settings: Settings) -> int:
-    private, shared = POISSON_COPIES if settings.is_poisson else GENERAL_COPIES
+def _copies(settings: Settings) -> tuple[float, int]:
     if loss_named(settings.loss).log_link:
-        private, shared = LOG_LINK_COPIES
+        return LOG_LINK_COPIES
+    return POISSON_COPIES if settings.is_poisson else GENERAL_COPIES
+
+
+def shared_rows_bytes(problem: Problem) -> int:
+    """The part of a block's training that does not grow with its slices."""
+    rows = sum(problem.shape) - problem.shape[problem.slice_mode]
+    return rows * 4 * problem.settings.rank * _copies(problem.settings)[1]
+
+
+def _training_bytes(extent: Extent, grid: Grid, settings: Settings) -> int:
+    private, shared = _copies(settings)
     copies: list[float] = [shared] * len(extent.layers)
     if grid.counts[grid.slice_mode] == grid.blocks:
         copies[grid.slice_mode] = private

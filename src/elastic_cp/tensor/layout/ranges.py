@@ -24,6 +24,14 @@ class Range(msgspec.Struct, frozen=True, array_like=True, order=True):
     def size(self) -> int:
         return self.stop - self.start
 
+    def in_pieces(self, size: int) -> tuple["Range", ...]:
+        starts = range(self.start, self.stop, size)
+        return tuple(Range(self.block, at, min(at + size, self.stop)) for at in starts)
+
+    def within(self, other: "Range") -> "Range | None":
+        start, stop = max(self.start, other.start), min(self.stop, other.stop)
+        return Range(self.block, start, stop) if self.block == other.block and start < stop else None
+
 
 def size_of(ranges: Iterable[Range]) -> int:
     return sum(each.size for each in ranges)
