@@ -63,7 +63,7 @@ def _memory(layout: Layout, share: float) -> needs.Memory:
 
 async def _private_shards(view: View, layout: Layout, whole: list[Member]) -> dict[int, Range]:
     """Only their dictionaries say where one ends and the next begins."""
-    mode, found = layout.problem.slice_mode, {}
+    mode, found = layout.problem.slice_mode, dict[int, Range]()
     shards = [layout.sharding.layer_shards(block, mode) for block in range(len(whole))]
 
     def counting(own: range) -> CountSlices:
