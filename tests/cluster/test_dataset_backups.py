@@ -27,25 +27,25 @@ def assert_is_back_and_says_so(path, feed, result, erased=()):
     assert "Later erasures cannot be applied" in " ".join(run("status", "--cluster", path).stdout.split())
 
 
-@pytest.mark.parametrize("undo", ["yes", "no"])
-def test_a_dataset_that_is_rewritten_between_two_machines_backups_comes_back_whole(tmp_path, undo):
+@pytest.mark.parametrize(("hosts", "undo"), [(3, "yes"), (5, "no")])
+def test_a_dataset_that_is_rewritten_between_two_machines_backups_comes_back_whole(tmp_path, hosts, undo):
     feed = write_feed(tmp_path / "feed", 1)
 
     def on(some, block):
         for machine in some:
             follow(block, DATA=machine.data_dir, BACKUP=tmp_path / f"{machine.name}.tgz", UNDO_ERASURES=undo)
 
-    machines = Machines(tmp_path, count=5, data_folders=[tmp_path / "feed"])
-    for ledger_host in machines[:3]:
+    machines = Machines(tmp_path, count=hosts + 2, ledgers=hosts, data_folders=[tmp_path / "feed"])
+    for ledger_host in machines[:hosts]:
         ledger_host.nodes = 0
     with machines:
         with Cluster(machines.path) as cluster:
             (dataset := cluster.dataset("taps")).add(list(feed.files), **feed.options)
             run("dataset", "keep-files", "--cluster", machines.path)
-            on(machines[:3], 0)
+            on(machines[:hosts], 0)
             dataset.erase({"rider": RIDERS})
             eventually(lambda: dataset.show().erasure.machines)
-            on(machines[3:], 0)
+            on(machines[hosts:], 0)
             run("dataset", "keep-files", "--undo", "--cluster", machines.path)
             eventually(lambda: not dataset.show().erasure)
         for machine in machines:

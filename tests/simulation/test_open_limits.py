@@ -45,6 +45,8 @@ def test_a_dataset_outlives_machines_that_go_faster_than_a_file_is_copied():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="both versions must be whole at the commit")
 def test_an_erasure_needs_no_room():
+    """Simulated disks hold none back, like real ones whose room is too small for the erasure."""
+
     async def story(world):
         await users.assembled(world)
         await finished(world, await taps.add([path := min(taps.feed.files)]))

@@ -2,7 +2,7 @@
 
 lock        held while a node runs here; contains its Member
 files/      what the protocol stores; not made while the recorded folder is missing
-scratch/    files that are being written; emptied at each start
+scratch/    files that are being written; emptied at each start, but for the room for erasures
 node.log
 disk.json   on a real machine: see `disk_ids.py`
 owner.json  in a machine's first node: the cluster that it belongs to
@@ -27,7 +27,7 @@ from typing import TypeVar
 
 import msgspec
 
-from elastic_cp.cluster.storage import files, reserve
+from elastic_cp.cluster.storage import erasing_room, files, reserve
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.backup_folders import KEPT, RECORDS
 from elastic_cp.protocol.core.ports import Member
@@ -91,12 +91,14 @@ class FolderDisk:
         # Earlier releases wrote the last two.
         for left in (*self._scratch.iterdir(), *folder.glob(".writing-*"), folder / "witness.json"):
             with contextlib.suppress(OSError):
-                left.unlink()
+                if left.name != erasing_room.NAME:
+                    left.unlink()
         if not lacks_disk:
             files.make_folder(self._root)
         # An earlier process may have died between making a name and syncing it.
         for path, _, _ in os.walk(self._root):
             files.sync(Path(path))
+        self._room = erasing_room.ErasingRoom(self._root, self._scratch, nodes_on_host, reserve_bytes)
 
     async def write(self, name: str, data: bytes | memoryview) -> None:
         await self._off_loop(self._write, self._locate(name), data)
@@ -148,19 +150,36 @@ class FolderDisk:
     def _write(self, path: Path, data: bytes | memoryview) -> None:
         if self._lacks_disk:
             raise OSError(errno.ENODEV, self._lacks_disk)
-        reserve_bytes = 0 if path.parent.name in (KEPT, RECORDS) else self._reserve_bytes  # For backups.
-        temporary = files.write_temporary(self._scratch, data, self._nodes_on_host, reserve_bytes)
+        temporary = self._write_temporary(path, data)
         try:
-            with self._tree_lock:
+            with self._tree_lock, self._room.following(path):
                 files.make_folder(path.parent)
                 temporary.replace(path)
         except OSError:
             temporary.unlink()
             raise
         files.sync(path.parent)
+        if not self._room.is_for(path):
+            self._room.adjust()
+
+    def _write_temporary(self, path: Path, data: bytes | memoryview) -> Path:
+        usual = 0 if path.parent.name in (KEPT, RECORDS) else self._reserve_bytes  # For backups.
+        size, reserve_bytes = memoryview(data).nbytes, usual
+        while True:
+            try:
+                return files.write_temporary(self._scratch, data, self._nodes_on_host, reserve_bytes)
+            except OSError as error:
+                may_have_more = error.errno in files.NO_ROOM and self._room.is_for(path)
+                if not (may_have_more and (given := self._room.give_up(size))):
+                    raise
+                reserve_bytes = 0 if given >= size else usual  # The ledger has no less than before.
 
     def _delete(self, path: Path) -> None:
-        with self._tree_lock, contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        with (
+            self._tree_lock,
+            self._room.following(path),
+            contextlib.suppress(FileNotFoundError, NotADirectoryError),
+        ):
             self._check_folder()
             if path.is_dir():
                 try:
@@ -170,3 +189,4 @@ class FolderDisk:
             else:
                 path.unlink()
             files.sync(path.parent)
+        self._room.adjust()

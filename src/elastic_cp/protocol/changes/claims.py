@@ -6,6 +6,7 @@ from datetime import timedelta
 from msgspec.structs import replace
 
 from elastic_cp.protocol.changes import later_versions
+from elastic_cp.protocol.core.backup_folders import REMOVES_ROWS
 from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
 from elastic_cp.protocol.core.records import JobRecord, State
 from elastic_cp.protocol.core.registry import Registry
@@ -85,7 +86,10 @@ async def claim(view: View, name: str) -> DatasetRecord:
             return dataset
         if holder and holder.job not in may_follow:  # Another job has claimed it since that look.
             raise Recover
-        return dataset.claimed(view.epoch)
+        claimed = dataset.claimed(view.epoch)
+        return (
+            claimed if view.spec.inputs else replace(claimed, claim_token=claimed.claim_token + REMOVES_ROWS)
+        )
 
     return await view.cluster.registry.update_dataset(name, change)
 

@@ -1,5 +1,8 @@
-"""The folders of a dataset that its backup needs. A node's disk names them without loading numpy."""
+"""The folders of a dataset that its backup or a node's disk must know. Naming them loads no numpy."""
 
+ID_PREFIX = "dataset-"
+REMOVES_ROWS = "-less"
+"""Ends the name of a claim's folder, if its change adds no rows."""
 KEPT = "kept"
 """Has a file for each `keep-files` in force, while the dataset is whole. It goes before any other file."""
 RECORDS = "records"
