@@ -20,13 +20,14 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import backup_folders
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import NOTHING_SEEN, InputFile, InputOptions, Schema, Seen
 
 PREFIX = "dataset:"
-ID_PREFIX = "dataset-"
+ID_PREFIX = backup_folders.ID_PREFIX
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
 
