@@ -103,6 +103,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | Entry | Subject | Today |
 |---|---|---|
 | [judging-at-the-commit](judging-at-the-commit.md) | Copies are judged at the commit | Stands |
+| [promises-that-were-reworded](promises-that-were-reworded.md) | Promises that were reworded | Stands |
 | [handouts](handouts.md) | Values that every range needs | Stands |
 | [few-files](few-files.md) | A dataset with few files | Stands |
 | [placing-by-room](placing-by-room.md) | Placing blocks by room | Stands |

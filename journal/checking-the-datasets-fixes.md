@@ -95,14 +95,10 @@ None of these has a script that repeats.
 - Under a time limit, sampled fits got less far than at `e85b66e`: 0.205 for 0.239, once, on busy cores.
 - Iceberg, faults against S3, hung reads, a hung third disk, a zone that returns during a commit, and etcd above 3.4 were not tried by a tester.
 - The request `SearchKeys` is not in the simulator.
-- A paused or cut-off worker counted as slow, with no stall, three times on real processes. Twelve simulated pauses all showed one.
 - On full links, "no answer from the coordinator" showed for 3 to 4 s in 2 of 6 runs, and in none of 6 at `e85b66e`.
 - Restoring only a ledger host without nodes brought `keep-files` back. After older restores, the newest backup needed `--lose-history`. Each was seen once.
 - By the code: a lost week may stop a fit of other dates that reads all weeks; a dataset that is begun again may get its old open outage back from a warm start; a result without a mode of dates fails `verify` once its dataset is filed by another column.
 - Outages are spread over a column that is always one day later, such as a day of settlement.
-- Beside a hung disk, a fit of several ranks ends 8 s later than at `e85b66e`, and shows no stall for 17 s. By the code, `secure_again` waits out one more listing.
-- In one record of datasets under faults, on busy cores, a drained machine was not safe to stop after 120 s. A job that was submitted after the drain "may have input on it".
-- `ranks.given_up` may commit an earlier version without counting its copies.
 - The comparison among several ledger hosts may swell etcd as [a lone host's check did](bugs/a-lone-hosts-check-of-keys-swelled-etcd.md).
 - Nobody tried the syncing of fresh input that is read-only or another user's, or erasures beside a warm start that sends private rows from another dataset.
 - `deploy/kubernetes.yaml` keeps the disk record on the data's volume.

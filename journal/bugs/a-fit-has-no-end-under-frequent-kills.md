@@ -16,6 +16,16 @@ Cases: cluster 5
 **The attempt** in the last row is one more condition on `_gains` in `jobs/watching.py`. It was not kept, since the fit still did not end, and a job would go without new machines for good.
 
 **What is left.** The job had only 4 to 7 machines, since starting the new ones used the same cores. And each failure drops the period under way, so a period that outlasts the gap between kills never counts.
-Survivors would have to keep their work across epochs, as the search's trials do.
+
+**A second attempt** let a survivor's period run on through the end of an epoch, and used it in the next if the block's exchange was the same. It ran in the simulator only, with two seeds for 120 s each:
+
+| Period | Without | With |
+|---|---|---|
+| 1 s | Ends in 12 s | Ends in 8 to 12 s |
+| 1.5 s | No end, 63 steps | One ends in 12 s, one makes 64 steps |
+| 2.5 s | No end, 32 to 33 steps | No end, 37 to 38 steps |
+| 4.5 s | No end, no step | No end, 23 to 27 steps |
+
+It was not kept, since the fit steps on and still does not end. The last steps need every block at once, and with a period above the gap some block's worker is always younger than a period. Each block's last refit would have to be stored on two machines by itself, against a center that stays fixed across epochs. That was not built.
 
 **Test.** `tests/simulation/test_open_waits.py` is expected to fail.

@@ -13,4 +13,4 @@ Cases: `one_lost_machine_stalls_a_spilling_fit.py`, from independent testing of 
 
 **Cost.** The job converged 10 s after the kill. Sampled every 20 ms in one run, the machine with two blocks had 576 MB of anonymous memory for under a second, which is 5% over its size, and otherwise at most 508 MB. A load on three machines reached 482 MB. Jobs that had room before are not affected.
 
-**Test.** `test_a_survivor_needs_room_to_build_only_one_block` in `tests/simulation/test_survivors_room.py`. [A job whose training has no room](a-loaded-job-is-not-cut-anew.md) still stalls.
+**Test.** `test_a_survivor_needs_room_to_build_only_one_block` in `tests/simulation/test_survivors_room.py`. [A job whose training has no room](a-loaded-job-is-not-cut-anew.md) is cut anew.

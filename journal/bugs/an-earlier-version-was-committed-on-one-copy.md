@@ -7,8 +7,10 @@ Cases: none. A lead of independent testing of the core (model-run), by reading. 
 
 **Cause.** Only new files passed `durability.secured`. Earlier ones only had to be found.
 
-**Fix.** `durability.secure_again` finds their holders and has copies made, by the rule for new files. If no machine takes one, the job stalls as for any refused file. It also stands before the end of a fit that keeps diverging. The step before that end, which makes the best version the latest between two epochs, is not checked.
+**Fix.** `durability.secure_again` finds their holders and has copies made, by the rule for new files. If no machine takes one, the job stalls as for any refused file. It also stands before the end of a fit that keeps diverging.
+
+The step before that end made the best version the latest between two epochs, unchecked. In the simulator it did so on one copy, and on none, after which the job never ended. That step now runs in an epoch, behind the same check. If the best version is lost, the job waits 15 s and stops on its latest.
 
 **Cost.** One listing of the job's files before such a commit. It was not timed.
 
-**Test.** `test_an_earlier_version_has_two_copies_when_it_is_committed_again` in `tests/simulation/test_unsound_disks.py`.
+**Test.** `test_an_earlier_version_has_two_copies_when_it_is_committed_again` in `tests/simulation/test_unsound_disks.py`, and `test_the_best_version_becomes_the_latest_only_with_two_copies` in `test_diverging.py`.

@@ -13,7 +13,7 @@ Cases: `second_hang.py`, from independent testing of the core (model-run).
 - A keeper whose copy is awaited is asked for its free bytes. If it does not answer in 3 s, the stall names it. One that answers, as on a full link, is named after 20 s.
 - A write so quick that the late ones would now end in time takes the doubling back for writes.
 
-**What remains.** A loaded job on exactly three machines still waits until the disk refuses or is drained. Committing sooner would make it depend on two machines. A disk that hangs again before any write still gets the doubled time, since nothing tells it from a slow one. Reads keep their doubling.
+**What remains.** A loaded job on exactly three machines still waits until the disk refuses or is drained. Committing sooner would make it depend on two machines. It waits [60 s at most](../promises-that-were-reworded.md), plus 1 s per MB, also if the disk has hung before.
 
 **Rejected.** A fixed limit on the coordinator's wait cannot tell a hung disk from a full link, and would bring the exception to the promise back.
 
