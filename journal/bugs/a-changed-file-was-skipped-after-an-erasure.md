@@ -9,7 +9,7 @@ Cases: none
 
 **Cause.** [The comparison of trimmed files](a-file-without-its-erased-rider-is-refused.md) ignored rows that the dataset would not keep. With a key those still supersede others. The same held for unloaded weeks, and for labels erased from a column outside the key.
 
-**Fix.** With a key, only rows whose key has an erased label are ignored. This takes back part of the earlier fix: a keyed file that still has dropped rows is refused once it is trimmed, as in e85b66e.
+**Fix.** With a key, only rows whose key has an erased label are ignored. A dropped row passes only if no stored row has a key that it would supersede.
 
 **Not taken.** Trusting any file that has shrunk would still pass one that lost a rider and gained a correction.
 

@@ -5,7 +5,7 @@ Cases: the second lead of the datasets' test
 
 **Found by** independent testing of datasets (model-run).
 
-It is fixed, except for a file with a key, some of whose rows were superseded or dropped.
+It is fixed, except for some files with a key.
 
 **How it showed.** The manual asks users to remove an erased rider from their input files. Every add that names such a file is then refused. Nothing is lost.
 
@@ -19,9 +19,17 @@ The readers leave out erased riders, and without a key also dropped days and unl
 | Skip any smaller file after an erasure | It would pass over real corrections |
 | Replace the file's stored rows | Wrong with a key, since the rows that it superseded are gone |
 
-**Still open.** Superseded rows are in the file but not in the tiles, so the sums differ, and the file is refused as before. With a key, so is one whose filtered rows were dropped or erased, and [one with rows of dropped days or unloaded weeks](a-changed-file-was-skipped-after-an-erasure.md).
-A trial add that is never committed would settle them, but a job has one list of files, on which its nodes' drafts depend. That was not built.
+**With a key,** superseded and dropped rows are in the file but not in the tiles, so the sums differ. Both sides then sum their rows by key into an invertible Bloom lookup table, whose difference gives up those rows' keys (`tensor/stored/key_sums.py`).
+The file is in if they would change nothing: the files that took its keys have every superseded one, and [no other file has a dropped one](a-changed-file-was-skipped-after-an-erasure.md).
+A dropped row that was removed from the file goes unnoticed, like the erased rider's, so what it superseded stays away.
 
-**Tests.** `tests/cli/test_trimmed_files.py`, whose last is expected to fail. So is `test_a_keyed_file_with_dropped_rows_may_lose_an_erased_rider` in `tests/cli/test_untidy_feeds.py`.
+**Still open.** A keyed file is refused as before in these cases:
+
+- It has over about 150,000 such rows, by calculation, or fewer if the add has over 16 nodes. The tables are bounded.
+- It has a key twice. The sums do not tell which of the two lines is the last.
+- A row that superseded one of its own was dropped, or the rows concerned are in an unloaded week.
+
+**Tests.** `tests/cli/test_trimmed_files.py`, whose last is expected to fail, and `test_a_keyed_file_with_dropped_rows_may_lose_an_erased_rider` in `tests/cli/test_untidy_feeds.py`.
 
 **Cost.** Comparing a file of six million rows took 0.6 to 0.8 s on three cores, and adding it 0.9 to 1.1 s.
+A keyed file whose sums differ is read twice more, and dropped rows' keys are sought in the whole dataset. That was not timed.

@@ -1,9 +1,16 @@
 """An input file from which an erased rider was removed is in already, unless anything else has changed."""
 
+import contextlib
+import os
+import random
+from datetime import timedelta
+
+import numpy as np
 import pytest
 
 from elastic_cp import InputError
-from tests.cli.dataset_support import KEY, changed, day, voided
+from elastic_cp.tensor.stored import key_sums
+from tests.cli.dataset_support import KEY, as_columns, changed, day, voided
 from tests.cli.test_add_verdicts import add, dataset, taps  # noqa: F401
 
 # ruff: noqa: F811
@@ -49,9 +56,59 @@ def test_dropped_days_and_other_erased_riders_may_stay_in_the_file(add, dataset,
     assert [dataset.add(tmp_path).files_added for _ in range(2)] == [1, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="its superseded rows are not stored")
-def test_a_file_that_has_been_corrected_may_lose_an_erased_rider(add, dataset):
-    add("a.csv", ROWS, key=KEY, count_rows=True)
-    add("b.csv", voided(LEFT[:5]))
+@pytest.mark.parametrize("options", [{}, {"where": "fare!=child"}])
+def test_a_file_that_has_been_corrected_may_lose_an_erased_rider(add, dataset, options):
+    add("a.csv", ROWS, key=KEY, count_rows=True, **options)
+    add("b.csv", voided(ROWS[:150]))
+    dataset.add(as_columns(ROWS[100:150]))
+    add("0.csv", early := [row | {"km": 1.0} for row in taps(2)])
+    rows = dataset.erase({"card": [GONE]}).rows
+    *rest, last = sorted(LEFT, key=lambda row: row["fare"])
+    for wrong in (rest, [*rest, last | {"station": "Box"}], [*LEFT, *voided([last])], [*LEFT, early[0]]):
+        with pytest.raises(InputError, match="has changed since it was added"):
+            add("a.csv", wrong)
+    done = add("a.csv", LEFT)
+    assert (done.files_passed_over, done.rows) == (1, rows)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("TRIMMED_FILES", 2))))
+def test_a_keyed_file_is_skipped_only_if_the_files_give_the_stored_rows(add, dataset, seed):
+    rng = random.Random(seed)
+
+    def drawn(count):
+        return changed(rng.sample(ROWS[:16], count), time=lambda time: time + timedelta(rng.randrange(5)))
+
+    def true_rows(files):
+        last = {row["transaction"]: row for name in sorted(files) for row in files[name]}
+        return {key: row for key, row in last.items() if row["time"].date() >= day(1) and row["card"] != gone}
+
+    files, gone = {f"{name}.csv": drawn(8) for name in rng.sample("abc", 3)}, ROWS[0]["card"]
+    for name, rows in files.items():
+        add(name, rows, key=KEY, count_rows=True)
+    dataset.drop(day(1))
+    dataset.erase({"card": [gone]})
+    for name in rng.choices(list(files), k=8):
+        rows = {row["transaction"]: row for row in files[name] + drawn(1) if row["card"] != gone}
+        edited = files | {name: list(rows.values())}
+        with contextlib.suppress(InputError):
+            add(name, edited[name])
+            assert true_rows(edited) == true_rows(files)
+            files = edited
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_the_difference_of_two_tables_gives_up_the_keys_that_only_one_has(seed):
+    rng, table = np.random.default_rng(seed), key_sums.empty(4096)
+    keys, rows = rng.integers(0, 2**64, (2, 8192 >> seed), np.uint64)
+    key_sums.add(table, keys, rows)
+    assert np.array_equal(key_sums.keys_in(table), np.sort(keys))
+    assert key_sums.keys_in(-table) is None
+    key_sums.add(table, keys[:1], rows[1:2])
+    assert key_sums.keys_in(table) is None
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the sums do not tell which line is the last")
+def test_a_file_that_corrects_itself_may_lose_an_erased_rider(add, dataset):
+    add("a.csv", ROWS + voided(LEFT[:5]), key=KEY, count_rows=True)
     dataset.erase({"card": [GONE]})
-    assert add("a.csv", LEFT).files_passed_over == 1
+    assert add("a.csv", LEFT + voided(LEFT[:5])).files_passed_over == 1

@@ -82,7 +82,6 @@ def test_a_file_that_has_gained_corrections_to_absent_rows_has_changed(add, data
         dataset.add(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="its dropped rows may have other keys now")
 def test_a_keyed_file_with_dropped_rows_may_lose_an_erased_rider(add, dataset, tmp_path):
     add(path := write(tmp_path / "a.csv", rows := taps(0) + taps(7)), drop_before=day(7))
     dataset.erase({"card": [GONE]})
@@ -108,7 +107,7 @@ def test_a_late_file_in_the_second_days_folder_needs_no_word(add, tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="the later file may have moved")
-def test_nor_does_a_late_file_beside_one_that_the_nodes_cannot_see(add, tmp_path):
+def test_nor_does_a_late_file_whose_correction_was_deleted(add, tmp_path):
     add(later := write(tmp_path / f"{day(1)}.csv", CORRECTIONS + taps(1)))
     later.unlink()
     assert add(write(tmp_path / f"{day(0)}.csv", taps(0))) == 50

@@ -180,7 +180,10 @@ class Roles:
                 functools.partial(lost_zeros.show_zeros, session, parts),
                 ("block", "mode"),
             ),
-            trimming.SumStoredRows: (functools.partial(trimming.sum_stored_rows, session, parts), ("block",)),
+            trimming.SumStoredRows: (
+                functools.partial(trimming.sum_stored_rows, session, parts),
+                ("block", "summed"),
+            ),
             changes.SaveNotes: (rewriting.save_notes, ("path",)),
             search.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),
             search.Continue: (searching.continue_from, ()),

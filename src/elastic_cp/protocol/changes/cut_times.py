@@ -7,9 +7,8 @@ Rules:
   sought in the add's files and in the version before.
 """
 
-import operator
 from collections.abc import Sequence
-from functools import partial, reduce
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -18,28 +17,24 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.speller import shares, stored_cells
+from elastic_cp.protocol.changes.speller import merged, stored_cells
+from elastic_cp.protocol.changes.stored_ranges import OfRange, ask_ranges
 from elastic_cp.protocol.core.datasets import DatasetRecord
-from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.handouts import Handout, hand_out, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load.spellings import not_vouched_for
-from elastic_cp.protocol.windows.parts import LocatedTiles, Parts
+from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.labelling.pairs import Doubt, Probes, Search
-from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.stored.rewriting import Plan
 
 
-class ShowPrecision(Request[np.ndarray], frozen=True):
+class ShowPrecision(Request[np.ndarray], OfRange, frozen=True):
     """For each added file, a bit: whether some of its keys' times are finer than the doubt's tick."""
 
-    epoch: Epoch
-    block: int
-    form: RowFormat
-    files: tuple[LocatedTiles, ...]
     doubt: Doubt
     added: int
 
@@ -52,13 +47,9 @@ class CutKeys(msgspec.Struct, frozen=True):
     probes: Probes | None = None
 
 
-class FindCutKeys(Request[list[Probes]], frozen=True):
+class FindCutKeys(Request[list[Probes]], OfRange, frozen=True):
     """The coarse keys of pairs: of new files, and of earlier ones. Or first, the probes that are stored."""
 
-    epoch: Epoch
-    block: int
-    form: RowFormat
-    files: tuple[LocatedTiles, ...]
     sought: Handout
 
 
@@ -73,20 +64,13 @@ async def refuse(
     """`versions` are those before and after the add, and `earlier` the files of the first."""
     (before, after), compute = versions, view.cluster.host.threads.compute
 
-    async def find(dataset: DatasetRecord, sought: CutKeys) -> list[Probes]:
-        common, ranges = await hand_out(view, view.blocks, sought), await shares(view, dataset)
-        found = await view.calls(
-            [(node, FindCutKeys(view.epoch, at, plan.form, own, common)) for at, node, own in ranges]
-        )
-        return await compute(lambda: [reduce(operator.or_, own) for own in zip(*found, strict=True)])
+    async def find(dataset: DatasetRecord, sought: CutKeys) -> tuple[Probes, ...]:
+        request = partial(FindCutKeys, sought=await hand_out(view, view.blocks, sought))
+        return await compute(partial(merged, await ask_ranges(view, dataset.tile_files, plan.form, request)))
 
     is_new = np.bincount(plan.file_of_piece, minlength=len(earlier)) > 0
-    shown = await view.calls(
-        [
-            (node, ShowPrecision(view.epoch, at, plan.form, own, search.doubts[0], len(is_new)))
-            for at, node, own in await shares(view, after)
-        ]
-    )
+    request = partial(ShowPrecision, doubt=search.doubts[0], added=len(is_new))
+    shown = await ask_ranges(view, after.tile_files, plan.form, request)
     are_precise = await compute(lambda: _with_lone_corrections(np.bitwise_or.reduce(shown), earlier))
     of_new, of_earlier = await find(after, sought := CutKeys(search, are_precise, np.packbits(is_new)))
     if of_new.hashes:

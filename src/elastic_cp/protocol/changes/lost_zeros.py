@@ -3,31 +3,29 @@
 A spreadsheet may have made one of the two, so a fit of the files refuses it too.
 """
 
-import operator
 from collections.abc import Sequence
-from functools import partial, reduce
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.speller import SearchSpellings, Sought, labels_by_row, shares
+from elastic_cp.protocol.changes.speller import SearchSpellings, Sought, labels_by_row, merged
+from elastic_cp.protocol.changes.stored_ranges import OfRange, ask_ranges
 from elastic_cp.protocol.core.datasets import DatasetRecord
-from elastic_cp.protocol.core.ports import Epoch, Request
+from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.handouts import Handout, hand_out, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load import shuffling
-from elastic_cp.protocol.windows.parts import LocatedTiles, Parts
+from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.labelling.pairs import Doubt, Probes, Search, keeps_zeros_apart
+from elastic_cp.tensor.labelling.pairs import Doubt, Search, keeps_zeros_apart
 from elastic_cp.tensor.labelling.spellings import without_idle_zeros
-from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import Mode, Seen
 from elastic_cp.tensor.stored.rewriting import Plan
 
@@ -35,13 +33,9 @@ _PADDED = "^0[0-9]+$"
 _HAS_ZEROS = np.iinfo(np.uint16).max
 
 
-class ShowZeros(Request[np.ndarray], frozen=True):
+class ShowZeros(Request[np.ndarray], OfRange, frozen=True):
     """For each added file: `_HAS_ZEROS`, or the place from 1 of a padded label that it has bare, or 0."""
 
-    epoch: Epoch
-    block: int
-    form: RowFormat
-    files: tuple[LocatedTiles, ...]
     mode: int
     padded: Handout
     added: tuple[int, int]
@@ -62,18 +56,16 @@ async def refuse(
         if end <= len(earlier) or not _may_have_lost_zeros(mode, after.seen):
             continue
         were_apart = before.schema and keeps_zeros_apart([before.schema.modes[number]], before.seen)
-        first, ranges = len(earlier) if were_apart else 0, await shares(view, after)
+        first = len(earlier) if were_apart else 0
         sought = Handout.enclosing(Sought((Search(number, (Doubt(0, mode.source, (_PADDED,)),)),), ()))
-        found = await view.calls(
-            [(node, SearchSpellings(view.epoch, at, form, own, 0, sought)) for at, node, own in ranges]
-        )
-        probes = await view.cluster.host.threads.compute(partial(_joined, found))
+        search = partial(SearchSpellings, step=0, sought=sought)
+        found = await ask_ranges(view, after.tile_files, form, search)
+        (probes,) = await view.cluster.host.threads.compute(partial(merged, found))
         for padded in probes.cells:
-            asked = number, await hand_out(view, view.blocks, padded), (first, end)
-            files = tuple(own for own in after.tile_files if own.inputs[1] > first)
-            ranges = await shares(view, replace(after, tile_files=files))
-            calls = [(node, ShowZeros(view.epoch, at, form, own, *asked)) for at, node, own in ranges]
-            places = np.max(await view.calls(calls), axis=0) % _HAS_ZEROS
+            common = await hand_out(view, view.blocks, padded)
+            request = partial(ShowZeros, mode=number, padded=common, added=(first, end))
+            files = [own for own in after.tile_files if own.inputs[1] > first]
+            places = np.max(await ask_ranges(view, files, form, request), axis=0) % _HAS_ZEROS
             for at in np.flatnonzero(places)[:1].tolist():
                 label = str(padded.to_list()[places[at] - 1])
                 raise InputError(
@@ -104,10 +96,6 @@ def _may_have_lost_zeros(mode: Mode, seen: Seen) -> bool:
     longest = max((own.longest_padded for own in signs), default=0)
     is_bare = any(own.shortest < longest and not own.longest_padded for own in signs)
     return is_bare and keeps_zeros_apart([mode], seen)
-
-
-def _joined(found: Sequence[list[Probes]]) -> Probes:
-    return reduce(operator.or_, (probes for (probes,) in found))
 
 
 def _name(number: int, plan: Plan, inputs: Inputs, earlier: Sequence[Added]) -> str:

@@ -1,8 +1,8 @@
 """A node's part in the search of a dataset's rows for one label or key in two spellings."""
 
+import operator
 from collections.abc import AsyncIterator, Collection, Sequence
-from functools import partial
-from typing import Protocol
+from functools import partial, reduce
 
 import msgspec
 import numpy as np
@@ -10,49 +10,26 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core.datasets import DatasetRecord
-from elastic_cp.protocol.core.ports import Epoch, Member, Request
+from elastic_cp.protocol.changes.stored_ranges import OfRange, stored_steps
+from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.handouts import Handout, received
 from elastic_cp.protocol.epochs.session import Session
-from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.windows import ranges
-from elastic_cp.protocol.windows.parts import LocatedTiles, Parts, rows_between
+from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.labelling.numerals import of_key, signs_in
 from elastic_cp.tensor.labelling.pairs import Probes, Search, probed
 from elastic_cp.tensor.labelling.styles import of_precision
-from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import INSTANT, Numerals
 from elastic_cp.tensor.stored.columns import FILE, columns_of, each
 from elastic_cp.tensor.stored.keys import keys_of
 from elastic_cp.tensor.stored.matching import compared_columns
-from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion, steps
-from elastic_cp.tensor.stored.rewriting import STEP_ROWS
-from elastic_cp.tensor.stored.rows import bounds
-
-ROWS_READ_AT_ONCE = 1 << 21
+from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion
 
 
-class OfRange(Protocol):
-    """A request about the stored rows of one range."""
-
-    @property
-    def block(self) -> int: ...
-    @property
-    def form(self) -> RowFormat: ...
-    @property
-    def files(self) -> tuple[LocatedTiles, ...]: ...
-
-
-class ShowSigns(Request[frozenset[Numerals]], frozen=True):
+class ShowSigns(Request[frozenset[Numerals]], OfRange, frozen=True):
     """Those that the readers of a range's rows would report."""
-
-    epoch: Epoch
-    block: int
-    form: RowFormat
-    files: tuple[LocatedTiles, ...]
 
 
 class Sought(msgspec.Struct, frozen=True):
@@ -61,22 +38,15 @@ class Sought(msgspec.Struct, frozen=True):
     """What the first step gave."""
 
 
-class SearchSpellings(Request[list[Probes]], frozen=True):
+class SearchSpellings(Request[list[Probes]], OfRange, frozen=True):
     """The first step of each search, or the second. A key's spellings lie in one range, and need only one."""
 
-    epoch: Epoch
-    block: int
-    form: RowFormat
-    files: tuple[LocatedTiles, ...]
     step: int
     sought: Handout
 
 
-async def shares(view: View, dataset: DatasetRecord) -> list[tuple[int, Member, tuple[LocatedTiles, ...]]]:
-    """For the coordinator: each range with its node and its files."""
-    await ranges.find(view, (file for own in dataset.tile_files for file in own.named()))
-    located = await ranges.located_by_range(view, dataset.tile_files, len(view.blocks))
-    return [(at, view.blocks[at], own) for at, own in enumerate(located)]
+def merged(replies: Sequence[Sequence[Probes]]) -> tuple[Probes, ...]:
+    return tuple(reduce(operator.or_, own) for own in zip(*replies, strict=True))
 
 
 async def show_signs(session: Session, parts: Parts, request: ShowSigns) -> frozenset[Numerals]:
@@ -166,15 +136,3 @@ async def labels_by_row(
     async for step in stored_steps(parts, request, files, [*listed, FILE]):
         for own in await session.threads.compute(partial(unpacked, *step)):
             yield own
-
-
-async def stored_steps(
-    parts: Parts, request: OfRange, files: Sequence[OpenFile], columns: list[int]
-) -> AsyncIterator[tuple[Sequence[Portion], int, int]]:
-    """A portion of each file, with a range of hashes within them."""
-    ends, tiles = bounds(request.block, request.form.grid.blocks), [own.tiles for own in request.files]
-    for span in steps(*ends, rows_between(tiles, *ends), ROWS_READ_AT_ONCE):
-        located = zip(request.files, files, strict=True)
-        portions = await every(parts.portion(*own, columns, *span) for own in located)
-        for low, high in steps(*span, rows_between(tiles, *span), STEP_ROWS):
-            yield portions, low, high

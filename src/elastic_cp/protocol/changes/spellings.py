@@ -1,14 +1,14 @@
 """Refuses an add that brings a second spelling of a label or a key, as a fit of all the files would."""
 
-import operator
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from functools import partial, reduce
+from functools import partial
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import cut_times, lost_zeros
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.speller import SearchSpellings, ShowSigns, Sought, shares
+from elastic_cp.protocol.changes.speller import SearchSpellings, ShowSigns, Sought, merged
+from elastic_cp.protocol.changes.stored_ranges import ask_ranges
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs
@@ -25,8 +25,7 @@ FEWEST_PROBES = 64
 
 async def stored_signs(view: View, dataset: DatasetRecord, form: RowFormat) -> Seen:
     """For a dataset whose readers did not report them all."""
-    ranges = await shares(view, dataset)
-    found = await view.calls([(node, ShowSigns(view.epoch, at, form, own)) for at, node, own in ranges])
+    found = await ask_ranges(view, dataset.tile_files, form, ShowSigns)
     return Seen(numerals=frozenset().union(*found))
 
 
@@ -66,15 +65,10 @@ def advice_for_later_adds(dataset: DatasetRecord) -> Iterator[None]:
 
 
 async def _search(view: View, dataset: DatasetRecord, form: RowFormat, due: list[Search]) -> None:
-    def merged(replies: list[list[Probes]]) -> tuple[Probes, ...]:
-        return tuple(reduce(operator.or_, own) for own in zip(*replies, strict=True))
-
     probes: tuple[Probes, ...] = ()
     for step, own in enumerate([due, [search for search in due if search.mode is not None]]):
         if own:
             common = await hand_out(view, view.blocks, Sought(tuple(own), probes))
-            requests = [
-                (node, SearchSpellings(view.epoch, at, form, files, step, common))
-                for at, node, files in await shares(view, dataset)
-            ]
-            probes = await view.cluster.host.threads.compute(partial(merged, await view.calls(requests)))
+            request = partial(SearchSpellings, step=step, sought=common)
+            found = await ask_ranges(view, dataset.tile_files, form, request)
+            probes = await view.cluster.host.threads.compute(partial(merged, found))

@@ -137,6 +137,9 @@ class Reader(WatchedReads):
     async def sum_rows(self, request: SumRows) -> np.ndarray:
         def totals(on_step: OnStep) -> np.ndarray:
             pieces = (self._of_piece(request, *own, on_step) for own in request.pieces)
+            if request.cells:
+                batches = (batch for own in pieces for batch in own)
+                return sums.by_key(batches, request.schema, request.absent, request.cells)
             return np.array(
                 [sums.of_batches(own, request.schema, request.absent) for own in pieces], np.uint64
             )

@@ -26,6 +26,8 @@ class SumRows(Request[np.ndarray], frozen=True):
     schema: Schema
     options: InputOptions
     absent: Absent
+    cells: int = 0
+    """If there are any, the answer is one table of `key_sums` for all the pieces."""
 
 
 async def sample_rows(

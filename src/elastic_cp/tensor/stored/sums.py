@@ -4,7 +4,8 @@ A row that was left out and only supersedes others counts with its key alone.
 A row that is dropped or erased also supersedes others, so it counts unless its key has an erased label.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,6 +17,7 @@ from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import Batch, Schema
+from elastic_cp.tensor.stored import key_sums
 from elastic_cp.tensor.stored.columns import FILE, VALUE, VOID, as_values, columns_of, each
 from elastic_cp.tensor.stored.erasures import Erased
 from elastic_cp.tensor.stored.keys import keys_of
@@ -32,20 +34,40 @@ class Absent(msgspec.Struct, frozen=True):
     """The mode that tells a row's day."""
     first_day: int
     unloaded_weeks: tuple[int, ...]
+    supersede: bool = True
+    """With a key, those that may supersede others count all the same."""
+
+
+class Hashed(NamedTuple):
+    rows: Array
+    keys: Array
+    """Without a key, each row is its own."""
 
 
 def of_batches(batches: Iterable[Batch], schema: Schema, absent: Absent) -> int:
+    return sum(int(own.rows.sum()) for own in _hashed(batches, schema, absent)) % 2**64
+
+
+def by_key(batches: Iterable[Batch], schema: Schema, absent: Absent, cells: int) -> Array:
+    table = key_sums.empty(cells)
+    for own in _hashed(batches, schema, absent):
+        key_sums.add(table, own.keys, own.rows)
+    return table
+
+
+def _hashed(batches: Iterable[Batch], schema: Schema, absent: Absent) -> Iterator[Hashed]:
     """`schema` has the dataset's columns, in their order."""
-    total, names = 0, [mode.source.lower() for mode in schema.modes]
+    names = [mode.source.lower() for mode in schema.modes]
     erased = {names.index(name.lower()): Erased(own, absent.salt) for name, own in absent.erased.items()}
-    if in_key := {column.source.lower() for column in schema.key}:
+    if in_key := {column.source.lower() for column in schema.key if absent.supersede}:
         erased = {at: own for at, own in erased.items() if names[at] in in_key}
     for batch in batches:
         is_kept = np.zeros(batch.rows_read, np.bool_)
         is_kept[slice(len(batch.values)) if batch.kept_at is None else batch.kept_at] = True
         is_kept = is_kept if batch.keyed_at is None else is_kept[batch.keyed_at]
         if batch.keys:
-            total += int(_hashes(batch.keys)[~is_kept].sum())
+            all_keys = _hashes(batch.keys)
+            yield Hashed(all_keys[~is_kept], all_keys[~is_kept])
         if not len(batch.values):
             continue
         counts = np.ones(len(batch.values), np.bool_)
@@ -59,12 +81,12 @@ def of_batches(batches: Iterable[Batch], schema: Schema, absent: Absent) -> int:
             for at, mode in enumerate(schema.modes)
         ]
         keys = [own.filter(as_arrow(is_kept)) for own in batch.keys]
-        total += int(_hashes([*cells, *keys], batch.values)[counts].sum())
-    return total % 2**64
+        rows = _hashes([*cells, *keys], batch.values)[counts]
+        yield Hashed(rows, all_keys[is_kept][counts] if keys else rows)
 
 
-def add_cut(sums: Array, form: RowFormat, file: OpenFile, cut: Cut) -> None:
-    """`sums` has one for each added file."""
+def of_cut(form: RowFormat, file: OpenFile, cut: Cut) -> tuple[Hashed, Array]:
+    """Its live rows, and the number of each one's file."""
     places = {(own.role, own.name): at for at, own in enumerate(columns_of(form))}
 
     def numbers(column: int) -> Array:
@@ -83,14 +105,14 @@ def add_cut(sums: Array, form: RowFormat, file: OpenFile, cut: Cut) -> None:
                 (labels.as_text() if mode.kind == "text" else labels).take(numbers(column)).to_arrow()
             )
     keys = keys_of(form, cut) if form.schema.key else []
-    hashes = _hashes([*cells, *keys], as_values(numbers(VALUE), cut.value_type))
-    if keys:
-        hashes = np.where(numbers(VOID), _hashes(keys), hashes)
-    np.add.at(sums, numbers(FILE), hashes if cut.is_live is None else hashes * cut.is_live)
+    rows = _hashes([*cells, *keys], as_values(numbers(VALUE), cut.value_type))
+    of_keys, live = _hashes(keys) if keys else rows, slice(None) if cut.is_live is None else cut.is_live
+    rows = np.where(numbers(VOID), of_keys, rows)
+    return Hashed(rows[live], of_keys[live]), numbers(FILE)[live]
 
 
 def _hashes(cells: Sequence[pa.Array], values: Array | None = None) -> Array:
     """They are mixed once more, so that no sum stays the same when two rows swap a cell."""
     if values is not None:
         cells = [*cells, as_arrow((values.astype(np.float64) + 0.0).view(np.int64))]  # Without -0.0.
-    return Labels(row_hashes(cells).view(np.int64)).hashes()
+    return key_sums.mixed(row_hashes(cells))

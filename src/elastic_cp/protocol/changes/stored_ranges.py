@@ -1,0 +1,57 @@
+"""Questions about a dataset's stored rows, of which each node answers for one range of hashes."""
+
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from elastic_cp.protocol.core.datasets import TileFile
+from elastic_cp.protocol.core.ports import Epoch, Member, Request
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.windows.parts import LocatedTiles, Parts, rows_between
+from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.stored.reading import OpenFile, Portion, steps
+from elastic_cp.tensor.stored.rewriting import STEP_ROWS
+from elastic_cp.tensor.stored.rows import bounds
+
+T = TypeVar("T")
+ROWS_READ_AT_ONCE = 1 << 21
+
+
+class OfRange(msgspec.Struct, frozen=True, eq=False):
+    """The first fields of such a request."""
+
+    epoch: Epoch
+    block: int
+    form: RowFormat
+    files: tuple[LocatedTiles, ...]
+
+
+async def ask_ranges(
+    view: View,
+    files: Sequence[TileFile],
+    form: RowFormat,
+    request: Callable[[Epoch, int, RowFormat, tuple[LocatedTiles, ...]], Request[T]],
+    nodes: Sequence[Member] = (),
+) -> list[T]:
+    """By default, the ranges are those of the view's blocks."""
+    nodes = nodes or view.blocks
+    await ranges.find(view, (file for own in files for file in own.named()))
+    located = await ranges.located_by_range(view, files, len(nodes))
+    return await view.calls(
+        [(nodes[at], request(view.epoch, at, form, own)) for at, own in enumerate(located)]
+    )
+
+
+async def stored_steps(
+    parts: Parts, request: OfRange, files: Sequence[OpenFile], columns: list[int]
+) -> AsyncIterator[tuple[Sequence[Portion], int, int]]:
+    """A portion of each file, with a range of hashes within them."""
+    ends, tiles = bounds(request.block, request.form.grid.blocks), [own.tiles for own in request.files]
+    for span in steps(*ends, rows_between(tiles, *ends), ROWS_READ_AT_ONCE):
+        located = zip(request.files, files, strict=True)
+        portions = await every(parts.portion(*own, columns, *span) for own in located)
+        for low, high in steps(*span, rows_between(tiles, *span), STEP_ROWS):
+            yield portions, low, high
