@@ -1,5 +1,6 @@
 """The command that says which components each label follows."""
 
+import warnings
 from pathlib import Path
 from typing import Annotated
 
@@ -42,7 +43,7 @@ def assign(
     if mode is None:
         mode = mode_to_assign(result)
         say(f"assigning the labels of {mode} (--mode chooses another)")
-    with watching(cluster) as on_status:
+    with watching(cluster) as on_status, warnings.catch_warnings(record=True) as notes:
         elastic_cp.assign(
             result,
             inputs or None,
@@ -61,6 +62,8 @@ def assign(
             stall_timeout=stall_timeout,
             on_status=on_status,
         )
+    for note in notes:
+        say(str(note.message))
     if as_json:
         answer_json({"out": str(out)})
     else:

@@ -42,6 +42,8 @@ class Timeline:
     partial: tuple[int, ...] = ()
     slight: tuple[int, ...] = ()
     closed: tuple[int, ...] = ()
+    strays: Array | None = None
+    """By weekday and hour: the counts of dates that are no days."""
 
     @staticmethod
     def of(hours: Margin, options: InputOptions, unit: float, seen: Seen) -> "Timeline":
@@ -55,8 +57,10 @@ class Timeline:
         period, closed = period_of(tuple(dates), options, seen), map(calendar.day_of, options.closed or ())
         near = [day for day in closed if period.days[0] - DAYS_A_WEEK < day < period.days[-1] + DAYS_A_WEEK]
         kinds = period.partial_days, period.slight_days, near
+        strays = Timeline({day + _SHIFT: days[day + _SHIFT] for day, _, _ in period.strays})
         days = {day + _SHIFT: days.get(day + _SHIFT, np.zeros(HOURS_A_DAY)) for day in period.days}
-        return Timeline(days, *(tuple(day + _SHIFT for day in each) for each in kinds))
+        partial, slight, shut = (tuple(day + _SHIFT for day in each) for each in kinds)
+        return Timeline(days, partial, slight, shut, strays.week() if strays.days else None)
 
     @staticmethod
     def of_week(week: Array, bounds: calendar.WeekdayBounds) -> "Timeline":

@@ -14,6 +14,7 @@ from elastic_cp.client.anomalies.days import Timeline, spread_over_hours
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates
+from elastic_cp.client.results.strays import without_strays
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import (
@@ -81,7 +82,12 @@ def counted(margin: Margin, axes: Sequence[Axis], options: InputOptions, unit: f
     """Timelines are in the `unit`, and cells are not."""
     timeline = Timeline.of(margin.hours, options, unit, margin.seen) if margin.hours else None
     weekdays = timeline.counts() if timeline else np.zeros(DAYS_A_WEEK)
-    return Period(cells_of(margin, axes, margin.clock), timeline, weekdays)
+    cells = cells_of(margin, axes, margin.clock)
+    if timeline and timeline.strays is not None:
+        folded = tuple(axis for axis in (-2, -1) if cells.shape[axis] == 1)
+        own, strays = (each.sum(folded, keepdims=True) for each in (timeline.week(), timeline.strays))
+        cells = cells * (1 - strays / (own + strays).clip(1e-30))
+    return Period(cells, timeline, weekdays)
 
 
 def modelled(
@@ -141,7 +147,8 @@ def _by_day(cells: Array, slots: int) -> Array:
 def _by_hour(result: ResultFolder, mode: str, time: Time, hours: int) -> Array:
     if (places := hours_of(result.labels(mode), time)) is None:
         raise InputError(f"{result.location} has labels of {mode!r} that are no {time}")
-    return _summed(result.matrix(mode), places % hours, hours)
+    parts = without_strays(result, [mode] * (time != "hour")).get(mode, np.ones(1))
+    return _summed(result.matrix(mode) * parts[:, None], places % hours, hours)
 
 
 def _summed(rows: Array, places: Array, size: int) -> Array:

@@ -14,14 +14,14 @@ from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.margins import later_reading, margin_of
 from elastic_cp.client.indices import counted_as
-from elastic_cp.client.options import Location, Where, several
+from elastic_cp.client.options import Location, Options, Where, several
 from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
-from elastic_cp.client.results.label_tables import looked_up
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days, time_of
-from elastic_cp.client.results.observed import WHOLE, Doubts, doubts_of
+from elastic_cp.client.results.observed import WHOLE, Doubts, doubts_at
+from elastic_cp.client.results.strays import doubts_of_filling, without_strays
 from elastic_cp.client.results.sums import MOST_SORTED, Scales, summed
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
 from elastic_cp.client.tables import as_paths
@@ -57,6 +57,7 @@ def expected(
     since: date | str | None = None,
     until: date | str | None = None,
     closed: Sequence[date | str] | None = None,
+    unknown: Any = None,
     where: Where = None,
     multiline: bool = False,
     cluster: Cluster | Location | None = None,
@@ -73,31 +74,34 @@ def expected(
     names = [result.summary.names.called(name) or name.strip() for name in names]
     axes, path = _axes(result, names), None if out is None else check_table_file(out, EXPECTED)
     modes, observed = [axis.mode for axis in axes], None
-    if lacking := gaps(result, doubts_of(result), result.summary.weekdays * per_week):
+    doubts, weekdays = doubts_of_filling(result), result.summary.weekdays * per_week
+    if lacking := gaps(result, doubts, weekdays):
         note = f"{result.location} observed too little of {', '.join(lacking)} to tell what is expected there"
         warnings.warn(
             f"{note}; a sum over that is too low, and what is wholly unknown is left empty", stacklevel=2
         )
     scale, scales = _for_one_week(result, names) if per_week else (1.0, {})
+    for mode, parts in without_strays(result, [mode_of_days(result), *result.modes] * per_week).items():
+        scales = {**scales, mode: parts * scales.get(mode, 1.0)}
     sums = summed(result, modes, scales)
     if beside is not None:
         if loss_named(result.summary.loss_name).binary:
             raise InputError(f"{result.location} expects cells with a 1, which --beside's sums do not count")
         check_size([result.shape[result.mode_index(mode)] for mode in modes])
-        options = later_reading(
-            result, {"since": since, "until": until, "closed": closed, "where": where}, multiline
-        )
+        stated = Options(since=since, until=until, closed=closed, unknown=unknown, where=where)
+        options = later_reading(result, stated, multiline)
         beside = given_cells(beside) if result.summary.only_given else beside
         with as_paths(counted_as(result, beside)) as paths:
             margin = margin_of(result, paths, options, Question(modes, modes, None, None), cluster)
         observed = _on_own_labels(result, axes, margin)
-    elif any(each is not None for each in (since, until, closed, where)):
+    elif any(each is not None for each in (since, until, closed, unknown, where)):
         raise InputError(
-            "--where, --since, --until and --closed are for the input of --beside, and none is given"
+            "--unknown, --where, --since, --until and --closed are for the input of --beside, "
+            "and none is given"
         )
     tables = (
         table.select([*names, *table.column_names[len(names) :]])
-        for table in _tables(result, axes, sums, scale, observed)
+        for table in _tables(result, axes, sums, scale, observed, doubts, weekdays)
     )
     sizes = [result.shape[result.mode_index(mode)] for mode in modes]
     if math.prod(sizes) <= MOST_CELLS and max(sizes) <= MOST_SORTED:
@@ -200,9 +204,9 @@ def _of_like_weekdays(dates: pa.Array, own: pa.Array) -> Array:
     return np.asarray(rows[weekdays_of(theirs)])
 
 
-def _are_unknown(axis: _Axis, labels: pa.Array, doubts: Doubts) -> Array:
+def _are_unknown(axis: _Axis, doubts: Array) -> Array:
     """By label, or by group."""
-    is_known = looked_up(labels, doubts.get(axis.mode)) < WHOLE
+    is_known = doubts < WHOLE
     return np.asarray(~is_known if axis.groups is None else np.bincount(axis.groups, is_known) == 0)
 
 
@@ -212,9 +216,10 @@ def _tables(
     sums: Iterator[tuple[pa.Array, Array]],
     scale: float,
     observed: Array | None,
+    doubts: Doubts,
+    weekdays: Sequence[int],
 ) -> Iterator[pa.Table]:
     inner, done = [result.labels(axis.mode) for axis in axes[1:]], 0
-    doubts = doubts_of(result)
     if axes[0].parts:
         labels, values = zip(*sums, strict=True)
         sums = iter([(pa.concat_arrays(labels), np.concatenate(values))])
@@ -228,7 +233,8 @@ def _tables(
         columns, places = dict[str, pa.Array](), np.indices(figures[EXPECTED].shape, np.int32)
         is_unknown = np.zeros(places[0].shape, bool)
         for axis, own_labels, place in zip(axes, [leading, *inner], places, strict=True):
-            is_unknown |= axis.mode in doubts and _are_unknown(axis, own_labels, doubts)[place]
+            if (found := doubts_at(result, axis.mode, own_labels, doubts, weekdays)).any():
+                is_unknown |= _are_unknown(axis, found)[place]
             named = {name: as_arrow(each) for name, each in axis.parts.items()} or {axis.mode: own_labels}
             columns |= {name: each.take(as_arrow(place.ravel())) for name, each in named.items()}
         columns |= {name: as_arrow(each.ravel()) for name, each in figures.items()}

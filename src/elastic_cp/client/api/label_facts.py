@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.observed import folding_of, worked_out
 from elastic_cp.client.results.privacy import has_long_number, may_be_riders
+from elastic_cp.client.results.strays import modes_with_strays, stray_parts, with_strays
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
@@ -29,9 +30,16 @@ async def with_label_facts(
     counted, short = layout.common_labels if has_riders else {}, _with_unused_rows(layout)
     folding = await asyncio.to_thread(folding_of, summary)
     masked = folding.modes if folding else ()
-    whole = await _dictionary(control, record.id, layout, {*counted, *short, *masked}, patience)
-    texts = {mode: whole.labels[mode].to_arrow() for mode in masked}
+    timed = modes_with_strays(layout.schema) if layout.strays else []
+    whole = await _dictionary(control, record.id, layout, {*counted, *short, *masked, *timed}, patience)
+    texts = {mode: whole.labels[mode].to_arrow() for mode in (*masked, *timed)}
     doubts = await asyncio.to_thread(worked_out, summary, folding, texts, whole.margins) if folding else {}
+    strays = {
+        names[mode]: stray_parts(
+            layout.strays, layout.schema.modes[mode].time_part or "", texts[mode], whole.margins[mode]
+        )
+        for mode in timed
+    }
     unused = {names[mode]: whole.labels[mode].values[whole.margins[mode] == 0] for mode in short}
     common = {
         names[mode]: label_tables.table_of(whole.labels[mode].to_arrow(), users.unpacked(own))
@@ -42,7 +50,8 @@ async def with_label_facts(
         summary,
         unused_labels={name: sorted(labels.tolist()) for name, labels in unused.items() if len(labels)},
         common_labels=label_tables.packed(common),
-        doubts=label_tables.packed(doubts),
+        doubts=label_tables.packed(with_strays(doubts, strays)),
+        strays=label_tables.packed(strays),
         has_personal_times=layout.has_personal_times,
     )
 

@@ -1,10 +1,12 @@
 """Other input, read as a result's own was, and summed over all but a few modes."""
 
+import warnings
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from elastic_cp import resources
+from elastic_cp.client.anomalies.findings import CellsLeftOut
 from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.warm_start import require_lists
@@ -16,6 +18,7 @@ from elastic_cp.tensor.days.closed_dates import require_dates
 from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.reading import read_schemas
+from elastic_cp.tensor.input.unknown.declared import note_on_dark_rows
 from elastic_cp.tensor.local_input import LocalInput
 from elastic_cp.tensor.margins import Margin, schema_for, with_columns
 from elastic_cp.tensor.source import InputFile, InputOptions
@@ -63,6 +66,10 @@ def margin_of(
         options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     period = replace(InputOptions.for_new_job({}), since=options.since, until=options.until)
     require_dates(margin.days, replace(period, closed=options.closed, unknown=options.unknown), margin.seen)
+    if margin.seen.dark_rows:
+        is_copy = bool(options.unknown and options.unknown.is_inherited)
+        advice = ". The list is the result's own copy, so give a corrected one with --unknown" * is_copy
+        warnings.warn(note_on_dark_rows(margin.seen.dark_rows) + advice, CellsLeftOut, 3)
     return margin
 
 

@@ -161,12 +161,13 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
     if summary.has_counts and origin.has_counts and both.is_known and both.is_read_alike:
         total = Change("", totals[0], totals[1], filled=both.doubts() @ now)
         for mode in compared:
-            filled = both.filled(mode, now, before * growth)
             if mode.mode == of_days and (hours := mode.hours()) is not None:
+                filled = both.filled(mode, now, np.outer(days.scales_at(hours), before))
                 groups += _by_time(mode, hours, mode.now @ now, mode.before @ before, filled, days)
             elif mode.are_all_new:
                 continue
             else:
+                filled = both.filled(mode, now, before * growth)
                 found = _by_label(
                     mode, mode.now @ now, mode.before @ (before * growth), mode.before @ before, filled
                 )
@@ -202,7 +203,7 @@ def _by_time(
     mode: Comparison, hours: Array, now: Array, before: Array, filled: Array, days: Periods
 ) -> Iterator[Group]:
     weekdays = hours // HOURS_A_DAY % DAYS_A_WEEK
-    amounts = now, before * (days.now / days.before)[weekdays] if days.is_scaled else before, before, filled
+    amounts = now, before * days.scales_at(hours), before, filled
 
     def largest(names: Sequence[str], places: Array) -> list[Change]:
         now, before, unscaled, filled = (np.bincount(places, each, len(names)) for each in amounts)

@@ -41,11 +41,13 @@ class Overlap:
         return np.asarray(np.max([np.zeros(self.rank), *by_mode], axis=0))
 
     def filled(self, compared: Comparison, now: Array, before: Array) -> Array:
-        """The same for each of a mode's labels, as a count. `now` and `before` are the components' counts."""
+        """The same for each of a mode's labels, as a count. `now` and `before` are the components' counts.
+
+        `before` may have a row for each label, where the calendar scales them differently.
+        """
         if any(each.mode == compared.mode and each.doubts[:, ~each.is_left_out].any() for each in self.modes):
-            return np.asarray(
-                compared.doubts.sum(axis=0) * np.maximum(compared.now @ now, compared.before @ before)
-            )
+            most = np.maximum(compared.now @ now, (compared.before * before).sum(axis=1))
+            return np.asarray(compared.doubts.sum(axis=0) * most)
         return np.asarray(np.maximum(compared.now * now, compared.before * before) @ self.doubts())
 
 

@@ -44,6 +44,11 @@ class Periods:
         """What each earlier component's count is multiplied by."""
         return self.growth if self.unequal and self.growth is not None else np.ones(rank)
 
+    def scales_at(self, hours: Array) -> Array:
+        """The same for these hours, counted from a Monday's midnight."""
+        ratios = self.now / self.before if self.is_scaled else np.ones(DAYS_A_WEEK)
+        return np.asarray(ratios[hours // HOURS_A_DAY % DAYS_A_WEEK])
+
 
 def periods(result: ResultFolder, shown: Summary) -> Periods:
     """`shown` lacks the dates that are kept back. They still count if they are those of the mode of days."""

@@ -241,6 +241,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     weekday_bounds: WeekdayBounds = ()
     day_shares: list[tuple[datetime.date, float]] = []
     doubts: LabelTables | None = None
+    strays: LabelTables = {}
     withheld_gaps: dict[str, int] = {}
     """By mode, how many unobserved labels `strip` took out of `doubts`."""
     withheld_parts: dict[str, list[float]] = {}
@@ -400,8 +401,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             return tables if left == whole else label_tables.packed(left)
 
         origin = self.warm_start and replace(self.warm_start, doubts=kept(self.warm_start.doubts))
-        doubts = self.doubts and kept(self.doubts)
-        return replace(self, common_labels=kept(self.common_labels), doubts=doubts, warm_start=origin)
+        doubts, common = self.doubts and kept(self.doubts), kept(self.common_labels)
+        return replace(self, common_labels=common, doubts=doubts, strays=kept(self.strays), warm_start=origin)
 
     def without_origin(self) -> "Summary":
         """As after a cold start."""

@@ -9,29 +9,35 @@ Rules:
   moved. Any other is matched with the first, one to one, the most alike pair first.
 """
 
+import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
 from elastic_cp.client.results.comparison import LEAST_KEPT, LEAST_SIMILARITY
+from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.first_selves import of_length_one
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.modes import is_of_dates, mode_of_days
+from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days
 from elastic_cp.client.results.names import is_among
 from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at, weekdays_at
 from elastic_cp.client.results.overlap import LEAST_CHANGE
 from elastic_cp.client.results.people import riders_of
 from elastic_cp.client.results.periods import dates_tell_length
 from elastic_cp.client.results.readings import differences, reading_of
+from elastic_cp.client.results.strays import without_strays
 from elastic_cp.client.results.withheld import may_be_withheld, sizes_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.search.stability import paired
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of, weekdays_of
+from elastic_cp.tensor.source import InputOptions
 
 
 @dataclass(frozen=True)
@@ -122,7 +128,31 @@ def _observed_parts(stage: Stage, stages: Sequence[Stage], modes: Sequence[str])
             parts *= 1 - rows[~is_observed].sum(axis=0) / rows.sum(axis=0).clip(1e-30)
     if mode_of_days(other.result) not in modes:
         parts *= _parts_on_weekdays(other.result, stage.result.summary.weekdays)
-    return np.asarray(parts[other.numbers])
+    return np.asarray(parts[other.numbers] * _parts_on_counted_dates(stage.result, stages)[stage.numbers])
+
+
+def _counted(result: ResultFolder) -> Array:
+    """By weekday. All 0 where that is not known."""
+    with contextlib.suppress(InputError):
+        if result.summary.weekdays:
+            return counted_weekdays(result)
+    return np.array(result.summary.weekdays or [0] * DAYS_A_WEEK)
+
+
+def _parts_on_counted_dates(result: ResultFolder, stages: Sequence[Stage]) -> Array:
+    """Of each component, where some of a weekday's dates were closed or dark, and another period has more."""
+    options, counts = msgspec.convert(result.summary.options, InputOptions), _counted(result)
+    if not ((dates := result.summary.dates) and counts.any()):
+        return np.ones(result.rank)
+    span = np.arange(day_of(options.since or min(dates)), day_of(options.until or max(dates)) + 1)
+    most = np.max([_counted(stage.result) for stage in stages], axis=0)
+    due = np.bincount(weekdays_of(span), minlength=DAYS_A_WEEK).clip(counts, most)
+    growth, mode = np.where(counts > 0, due / counts.clip(1), 1), mode_of_days(result)
+    if mode and (days := weekdays_at(result, mode, result.labels(mode))) is not None:
+        rows = np.abs(result.matrix(mode)) + 1e-30
+        whole = growth[days] * without_strays(result, [mode]).get(mode, 1.0)
+        return np.asarray(rows.sum(axis=0) / (whole @ rows)).clip(max=1)
+    return np.full(result.rank, counts.sum() / (counts @ growth) if dates_tell_length(result) else 1.0)
 
 
 def _parts_on_weekdays(result: ResultFolder, weekdays: Sequence[int]) -> Array | float:
@@ -153,9 +183,19 @@ def caveats(stages: Sequence[Stage], names: Sequence[str]) -> list[str]:
         weekdays = [count or not served[day] for day, count in enumerate(result.summary.weekdays)]
         if lacking := gaps(result, doubts_of(result), weekdays, hidden_modes(result)):
             notes.append(f"{name} did not observe {', '.join(lacking)}, so that is not compared")
+        days, first_days = (int(_counted(each).sum()) for each in (result, stages[0].result))
+        if days and first_days and days != first_days and _has_a_period(result):
+            notes.append(
+                f"{name} has {days:,} days where the first has {first_days:,}, and weights sum over those"
+            )
         if options := differences(first, reading_of(result.summary)):
             notes.append(f"{name} was read differently from the first, by {', '.join(options)}")
     return notes
+
+
+def _has_a_period(result: ResultFolder) -> bool:
+    mode = mode_of_days(result)
+    return bool(mode and has_the_dates(result, mode)) or dates_tell_length(result)
 
 
 def _compared_modes(results: Sequence[ResultFolder]) -> list[str]:

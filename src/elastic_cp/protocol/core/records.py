@@ -146,6 +146,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """As `calendar.WeekdayHours` explains them."""
     day_shares: tuple[tuple[int, float], ...] = ()
     """The dates of which the input has only a part, or nothing, each with that part."""
+    strays: tuple[tuple[int, int, float], ...] = ()
+    """As `period.Strays` explains them."""
     has_personal_times: bool = False
     """No label of the long mode has two times, so they may be the riders' own, as days of birth are."""
     common_labels: dict[int, bytes] = {}

@@ -18,6 +18,7 @@ from elastic_cp.protocol.load.messages import Unobserved
 from elastic_cp.protocol.storage.fetching import Fetch
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.tensor.days.two_columns import require_placed
+from elastic_cp.tensor.input.unknown.declared import note_on_dark_rows
 from elastic_cp.tensor.input.unknown.folding import Folded, Folding
 from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 from elastic_cp.tensor.layout.grid import Sharding
@@ -58,11 +59,8 @@ async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Mask
     if options.dated_by and folding.is_timed and folding.modes:
         require_placed(tensor.schema, seen, options.dated_by, are_whole_days=folding.has_whole_days)
     notes = [f"--unknown: {note}" for note in folding.rows.notes]
-    if dark_rows := seen.dark_rows:
-        notes.append(
-            f"--unknown: {dark_rows:,} of the input's rows lie inside ranges that it declares dark, and were "
-            "left out; if they are real, correct its times or give those ranges a weight"
-        )
+    if seen.dark_rows:
+        notes.append(note_on_dark_rows(seen.dark_rows))
     if only_given:
         if folding.rows.weights.any():
             raise InputError(

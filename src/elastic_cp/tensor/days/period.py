@@ -9,6 +9,7 @@ Rules:
 - A date whose rows `--where` has all left out is a day too, unless it lies beyond an end that is not named.
 - A last date that ends at the hour at which the first began, whole weeks later, is one day with it.
 - A closed date with a few rows is no day. Nor is one within the period that has only the end of a night.
+  Their rows are *strays*.
 - A gap in the dates has two ends too.
 """
 
@@ -41,6 +42,11 @@ QUIET = 0.05
 """Of the busiest weekday. A weekday with less may have only stray rows, so it does not mark an end."""
 LEAST_HOURS_CUT, LEAST_ROWS_CUT = 3, 50
 """The rows are those that the hours would have had, at the day's own rate."""
+LEAST_STRAY_ROWS, LEAST_STRAY_PART = 50, 0.01
+"""Strays that reach neither cannot show as a change. The part is of their weekday's usual amount."""
+
+Strays = tuple[tuple[int, int, float], ...]
+"""Dates, each with a bit for every hour that has rows, and with its part of the input's total."""
 
 
 class Period(NamedTuple):
@@ -53,6 +59,8 @@ class Period(NamedTuple):
     weekday_hours: WeekdayHours = ()
     day_shares: tuple[tuple[int, float], ...] = ()
     """For `--unknown`: the dates of which the input has only a part, or nothing, each with that part."""
+    strays: Strays = ()
+    """Those on weekdays that the period has."""
 
 
 def checked_period(
@@ -75,13 +83,14 @@ def checked_period(
     weekdays = set(map(weekday_of, served)) if {*parts} & {"weekday", "hour-of-week"} else range(DAYS_A_WEEK)
     filled = {day for day in dark if weekday_of(day) in weekdays and "date" not in parts}
     shares = day_shares(days, period, dark) if options.unknown else ()
-    return period._replace(days=tuple(sorted({*period.days, *filled})), day_shares=shares)
+    strays = tuple(own for own in period.strays if own[0] not in dark)
+    return period._replace(days=tuple(sorted({*period.days, *filled})), day_shares=shares, strays=strays)
 
 
 def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) -> Period:
     if not days:
         return Period()
-    days = _without_strays(days, options)
+    all_days, days = days, _without_strays(days, options)
     counted = tuple(sorted({*dict(days), *_chosen(days, options, seen)}))
     options = options.closed_by_filters(seen)
     ends_have_rows = (counted[0], counted[-1]) == (days[0][0], days[-1][0])
@@ -112,7 +121,7 @@ def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) 
             lacking[weekday] = cut
     common = (_in_all(own) if (own := _on(whole, [weekday])) else 0 for weekday in range(DAYS_A_WEEK))
     hours = tuple(zip(common, lacking, strict=True))
-    return Period(counted, slight, tuple(sorted(partial)), hours)
+    return Period(counted, slight, tuple(sorted(partial)), hours, strays=_strays(all_days, counted, usual))
 
 
 def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:
@@ -136,6 +145,16 @@ def _without_strays(days: DayHours, options: InputOptions) -> DayHours:
     usual, closed = _usual([own.amount for _, own in days]), set(map(day_of, options.closed or ()))
     served = dict(without_last_nights(days)) | dict(days[-1:])
     return tuple((day, own) for day, own in served.items() if day not in closed or own.amount >= THIN * usual)
+
+
+def _strays(days: DayHours, counted: Iterable[int], usual: list[float]) -> Strays:
+    total, others = sum(own.amount for _, own in days), dict(days).keys() - counted
+    return tuple(
+        (day, own.hours, float(own.amount / total))
+        for day, own in days
+        if day in others and (like := usual[weekday_of(day)])
+        if own.rows >= LEAST_STRAY_ROWS or own.amount >= LEAST_STRAY_PART * like
+    )
 
 
 def day_shares(days: DayHours, period: Period, dark: Iterable[int] = ()) -> tuple[tuple[int, float], ...]:

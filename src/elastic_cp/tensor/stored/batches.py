@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
@@ -96,9 +97,11 @@ class Coded:
 
     def __init__(self, question: Question, window: Window, cuts: list[Cut]) -> None:
         self.question, self._lists, before = question, window.lists, window.dropped
+        dark_before = window.seen.dark_rows
         self._kept = [(cut, window.rows(0, cut)) for cut in cuts]
         self._numbers: dict[int, Array] = {}
-        self.seen, self._dropped = window.seen, window.dropped - before
+        self.seen = replace(window.seen, dark_rows=window.seen.dark_rows - dark_before)
+        self._dropped = window.dropped - before
         self.values = (
             as_values(self._column(VALUE), cuts[0].value_type)
             if question.schema.value

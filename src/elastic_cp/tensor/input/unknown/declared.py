@@ -21,6 +21,7 @@ SAID, UNSURE = 1, 2
 """A row's origin may be a command, or a result that did not tell a command's rows from a dataset's."""
 MOST_BYTES = 7_000_000
 """A job's lists are one value of the ledger. An outage takes 1 to 8."""
+DARK_ROWS = "of the input's rows lie inside ranges that it declares dark, and were left out"
 
 
 class Rows(NamedTuple):
@@ -112,3 +113,9 @@ def _unpacked(columns: tuple[str, ...], count: int, packed: str) -> Rows:
     table = steps.reshape(end + (len(steps) > end * count), -1).cumsum(axis=1)
     times, is_utc, weights = table[:2].cumsum(axis=0), table[2:4] > 0, table[4].view(float)
     return Rows(columns, labels, table[5:end], times, is_utc, weights, table[end:].sum(axis=0))
+
+
+def note_on_dark_rows(count: int) -> str:
+    return (
+        f"--unknown: {count:,} {DARK_ROWS}; if they are real, correct its times or give those ranges a weight"
+    )

@@ -1,0 +1,81 @@
+"""The rows of a date that counts as no day are not another date's, and the day's absence is no fall."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from elastic_cp import anomalies, assign, expected, fit, track
+from tests.cli.alike_weeks import MODES, Outage, at, listed_changes, period, week
+from tests.client.test_report import what_changed
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+TAPS = pd.concat(map(week, range(6)), ignore_index=True)
+CLOSED = period(14, 14) | {"closed": [at(18).date()]}
+IS_OPEN = TAPS.time.dt.normalize() != at(18)
+
+
+@pytest.mark.parametrize(
+    ("kind", "times"),
+    [
+        ("thin", ["time:hour-of-week"]),
+        ("night", ["time:hour-of-week"]),
+        ("thin", ["time:weekday", "time:hour"]),
+        ("thin", ["time:date", "time:hour"]),
+    ],
+)
+def test_a_closed_dates_rows_are_not_its_weekdays(cluster, tmp_path, kind, times):
+    if kind == "night":
+        whole = TAPS.assign(time=TAPS.time + pd.Timedelta(hours=8))
+        taps = Outage(None, at(18, 5), at(19)).taken_from(whole)
+    else:
+        whole, taps = TAPS, TAPS[IS_OPEN | (TAPS.index % 5 < 2)]
+    taps.to_parquet(file := tmp_path / "taps.parquet")
+    modes = ["card", "station", *times, "fare"]
+    first = fit(file, 3, cluster=cluster, modes=modes, public=modes[1:], **period(1, 14))
+    closed = fit(file, cluster=cluster, warm_start=first, **CLOSED)
+    after = fit(file, cluster=cluster, warm_start=closed, **period(28, 14))
+
+    assert closed.summary.total == taps.time.between(at(14), at(28), "left").sum()
+    assert [listed_changes(closed), listed_changes(after)] == [[], []]
+    days = expected(closed, ["weekday"], per_week=True)["expected"].to_numpy()
+    assert np.allclose(days, len(whole) / 42, rtol=0.04)
+    assert not anomalies(first, file, ["station", "weekday"], **CLOSED)
+    assert not anomalies(closed, file, ["station", "weekday"], **period(28, 14))
+
+    fewer = taps[(taps.station != "Stop 04") | (taps.index % 3 == 0)]
+    assert "Stop 04 has" in what_changed(fit(fewer, cluster=cluster, warm_start=closed, **period(28, 14)))
+    file.unlink()
+    assert not anomalies(closed, taps, ["station", "weekday"], **period(28, 14))
+    assert anomalies(closed, fewer, ["station"], **period(28, 14))[0].labels == {"station": "Stop 04"}
+
+
+@pytest.mark.parametrize("time", ["time:hour-of-week", "time:date"])
+def test_track_shows_no_fall_for_a_day_that_a_fortnight_lacks(cluster, time):
+    said = {"unknown": Outage(None, at(18), at(19)).listed} if time == "time:date" else CLOSED
+    first = fit(TAPS, 3, cluster=cluster, modes=["card", "station", time], **period(0, 14))
+    short = fit(TAPS[IS_OPEN], cluster=cluster, warm_start=first, **period(14, 14) | said)
+    with pytest.warns(UserWarning, match="has 13 days where the first has 14"):
+        table = track([first, short]).to_pandas()
+    assert table.weight.isna().tolist() == [False, True] * 3
+
+
+def test_a_closed_weekday_is_left_empty(cluster):
+    result = fit(TAPS[IS_OPEN], 1, cluster=cluster, modes=MODES, **CLOSED | period(14))
+    days = expected(result, ["weekday"], per_week=True)["expected"].to_pylist()
+    assert [day for day, taps in enumerate(days) if taps is None] == [4]
+
+
+def test_rows_after_an_outage_without_an_end_are_counted_in_a_note(cluster, tmp_path):
+    outage, later = Outage("Stop 00", at(6), at(7)), week(1)
+    endless = [outage.listed[0] | {"end": None}]
+    result = fit(outage.taken_from(week(0)), 3, cluster=cluster, modes=MODES, unknown=endless)
+    rows = (later.station == "Stop 00").sum()
+    for command in (
+        lambda: anomalies(result, later, ["station"]),
+        lambda: expected(result, ["station"], beside=later),
+        lambda: assign(result, later, out=tmp_path / "riders", cluster=cluster),
+    ):
+        with pytest.warns(UserWarning, match=f"--unknown: {rows:,} of the input's rows"):
+            command()
+    assert expected(result, ["station"], beside=later, unknown=outage.listed)["observed"][0].as_py() == rows
