@@ -115,11 +115,10 @@ def test_anomalies_holds_no_part_of_the_rows_against_all(cluster, tmp_path):
     trials = pd.concat([TAPS, TAPS.assign(fare="trial")])
     assert not anomalies(result, trials, ["station"], where="fare!=trial", **period(0))
     file.unlink()
-    with pytest.warns(UserWarning, match="without --where fare=pass"):
+    with pytest.raises(InputError, match="without --where fare=pass"):
         anomalies(result, TAPS, ["station"], where="fare=pass", **period(7))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gone input may have been filtered already")
 def test_nor_does_it_once_the_results_input_is_gone(cluster, tmp_path):
     TAPS.to_csv(file := tmp_path / "taps.csv", index=False)
     result = fit(file, 1, cluster=cluster, modes=MODES[:3], **period(0))

@@ -187,6 +187,10 @@ def anomalies(
     earlier: Annotated[
         list[str] | None, Option(metavar="INPUT", help="The result's own input, if it has moved. Repeatable.")
     ] = None,
+    read_alike: Annotated[
+        bool,
+        Option("--read-alike", help="The periods have the same kinds of rows, though their filters differ."),
+    ] = False,
     as_json: p.Json = False,
 ) -> None:
     """List where INPUT departs from what a result expects, worst first."""
@@ -210,6 +214,7 @@ def anomalies(
             multiline=multiline,
             value_is=value_is,
             earlier=earlier or None,
+            read_alike=read_alike,
         )
     for note in notes:
         say(str(note.message))

@@ -3,15 +3,16 @@
 import contextlib
 import math
 import os
-import warnings
 from collections.abc import Sequence
 from datetime import date
+from functools import partial
 from typing import Any, Literal
 
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.client.anomalies.findings import Anomaly, CellsLeftOut, findings
+from elastic_cp.client.anomalies.findings import Anomaly, findings
+from elastic_cp.client.anomalies.like_readings import Rows, require_read_alike
 from elastic_cp.client.anomalies.other_modes import filters_against, to_be_summed
 from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
@@ -21,17 +22,22 @@ from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, Where, several
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.readings import choices_of
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.snapshots import DELTA_VERSION
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.verify.entries import files_of
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import Filter, InputFile, InputOptions
-from elastic_cp.tensor.stored.precedence import is_among
 
 LATE_SHARE = 0.02
 """By which late rows and erasures may have changed a dataset's days, for them to be the result's input."""
+
+
+class _NotHere(Exception):
+    """The paths have no input of the result that can be read."""
 
 
 def anomalies(
@@ -39,7 +45,7 @@ def anomalies(
     data: Any,
     by: Sequence[str],
     *,
-    baselines: Sequence[ResultFolder | Location] = (),
+    baselines: Sequence[ResultFolder | Location] | ResultFolder | Location = (),
     cluster: Cluster | Location | None = None,
     since: date | str | None = None,
     until: date | str | None = None,
@@ -49,6 +55,7 @@ def anomalies(
     where: Where = None,
     multiline: bool = False,
     earlier: Any = None,
+    read_alike: bool = False,
 ) -> list[Anomaly]:
     """The cells of the modes in `by` whose counts in `data` are far from the result's, worst first.
 
@@ -59,8 +66,14 @@ def anomalies(
 
     Each result's own input is read too, and `earlier` gives it where it was a table or has moved. Without it,
     cells that may be the model's own errors are counted in a `CellsLeftOut` warning.
+
+    A result whose rows were chosen otherwise than those of `data` is refused, unless you say `read_alike`.
     """
-    given = [result, baselines] if isinstance(baselines, str) else [result, *baselines]
+    given = (
+        [result, baselines]
+        if isinstance(baselines, str | os.PathLike | ResultFolder)
+        else [result, *baselines]
+    )
     results = [each if isinstance(each, ResultFolder) else ResultFolder(each) for each in given]
     result = results[0]
     asked = question(result, several(by))
@@ -75,7 +88,8 @@ def anomalies(
         named = cluster or cluster_of_dataset(data) or cluster_of_dataset(earlier)
         cluster = stack.enter_context(connected(named)) if named else None
         dark = filters_against(result, options, left_out)
-        margin = margin_of(result, paths, replace(options, where=options.where + dark), summed, cluster)
+        reading = replace(options, where=options.where + dark)
+        margin = margin_of(result, paths, reading, summed, cluster)
         places = [paths] if earlier is None else [stack.enter_context(as_paths(earlier))]
         is_stored = result.summary.dataset or dataset_in(earlier)
         refusal = InputError(f"--earlier is not the very input that {result.location} was fitted to")
@@ -83,12 +97,11 @@ def anomalies(
             raise refusal
         # Files cannot be told to be a dataset's without reading them, so only those of `earlier` are tried.
         tried = [
-            _own_margin(
+            _own_rows(
                 each,
                 places * (earlier is not None or not each.summary.dataset),
                 summed,
                 dark,
-                _added(each, options),
                 options.value_is,
                 cluster,
             )
@@ -96,31 +109,20 @@ def anomalies(
         ]
         if earlier is not None and isinstance(tried[0], str):
             raise InputError(f"{refusal}: {tried[0]}; without --earlier the model alone judges")
-        inputs = [each if isinstance(each, Margin) else None for each in tried]
-        for each in (each for each, own in zip(results, inputs, strict=True) if own is None):
-            if added := _added(each, options):
-                _name_the_untried(each, added)
+        own_rows = [each if isinstance(each, Rows) else None for each in tried]
+        later = Rows(reading, margin, partial(_summed_again, result, paths, summed, cluster))
+        for each, own in () if read_alike else zip(results, own_rows, strict=True):
+            require_read_alike(each, own, result, later, choices_of(result.summary, options), asked.modes)
+        inputs = [own.margin if own else None for own in own_rows]
         return findings(asked, summed, margin, results, inputs, options, left_out)
 
 
-def _added(result: ResultFolder, options: InputOptions) -> tuple[Filter, ...]:
-    """The command's filters that the fit had not. Their labels need not occur in its input."""
-    said = (own for own in options.where if not own.is_inherited)
-    fitted = result.summary.reading().where
-    return tuple(replace(own, is_inherited=True) for own in said if not is_among(own, fitted))
-
-
-def _shown(filters: Sequence[Filter]) -> str:
-    return " ".join(f"--where {own}" for own in filters)
-
-
-def _name_the_untried(result: ResultFolder, added: Sequence[Filter]) -> None:
-    warnings.warn(
-        f"{result.location} was fitted without {_shown(added)}, which cannot be tried on its input; "
-        "if that had rows which the filter leaves out, they are still expected",
-        CellsLeftOut,
-        3,
-    )
+def _summed_again(
+    result: ResultFolder, paths: list[str], asked: Question, cluster: Cluster | None, options: InputOptions
+) -> Margin:
+    if cluster:
+        return cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
+    return sum_here(local_files(paths), options, result.modes, asked, is_refit=True)
 
 
 def _is_of_delta(result: ResultFolder) -> bool:
@@ -142,58 +144,47 @@ def _own_files(result: ResultFolder, paths: list[str]) -> list[InputFile]:
     return files if is_that_version or _identities(files) == _identities(result.summary.inputs) else []
 
 
-def _own_margin(
+def _own_rows(
     result: ResultFolder,
     places: list[list[str]],
     asked: Question,
     dark: tuple[Filter, ...],
-    added: tuple[Filter, ...],
     value_is: Literal["count", "amount"] | None,
     cluster: Cluster | None,
-) -> Margin | str:
-    """Of the result's own input, where it was or else at one of `places`. Or why the last is not that."""
+) -> Rows | str:
+    """The result's own input, where it was or else at one of `places`. Or why the last is not that."""
     summary = result.summary
     options = replace(msgspec.convert(summary.options, InputOptions), value=summary.value, value_is=value_is)
     own = [DATASET + summary.dataset.name] if summary.dataset else [file.path for file in summary.inputs]
 
-    def summed(paths: list[str], options: InputOptions) -> Margin | None:
+    def sums_of(paths: list[str], options: InputOptions) -> Margin:
         if summary.dataset or dataset_in(paths):
             since, until = min(summary.dates, default=None), max(summary.dates, default=None)
             options = replace(options, since=options.since or since, until=options.until or until)
         if dataset_in(paths):
             options = summary.dated_as_fitted(options)
-            return cluster.margin(paths, options, result.modes, asked.modes, asked.clock) if cluster else None
-        if not (files := files_of(result, paths) if summary.dataset else _own_files(result, paths)):
-            return None
-        if cluster is None:
+        elif not (files := files_of(result, paths) if summary.dataset else _own_files(result, paths)):
+            raise _NotHere
+        elif cluster is None:
             return sum_here(files, options, result.modes, asked, is_refit=True)
+        if cluster is None:
+            raise _NotHere
         return cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
 
     total, why_not = summary.total or result.weights.sum(), "it cannot be read here"
     for paths in filter(None, [own, *(each for each in places if each != own)]):
         tolerance = LATE_SHARE if summary.dataset and (paths is own or summary.dates) else 1e-3
         try:
-            if not (margin := summed(paths, options)):
-                continue
+            margin = (summed := partial(sums_of, paths))(options)
             if math.isclose(found := margin.sums.sum(), total, rel_tol=tolerance):
-                margin = summed(paths, replace(options, where=options.where + dark)) if dark else margin
-                break
+                lit = replace(options, where=options.where + dark)
+                return Rows(lit, summed(lit) if dark else margin, summed)
             why_not = f"it has a total of {found:,.0f} where that had {total:,.0f}"
+        except _NotHere:
+            continue
         except (ElasticError, OSError) as error:
             why_not = str(error)
-    else:
-        return why_not
-    try:
-        kept = summed(paths, replace(options, where=options.where + added)) if added else None
-    except InputError:  # An input that was filtered already may lack the column.
-        kept = None
-        _name_the_untried(result, added)
-    if kept and (share := kept.sums.sum() / found) < 1 - LATE_SHARE:
-        raise InputError(
-            f"{_shown(added)} keeps {share:.0%} of what {result.location} was fitted to, so the rest would "
-            "seem to be missing; compare with a fit that has this filter, or omit it"
-        )
-    return margin or why_not
+    return why_not
 
 
 def _identities(files: Sequence[InputFile] | Sequence[Fingerprint]) -> list[tuple[int, str]]:

@@ -9,7 +9,7 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days
 from elastic_cp.client.results.observed import doubts_of
 from elastic_cp.client.results.periods import dates_tell_length
-from elastic_cp.client.results.readings import LEAVE_OUT
+from elastic_cp.client.results.readings import MOSTLY_SLIGHT
 from elastic_cp.model.block import Array
 
 LEAST_CHANGE = 0.05
@@ -62,7 +62,8 @@ def overlap(result: ResultFolder) -> Overlap:
         elif dates_tell_length(result):
             lacking.add(None)
     modes = [own for mode in result.exported_modes if mode in lacking and (own := compare(result, mode))]
-    # A list grows by a few erased riders in most weeks. That matters once the total shows it.
     is_slight = abs(sum(summary.weights) - sum(origin.weights)) <= LEAST_CHANGE * sum(origin.weights)
-    is_alike = not origin.read_differently or (origin.read_differently == [LEAVE_OUT] and is_slight)
+    is_alike = not origin.read_differently or (
+        MOSTLY_SLIGHT.issuperset(origin.read_differently) and is_slight
+    )
     return Overlap(modes, result.rank, len(modes) == len(lacking), is_alike)

@@ -19,6 +19,7 @@ from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.observed import UNOBSERVED
 from elastic_cp.client.results.people import earlier_handfuls, handfuls, makers_of
 from elastic_cp.client.results.privacy import how_to_show
+from elastic_cp.client.results.readings import for_sharing
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.results.summary import Summary
@@ -64,7 +65,7 @@ def _shared(
             f"{', '.join(result.exported_modes)} whose labels may be shown"
         )
     spread = {mode: found for mode in result.modes if (found := spread_of(result, mode))}
-    summary = replace(result.summary, spread=spread).without(hidden)
+    summary = for_sharing(replace(result.summary, spread=spread), hidden)
     partly = [mode for mode in summary.common_labels if mode not in hidden]
     sizes = {mode: int(are_shown(result, mode, result.labels(mode)).sum()) for mode in partly}
     summary = replace(summary, shape=list(map(sizes.get, result.modes, result.shape)))

@@ -246,6 +246,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """By mode, how many unobserved labels `strip` took out of `doubts`."""
     withheld_parts: dict[str, list[float]] = {}
     """By mode, the part of each component that lay in the rows which `strip` took out."""
+    withheld_lists: dict[str, list[int | None]] = {}
+    """By column, the packed sizes of the filters' lists that `strip` took out."""
     unused_labels: dict[str, list[int]] = {}
     spread: dict[str, Spread] = {}
     similarities: list[float] = []

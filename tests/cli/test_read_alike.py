@@ -1,0 +1,87 @@
+"""What was read otherwise is never a change."""
+
+import pandas as pd
+import pytest
+
+from elastic_cp import InputError, anomalies, fit, track
+from tests.cli.alike_weeks import MODES, listed_changes, week
+from tests.client.test_report import what_changed
+
+BY = ["station", "weekday"]
+
+
+@pytest.fixture
+def fitted(cluster, tmp_path):
+    def fitted(number, taps=None, **options):
+        (week(number) if taps is None else taps).to_parquet(file := tmp_path / f"{number}.parquet")
+        start = {} if "warm_start" in options else {"rank": 3, "modes": MODES}
+        return fit(file, cluster=cluster, **start, **options)
+
+    return fitted
+
+
+def cards(count):
+    return [f"C{number}" for number in range(count)]
+
+
+def test_a_baseline_that_was_read_otherwise_is_refused(fitted):
+    result = fitted(1)
+    for option in ({"where": "fare=student"}, {"leave_out": {"card": cards(300)}}, {"day_starts": "04:00"}):
+        with pytest.raises(InputError, match="say --read-alike"):
+            anomalies(result, week(2), BY, baselines=[fitted(0, **option)])
+    with pytest.raises(InputError, match="--where fare=student keeps 3"):
+        anomalies(fitted(0, where="fare=student"), week(2), BY, baselines=[result])
+
+
+def test_so_is_one_that_lacks_a_small_station(fitted):
+    weeks = [pd.concat([week(number), week(number, 1)[:300].assign(station="Depot")]) for number in range(3)]
+    baseline, result = fitted(0, weeks[0], where="station!=Depot"), fitted(1, weeks[1])
+    with pytest.raises(InputError, match="keeps 0% of one station"):
+        anomalies(result, weeks[2], BY, baselines=[baseline])
+    assert not anomalies(result, weeks[2], ["fare"], baselines=baseline)
+
+
+def test_a_list_that_grows_by_a_rider_is_not(fitted, tmp_path):
+    results = [fitted(number, leave_out={"card": cards(300 + number)}) for number in range(2)]
+    for _ in range(2):
+        assert not anomalies(results[0], week(2), BY, baselines=results[1].path)
+        assert not anomalies(results[1], week(2), BY, baselines=results[0])
+        (tmp_path / "0.parquet").unlink(missing_ok=True)
+
+
+def test_a_wider_filter_is_refused_until_the_user_vouches_for_it(fitted):
+    result = fitted(0, where="fare=student")
+    for where in ("fare=student,pass", [""]):
+        with pytest.raises(InputError, match="was fitted with --where fare=student"):
+            anomalies(result, week(1), BY, where=where)
+    renamed = week(1).replace("student", "youth")
+    assert not anomalies(result, renamed, BY, where="fare=youth", read_alike=True)
+
+
+def test_a_stripped_copy_tells_whether_its_list_has_changed(fitted, tmp_path):
+    def but(count):
+        (file := tmp_path / f"{count}.txt").write_text("\n".join(cards(count)))
+        return f"card!=@{file}"
+
+    fitted(0, where=but(300)).strip(copy := tmp_path / "copy")
+    for where in ([""], but(600)):
+        later = fitted(1, warm_start=copy, where=where)
+        assert "read differently" in what_changed(later) and not listed_changes(later)
+        with pytest.warns(UserWarning, match="read differently"):
+            track([copy, later])
+    assert "read differently" not in what_changed(fitted(1, warm_start=copy, where=but(300)))
+
+
+@pytest.mark.parametrize("every", [8, 5000])
+def test_rows_that_only_one_period_drops_are_no_fall(fitted, every):
+    taps = week(1)
+    taps.loc[taps.index % every == 0, "fare"] = None
+    later = fitted(1, taps, warm_start=fitted(0), drop_incomplete=True)
+    assert "read differently" in what_changed(later) and not listed_changes(later)
+    assert ("whole input" in what_changed(later)) == (every > 100)
+
+
+def test_nor_are_the_repeats_that_a_new_key_takes_out(fitted):
+    first = fitted(0, pd.concat([week(0), week(0)[::10].assign(fare="pass")]), allow_overlap=True)
+    later = fitted(1, week(1).reset_index(names="tap"), warm_start=first, key=["card", "tap"])
+    assert "read differently" in what_changed(later) and not listed_changes(later)
