@@ -9,13 +9,14 @@ Cases: none
 |---|---|
 | Baselines with `station!=S03` gave six false anomalies. | `anomalies` never looked at a baseline's filters. |
 | `anomalies --where ''` after `fare=student` listed every day. | It tested only for narrowing. |
+| A later dataset had other filters than the result's (found by a seeded test). | The client never learned them. |
 | A filter lifted in a warm start from a stripped copy was +30%. | A missing digest counted as equal. |
 | A new `--key` or `--drop-incomplete` was -7% or -10%. | They were not compared. |
 
 **Fix.** `client/results/readings.py` says how a period was read, for the report, `track` and `anomalies`. The last has the rows too, so it tries each differing list on the other period, and refuses only one that matters. `--read-alike` overrules that.
 A stripped copy keeps each list's size. A digest would let the list be guessed.
 
-**Left.** A stripped list that is swapped for another of the same size counts as the same. So does any list of that column in an earlier release's copy. Two periods that both have `--drop-incomplete` count as alike, however many rows each lost.
+**Left.** A stripped list that is swapped for another of the same size counts as the same. So does any list of that column in an earlier release's copy. A later dataset's own filter cannot be tried where the earlier input is gone. Two periods that both have `--drop-incomplete` count as alike, however many rows each lost.
 
 **Cost.** One more pass over an input for each differing list.
 

@@ -84,11 +84,12 @@ def test_every_command_reads_the_rows_that_the_manual_says(cluster, tmp_path, se
         assert sums.set_index("fare").observed.to_dict() == rows.fare.value_counts().to_dict()
         cards = pd.read_parquet(assign(first, data, out=tmp_path / str(number), **asked))
         assert {*cards.label} == {*rows.card}
-        if len(kept(fitted, said.where or (), ())) < len(fitted):
-            with pytest.raises(InputError, match="the rest would seem to be missing"):
+        plain, earlier = period(7) | Word("", outages or None).options, {*filters(None, own, added, None)}
+        if earlier != {*where}:
+            seeming = "new" if earlier - {*where} else "missing"
+            with pytest.raises(InputError, match=f"the rest would seem to be {seeming}"):
                 anomalies(first, data, "station", **asked)
-            rows, asked = kept(after, filters(None, own, added, stored), outages), asked | {"where": None}
-        plain = period(7) | Word("", outages or None).options
+            asked, plain = (each | {"read_alike": True} for each in (asked, plain))
         found, due = (
             anomalies(first, data, "station", **asked),
             anomalies(first, rows, "station", cluster=cluster, **plain),

@@ -26,7 +26,7 @@ from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.survey import encode_column
 from elastic_cp.tensor.repeats import verdict
-from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputOptions, Schema, Seen
+from elastic_cp.tensor.source import NOTHING_SEEN, Batch, Filter, InputOptions, Schema, Seen
 
 if TYPE_CHECKING:
     from elastic_cp.tensor.stored.batches import Coded
@@ -87,6 +87,8 @@ class Margin(msgspec.Struct, eq=False):
     """Of a dataset: the list that its rows were read with."""
     columns: tuple[str, ...] = ()
     """Of the whole sum: the input's columns that are no modes. A list of outages may name them too."""
+    applied: tuple[Filter, ...] | None = None
+    """Of a dataset: the filters that its rows were added with."""
 
     @classmethod
     def empty(cls, modes: int, clock: Clock | None = None, options: InputOptions | None = None) -> "Margin":

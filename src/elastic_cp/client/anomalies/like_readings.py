@@ -13,9 +13,10 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.client.input_names import DATASET
 from elastic_cp.client.results import readings
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.readings import Choice, choices_of, only_of
+from elastic_cp.client.results.readings import choices_of, only_of
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import Filter, InputOptions
@@ -33,6 +34,7 @@ class Rows(NamedTuple):
     options: InputOptions
     margin: Margin
     summed: Callable[[InputOptions], Margin]
+    paths: Sequence[str] = ()
 
     def passing(self, own: Filter) -> "Rows | None":
         """None if they lack its column."""
@@ -59,10 +61,10 @@ def require_read_alike(
     earlier: Rows | None,
     first: ResultFolder,
     later: Rows,
-    chosen: Sequence[Choice],
+    options: InputOptions,
     by: Sequence[str],
 ) -> None:
-    """The `later` rows were `chosen` so, and otherwise read as the `first` result's. `by` lead a margin."""
+    """The `later` rows have `options` that go back to the `first` result's. `by` lead a margin."""
     summary, where = result.summary, result.location
     names = readings.differences(readings.reading_of(first.summary), readings.reading_of(summary))
     if later.margin.clock and (times := [name for name in names if name in readings.OF_TIMES]):
@@ -70,7 +72,12 @@ def require_read_alike(
             f"{where} was read with another {times[0]} than {first.location}, so its days are others; "
             "fit it with the same, or if its times are alike all the same, say --read-alike"
         )
-    untried, fitted = [name for name in names if name in readings.OF_FLAWS], choices_of(summary)
+    untried = [name for name in names if name in readings.OF_FLAWS]
+    if (applied := later.margin.applied) is not None:  # A dataset goes by its own, and not by another's.
+        options = replace(options, where=(*(own for own in options.where if not own.is_of_dataset), *applied))
+    fitted, chosen = choices_of(summary), choices_of(first.summary, options)
+    if summary.dataset and DATASET + summary.dataset.name in later.paths:
+        fitted, chosen = ([own for own in each if not own.filter.is_of_dataset] for each in (fitted, chosen))
     for own in only_of(fitted, chosen):
         if own.filter.listed is None and own.option == readings.LEAVE_OUT:
             untried.append(own.option)

@@ -22,7 +22,6 @@ from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, Where, several
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.readings import choices_of
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.snapshots import DELTA_VERSION
 from elastic_cp.client.tables import as_paths
@@ -110,9 +109,9 @@ def anomalies(
         if earlier is not None and isinstance(tried[0], str):
             raise InputError(f"{refusal}: {tried[0]}; without --earlier the model alone judges")
         own_rows = [each if isinstance(each, Rows) else None for each in tried]
-        later = Rows(reading, margin, partial(_summed_again, result, paths, summed, cluster))
+        later = Rows(reading, margin, partial(_summed_again, result, paths, summed, cluster), paths)
         for each, own in () if read_alike else zip(results, own_rows, strict=True):
-            require_read_alike(each, own, result, later, choices_of(result.summary, options), asked.modes)
+            require_read_alike(each, own, result, later, options, asked.modes)
         inputs = [own.margin if own else None for own in own_rows]
         return findings(asked, summed, margin, results, inputs, options, left_out)
 

@@ -46,6 +46,7 @@ from elastic_cp.tensor.repeats import superseded, verdict
 from elastic_cp.tensor.repeats.counts import CellSample, share_of
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import InputOptions, Schema, Seen
+from elastic_cp.tensor.stored.precedence import options_of_result
 from elastic_cp.tensor.stored.reading import NO_ROWS
 from elastic_cp.tensor.stored.window import Question
 
@@ -187,6 +188,8 @@ async def _sum_window(
     window.options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     margin.seen |= Seen(days=frozenset(map(day_of, window.options.closed or ())))
     margin.unknown = window.options.unknown
+    if stored := window.inputs.dataset:
+        margin.applied = options_of_result(InputOptions(), stored.options, stored.schema).where
     return margins.with_columns(margin, window.inputs.schema)
 
 
