@@ -2,6 +2,7 @@
 
 No rows exist. The files are those that the real rules for ranges, merging and file sizes give, with made-up
 checksums, and the nodes only count what they are sent. A step is measured in lines of Python.
+`test_the_leader_at_full_size.py` gives the same files to a whole leader, with nodes and rows.
 """
 
 import asyncio
@@ -148,16 +149,20 @@ def files_of_one_range(count):
 
 @pytest.fixture(scope="module")
 def year():
+    return year_on(NODES, "dataset-0123456789ab")
+
+
+def year_on(nodes, dataset_id):
     draw, count = random.Random(0), range_count((), ROWS_A_NIGHT)
-    keepers, files = placement.keepers(NODES), []
-    folders = [f"dataset-0123456789ab/{night:010d}-{draw.getrandbits(32):08x}" for night in range(NIGHTS)]
+    keepers, files = placement.keepers(nodes), []
+    folders = [f"{dataset_id}/{night:010d}-{draw.getrandbits(32):08x}" for night in range(NIGHTS)]
 
     def about(number):
         return int(number * draw.uniform(0.9, 1.1))
 
     for number, own in enumerate(files_of_one_range(count)):
         for block in range(count):
-            home, (low, _) = draw.choice(NODES), rows.bounds(block, count)
+            home, (low, _) = draw.choice(nodes), rows.bounds(block, count)
             holders = (home.id, *(node.id for node in keepers[home.id][:2]))
             folder, size = folders[int(own.file.name)], about(own.file.stored.size)
             name = f"{folder}/{rewriting.week_of(own.first_day)}-{block}-{number % 4}"

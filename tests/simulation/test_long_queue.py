@@ -1,10 +1,18 @@
 """Each look of a waiting job goes through the whole line, on the leader's one loop."""
 
+import asyncio
+
+import pytest
+
+from elastic_cp.client.api.job import look_at
+from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.allocation import Allocation
 from tests.simulation import users
-from tests.simulation.scenarios import finished
+from tests.simulation.ledger import Store
+from tests.simulation.scenarios import finished, play, request, training
 from tests.simulation.test_full_disks import small_jobs
+from tests.simulation.world import World
 
 
 def test_the_jobs_far_back_in_a_burst_do_not_look_at_every_change(plant):
@@ -22,3 +30,76 @@ def test_the_jobs_far_back_in_a_burst_do_not_look_at_every_change(plant):
 
     small_jobs(6).run(story)
     assert len(looks) < 50 * 50
+
+
+async def watch(control, job, until):
+    """As `Job.wait` does."""
+    while True:
+        record, status = await look_at(control, job, patient=True)
+        if until(status):
+            return status
+        await control.await_change(record, 0.25)
+
+
+async def watched_in_the_queue(world):
+    ahead, job, began = await training(world, exchanges=200), await users.submit(world), world.now
+    assert (await watch(world.control, job, lambda _: world.now > began + 3)).queue_place == 1
+    return ahead, job
+
+
+def test_a_client_in_the_queue_leaves_the_ledger_alone_until_its_job_begins(plant):
+    asked = []
+
+    @plant(Store, "request")
+    def counted(send, store, place, *more):
+        asked.append(place)
+        return send(store, place, *more)
+
+    async def story(world):
+        (ahead, job), began = await watched_in_the_queue(world), world.now
+        asked.clear()
+        await watch(world.control, job, lambda _: world.now > began + 5)
+        assert world.client not in asked
+        await world.control.cancel(ahead)
+        assert (await watch(world.control, job, lambda status: status.ended)).state == "converged"
+
+    play(story, World(0))
+
+
+@pytest.mark.parametrize("fault", ["ledger", "leader", "all nodes", "cancel"])
+def test_it_still_learns_in_time_of(fault):
+    async def story(world):
+        await users.assembled(world)
+        (_, job), began = await watched_in_the_queue(world), world.now
+        if fault == "ledger":
+            world.ledger.stranded += [*world.places, world.client]
+        elif fault == "cancel":
+            await Control(*world.ports(world.client), world.client.wall_clock).cancel(job)
+        elif fault == "leader":
+            world.ledger.stranded += world.places
+            world.leader.pause()
+        else:
+            for place in world.places:
+                place.kill()
+        status = await watch(world.control, job, lambda status: status.state != "queued")
+        assert status.state == ("cancelled" if fault == "cancel" else "stalled") and world.now - began < 5
+
+    World(0).run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a-burst-of-clients-waits-for-minutes")
+def test_a_job_costs_the_leader_no_more_in_a_larger_burst():
+    def requests_a_job(jobs):
+        async def client(world, name):
+            job = await users.submit(world, exchanges=2, submitter=name)
+            await watch(Control(*world.ports(world.client)), job, lambda status: status.ended)
+
+        async def story(world):
+            await users.assembled(world)
+            world.watchers.append(lambda seen: world.counts.update(looks=request("GetProgress")(seen)))
+            await every(client(world, f"u{at}") for at in range(jobs))
+            return world.counts["looks"] / jobs
+
+        return small_jobs(6).run(story)
+
+    assert requests_a_job(30) < 1.5 * requests_a_job(5)

@@ -248,7 +248,7 @@ def _outcome(status: Status) -> Status:
 async def look_at(control: Control, job: str, *, patient: bool = False) -> tuple[JobRecord, Status]:
     """One deadline covers the ledger and the leader, since one paused machine can hold up both."""
     due_at = now() + PROGRESS_TIMEOUT_S
-    record = await control.job(job)
+    record = await (control.watched_job(job) if patient else control.job(job))
     return record, await status_of(control, record, insists=True, patient=patient, timeout_s=due_at - now())
 
 

@@ -59,13 +59,8 @@ class Inventory:
         request = ListFolders(tuple(paths), readable_only, starts)
         if not request.paths:
             return cls({})
-
-        async def list_on(member: Member) -> dict[str, list[str]] | None:
-            """Most folders are empty on a node of a large cluster."""
-            listing = await ask(caller, member.address, request, timeout_s)
-            return listing and {path: names for path, names in listing.items() if names}
-
-        return cls.from_listings(zip(members, await every(map(list_on, members)), strict=True))
+        replies = await every(ask(caller, member.address, request, timeout_s) for member in members)
+        return cls.from_listings(zip(members, replies, strict=True))
 
     @classmethod
     def from_listings(cls, listings: Iterable[tuple[Member, Mapping[str, list[str]] | None]]) -> "Inventory":
