@@ -100,6 +100,6 @@ def test_a_job_costs_the_leader_no_more_in_a_larger_burst():
             await every(client(world, f"u{at}") for at in range(jobs))
             return world.counts["looks"] / jobs
 
-        return small_jobs(6).run(story)
+        return small_jobs(3).run(story)
 
-    assert requests_a_job(30) < 1.5 * requests_a_job(5)
+    assert requests_a_job(18) < 1.25 * requests_a_job(3)
