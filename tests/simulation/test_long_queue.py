@@ -1,7 +1,5 @@
 """Each look of a waiting job goes through the whole line, on the leader's one loop."""
 
-import asyncio
-
 import pytest
 
 from elastic_cp.client.api.job import look_at

@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import copy
-import secrets
 import math
+import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import Never, TypeVar
