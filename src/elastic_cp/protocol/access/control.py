@@ -268,7 +268,7 @@ class Control:
 
     async def any_node_runs(self) -> bool:
         """Asks a few first, since a handshake with every node would slow a takeover."""
-        if now() < self._vouched_until or await self.ask_leader(Probe()):
+        if now() < self._vouched_until or await self.ask_leader(Probe()) is not None:
             return True
         members = placement.spread(list((await self.registry.roster()).members.values()))
         few = (ask(self.network, member.address, Probe(), ASK_TIMEOUT_S) for member in members[:FEW_PROBES])
