@@ -22,7 +22,7 @@ def test_neither_files_nor_spills_take_the_ledgers_room(tmp_path, monkeypatch, o
 
     (folder := tmp_path / "nodes/0").mkdir(parents=True)
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=10**9, free=LEDGER_BYTES + 100))
-    me = SimpleNamespace(data_dir=str(folder), memory_bytes=10**6, on_ledger_host=on_ledger_host)
+    me = SimpleNamespace(address="", data_dir=str(folder), memory_bytes=10**6, on_ledger_host=on_ledger_host)
     plan = SimpleNamespace(nodes_on_host=1, lacks_disk="")
     host = make_host(init(tmp_path / "cluster.json", ["alpha"], ()), plan, me, None, None)
     asyncio.run(host.disk.write("small", bytes(100)))
