@@ -50,6 +50,15 @@ def test_last_weeks_labels_are_judged_by_last_weeks_riders(cluster, tmp_path):
     assert ADDRESS not in text and "Zoo" in text
 
 
+def test_a_label_that_has_lost_its_riders_but_one_is_hidden_again(cluster, tmp_path):
+    cards = [f"S{number}" for number in range(10)]
+    first = fit(with_nights([ADDRESS], cards, 5), 3, tmp_path / "first", cluster=cluster, modes=TAP_MODES)
+    assert ADDRESS in passed_on(first, tmp_path)
+    rows = with_nights([ADDRESS], cards[:1], 50, week=1)
+    text = passed_on(fit(rows, out=tmp_path / "next", cluster=cluster, warm_start=first), tmp_path)
+    assert ADDRESS not in text and "Mill Lane" in text
+
+
 def test_a_filter_does_not_show_the_label_that_it_leaves_out(cluster, tmp_path):
     rows, where = with_nights([ADDRESS], ["S"], 1), f"station!={ADDRESS}"
     result = fit(rows, 3, tmp_path / "whole", cluster=cluster, modes=TAP_MODES, where=where)

@@ -19,7 +19,7 @@ from elastic_cp.client.results.changes import with_told_changes
 from elastic_cp.client.results.comparison import with_similarities
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import FACTORS, WANTED
-from elastic_cp.client.results.readings import with_reading_compared
+from elastic_cp.client.results.readings import for_sharing, with_reading_compared
 from elastic_cp.client.results.summary import (
     FORMAT,
     LEAST_PREDICTIVE_FIT,
@@ -83,15 +83,15 @@ async def export_into(
         if inputs and not inputs.sources:
             raise InputError(f"job {job} was deleted during its export")
         summary = public.recorded(_summary(exported, inputs), record)
-        summary = await patience.during(with_label_facts(summary, control, record, patience))
-        summary = summary.without(omit) if omit else summary
+        summary, judged = await patience.during(with_label_facts(summary, control, record, patience))
+        summary = for_sharing(summary, omit) if omit else summary
         if record.warm_start:
             long, size = summary.modes[summary.slice_mode], summary.shape[summary.slice_mode]
             has_long = warm_start.is_compared_though_long(long, size, summary.public)
             kept = [name for name in summary.modes if name not in omit and (name != long or has_long)]
             rows = await patience.during(warm_rows(control, record, patience)) if kept else {}
             rows = {mode: own for mode, own in rows.items() if mode in kept and not own.is_sample}
-            summary = with_reading_compared(with_earlier_labels(summary, rows))
+            summary = with_reading_compared(with_earlier_labels(summary, rows, judged))
             keep_previous(record, rows, folder)
             summary.write(folder)
             summary = await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)))

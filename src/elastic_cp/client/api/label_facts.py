@@ -23,7 +23,8 @@ from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 
 async def with_label_facts(
     summary: Summary, control: Control, record: JobRecord, patience: Patience
-) -> Summary:
+) -> tuple[Summary, dict[str, set[str]]]:
+    """Also gives, by mode, the labels whose riders were counted: all that have an entry."""
     layout, names = record.layout, summary.modes
     assert layout is not None
     has_riders = may_be_riders(summary.names, names[summary.slice_mode])
@@ -46,7 +47,11 @@ async def with_label_facts(
         for mode, own in counted.items()
     }
     common = {name: {text: 1 for text in own if not has_long_number(text)} for name, own in common.items()}
-    return replace(
+    judged = {
+        names[mode]: set(label_tables.table_of(whole.labels[mode].to_arrow(), whole.margins[mode] != 0))
+        for mode in counted
+    }
+    summary = replace(
         summary,
         unused_labels={name: sorted(labels.tolist()) for name, labels in unused.items() if len(labels)},
         common_labels=label_tables.packed(common),
@@ -54,6 +59,7 @@ async def with_label_facts(
         strays=label_tables.packed(strays),
         has_personal_times=layout.has_personal_times,
     )
+    return summary, judged
 
 
 def _with_unused_rows(layout: Layout) -> list[int]:

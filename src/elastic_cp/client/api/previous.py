@@ -19,8 +19,10 @@ from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.labelling import left_out, users
 
 
-def with_earlier_labels(summary: Summary, rows: Mapping[str, EarlierRows]) -> Summary:
-    """With what the warm start has said of its rows, by their labels."""
+def with_earlier_labels(
+    summary: Summary, rows: Mapping[str, EarlierRows], judged: Mapping[str, set[str]]
+) -> Summary:
+    """With what the warm start has said of its rows. It shows no label that this fit has `judged`."""
     if (origin := summary.warm_start) is None or origin.by_row is None:
         return summary
 
@@ -36,6 +38,9 @@ def with_earlier_labels(summary: Summary, rows: Mapping[str, EarlierRows]) -> Su
     for mode in origin.by_row.common_and_dark.keys() & shown.keys():
         are_common = users.unpacked(origin.by_row.common_and_dark[mode])
         shown[mode] = {**shown[mode], **dict.fromkeys(compress(sorted(dark[mode]), are_common), 1)}
+    own = label_tables.unpacked(summary.common_labels)
+    for mode in shown.keys() & judged.keys():
+        shown[mode] = dict.fromkeys(shown[mode].keys() - judged[mode].difference(own[mode]), 1)
     origin = replace(origin, doubts=joined(origin.doubts, origin.by_row.doubts), by_row=None)
     return replace(summary, common_labels=label_tables.packed(shown), warm_start=origin)
 
