@@ -11,4 +11,6 @@ Cases: none
 
 **Fix.** Dates that a period lacks within its span, and that another period has, count as unobserved. A component with over 5% there gets no weight, as in a single week. A note gives both numbers of days. Weights are not scaled, so each remains its result's own.
 
+After `strip --omit-mode station`, a dark station was a fall of 13%, since its doubts went with the mode. The copy now records that the mode had such a label, and that result gets no weights.
+
 **Test.** `tests/cli/test_closed_rows.py`.

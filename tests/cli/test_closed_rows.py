@@ -4,7 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from elastic_cp import anomalies, assign, expected, fit, track
+from elastic_cp import anomalies, assign, expected, fit, score, track
 from tests.cli.alike_weeks import MODES, Outage, at, listed_changes, period, week
 from tests.client.test_report import what_changed
 
@@ -79,3 +79,22 @@ def test_rows_after_an_outage_without_an_end_are_counted_in_a_note(cluster, tmp_
         with pytest.warns(UserWarning, match=f"--unknown: {rows:,} of the input's rows"):
             command()
     assert expected(result, ["station"], beside=later, unknown=outage.listed)["observed"][0].as_py() == rows
+
+
+@pytest.mark.parametrize("days", [7, 14])
+def test_score_does_not_hold_a_closed_date_against_the_patterns(cluster, days):
+    result = fit(TAPS, 3, cluster=cluster, modes=MODES[1:], **period(0, days))
+    asked = {"cluster": cluster, "mode": "station", **period(14, days)}
+    ordinary = score(result, TAPS, **asked).fit
+    for taps in (TAPS[IS_OPEN], TAPS):
+        assert score(result, taps, **CLOSED | asked).fit == pytest.approx(ordinary, abs=0.01)
+
+
+def test_track_shows_no_fall_for_a_dark_label_of_an_omitted_mode(cluster, tmp_path):
+    outage = Outage("Stop 00", at(7), at(14))
+    first = fit(week(0), 3, cluster=cluster, modes=MODES)
+    dark = fit(outage.taken_from(week(1)), cluster=cluster, warm_start=first, unknown=outage.listed)
+    copies = [own.strip(tmp_path / str(number), omit=["station"]) for number, own in enumerate((first, dark))]
+    for series in (copies, [copies[0], dark], [first, copies[1]]):
+        with pytest.warns(UserWarning, match="did not observe"):
+            assert track(series).to_pandas().weight.isna().tolist() == [False, True] * 3

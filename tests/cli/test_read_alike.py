@@ -85,3 +85,12 @@ def test_nor_are_the_repeats_that_a_new_key_takes_out(fitted):
     first = fitted(0, pd.concat([week(0), week(0)[::10].assign(fare="pass")]), allow_overlap=True)
     later = fitted(1, week(1).reset_index(names="tap"), warm_start=first, key=["card", "tap"])
     assert "read differently" in what_changed(later) and not listed_changes(later)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/readings-that-still-pass-as-alike.md"
+)
+def test_nor_are_more_incomplete_rows_than_before(fitted):
+    taps = week(1)
+    taps.loc[taps.index % 8 == 0, "fare"] = None
+    assert not listed_changes(fitted(1, taps, warm_start=fitted(0, drop_incomplete=True)))

@@ -1,8 +1,12 @@
 """`score`: how well a result's patterns explain other data. It is a job with every mode fixed but one."""
 
+from collections.abc import Iterator, Sequence
+from datetime import date
 from typing import Any, Unpack
 
 import msgspec
+import numpy as np
+import pyarrow as pa
 
 from elastic_cp import objects
 from elastic_cp.client.api import passing
@@ -10,11 +14,17 @@ from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.fitting import fit
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.input_names import cluster_of_dataset
-from elastic_cp.client.options import Location, Options
+from elastic_cp.client.options import Location, Options, checked
 from elastic_cp.client.results.lookup import ABSENT, rows_among
+from elastic_cp.client.results.modes import mode_of_days
+from elastic_cp.client.results.observed import weekdays_at
 from elastic_cp.client.results.people import mode_to_assign
 from elastic_cp.client.status import OnStatus
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError
+from elastic_cp.model.block import Array
+from elastic_cp.model.losses import loss_named
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of, weekdays_of
+from elastic_cp.tensor.source import InputOptions
 
 
 class Score(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,6 +45,20 @@ class Score(msgspec.Struct, frozen=True, kw_only=True):
     new_labels: dict[str, int]
     """By mode, how many of the input's labels the patterns lack, where there are any."""
     converged: bool
+
+
+class _OnOpenDates(Result):
+    """A warm start whose rows of each weekday are scaled to the part of its dates that was open."""
+
+    def __init__(self, whole: Result, open_parts: Array) -> None:
+        vars(self).update(vars(whole))
+        self._whole, self._open_parts = whole, open_parts
+
+    def groups(self, mode: str) -> list[Iterator[tuple[pa.Array, Array]]]:
+        if mode != mode_of_days(whole := self._whole):
+            return whole.groups(mode)
+        days = weekdays_at(whole, mode, labels := whole.labels(mode))
+        return [iter([(labels, whole.matrix(mode) * (1 if days is None else self._open_parts[days, None]))])]
 
 
 def score(
@@ -62,19 +86,31 @@ def score(
         free = (result.summary.names.called(mode) or mode) if mode else mode_to_assign(result)
         fixed = _modes_to_hold(result, free)
         options = Options(ridge=result.summary.options.get("ridge", 0.0), fix=fixed) | options
-        with passing.deleted_if_failed(cluster, on_status) as watch:
-            fitted = fit(
-                data,
-                warm_start=result,
-                omit=[free],
-                cluster=cluster,
-                nodes=nodes,
-                upload=upload,
-                stall_timeout=stall_timeout,
-                on_status=watch,
-                **options,
-            )
-        passing.delete(cluster, fitted.summary.job)
+
+        def fitted_on(open_parts: Array) -> Result:
+            with passing.deleted_if_failed(cluster, on_status) as watch:
+                fitted = fit(
+                    data,
+                    warm_start=_OnOpenDates(result, open_parts) if open_parts.min() < 1 else result,
+                    omit=[free],
+                    cluster=cluster,
+                    nodes=nodes,
+                    upload=upload,
+                    stall_timeout=stall_timeout,
+                    on_status=watch,
+                    **options,
+                )
+            passing.delete(cluster, fitted.summary.job)
+            return fitted
+
+        period = Options(since=options.get("since"), until=options.get("until"), closed=options.get("closed"))
+        said = InputOptions.for_new_job(checked(result.rank, period))
+        fitted = fitted_on(foreseen := _open_parts(result, said, ()))
+        # Only the rows tell the ends that were not named, and which closed dates had service after all.
+        if ((found := _open_parts(result, said, fitted.summary.dates)) != foreseen).any():
+            if isinstance(data, Iterator):
+                raise InputError("these closed dates need a second pass, so give a table and not a stream")
+            fitted = fitted_on(found)
         new = {each: rows_among(fitted.labels(each), result.labels(each)) == ABSENT for each in fixed}
     summary = fitted.summary
     return Score(
@@ -91,6 +127,19 @@ def score(
         new_labels={each: int(is_new.sum()) for each, is_new in new.items() if is_new.any()},
         converged=summary.converged,
     )
+
+
+def _open_parts(result: Result, said: InputOptions, dates: Sequence[date]) -> Array:
+    """By weekday. All 1 unless the model is in proportion to a mode that folds the weeks together."""
+    mode, loss = mode_of_days(result), loss_named(result.summary.loss_name)
+    is_folded = mode and result.summary.made_from(mode)[1] in ("weekday", "hour-of-week")
+    first, last = said.since or min(dates, default=None), said.until or max(dates, default=None)
+    if not (said.closed and first and last and is_folded) or loss.log_link or result.summary.only_given:
+        return np.ones(DAYS_A_WEEK)
+    span = np.arange(day_of(first), day_of(last) + 1)
+    closed = np.intersect1d(span, [day_of(each) for each in {*said.closed} - {*dates}]).astype(int)
+    lost, due = (np.bincount(weekdays_of(each), minlength=DAYS_A_WEEK) for each in (closed, span))
+    return np.asarray(1 - lost / due.clip(1))
 
 
 def _modes_to_hold(result: Result, free: str) -> list[str]:

@@ -11,6 +11,9 @@ import pyarrow as pa
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 
+WHOLE = 100
+"""Of tables that have hundredths."""
+
 LabelTables = dict[str, bytes]
 """By mode. One whose table would be empty is left out."""
 

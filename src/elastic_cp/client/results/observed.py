@@ -33,7 +33,7 @@ from elastic_cp.tensor.days.calendar import (
 from elastic_cp.tensor.input.unknown.folding import Folding
 from elastic_cp.tensor.source import InputOptions
 
-WHOLE, UNOBSERVED = 100, 50
+WHOLE, UNOBSERVED = label_tables.WHOLE, 50
 """Doubts. The first is for a label of which nothing was observed, or an unobserved one without rows."""
 PEAK = 3
 """How many times its share of the day's minutes an outage may have had of its counts."""

@@ -246,6 +246,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """By mode, how many unobserved labels `strip` took out of `doubts`."""
     withheld_parts: dict[str, list[float]] = {}
     """By mode, the part of each component that lay in the rows which `strip` took out."""
+    omitted_gaps: list[str] = []
+    """The omitted modes of which some label was not observed at all, so that the weights lack it."""
     withheld_lists: dict[str, list[int | None]] = {}
     """By column, the packed sizes of the filters' lists that `strip` took out."""
     unused_labels: dict[str, list[int]] = {}
@@ -380,6 +382,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         if (origin := summary.warm_start) and not {*(self.doubts or ()), *origin.doubts}.isdisjoint(omit):
             # What was not observed can no longer be left out of the comparison.
             summary = replace(summary, warm_start=replace(origin, has_counts=False))
+        doubts = label_tables.unpacked(self.doubts or {})
+        dark = {mode for mode in omit if label_tables.WHOLE in doubts.get(mode, {}).values()}
+        summary = replace(summary, omitted_gaps=sorted({*self.omitted_gaps, *dark}))
         summary = summary.with_labels(lambda mode, labels: [mode not in omit] * len(labels))
         unknown = self.options.get("unknown") and self.options["unknown"] | {"packed": None}
         return replace(

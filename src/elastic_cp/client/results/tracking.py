@@ -24,9 +24,9 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days
+from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days, plural
 from elastic_cp.client.results.names import is_among
-from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at, weekdays_at
+from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, doubts_of, own_doubts_at, weekdays_at
 from elastic_cp.client.results.overlap import LEAST_CHANGE
 from elastic_cp.client.results.people import riders_of
 from elastic_cp.client.results.periods import dates_tell_length
@@ -50,11 +50,14 @@ class Stage:
     cosines: dict[str, Array]
     observed: Array
     """The part of the component that lies where this result observed."""
+    has_unseen_gaps: bool = False
+    """It lacks labels of a mode that some result omits, so nothing tells which components they were in."""
 
     @property
     def has_sizes(self) -> Array:
         """Otherwise its weight would show as a fall what was only not observed."""
-        return np.asarray((self.numbers != ABSENT) & (self.observed > 1 - LEAST_CHANGE))
+        is_whole = (self.observed > 1 - LEAST_CHANGE) & (not self.has_unseen_gaps)
+        return np.asarray((self.numbers != ABSENT) & is_whole)
 
     @property
     def similarities(self) -> Array:
@@ -72,6 +75,7 @@ class Stage:
 def followed(results: Sequence[ResultFolder]) -> list[Stage]:
     first, modes, stages = results[0], _compared_modes(results), list[Stage]()
     patterns = {mode: (first.labels(mode), of_length_one(first.matrix(mode))) for mode in modes}
+    omitted = {mode for result in results for mode in result.summary.omitted_modes}
     for result in results:
         cosines = {}
         for mode, (labels, before) in patterns.items():
@@ -90,7 +94,10 @@ def followed(results: Sequence[ResultFolder]) -> list[Stage]:
         if numbers is None:
             numbers = _matched(np.mean(list(cosines.values()), axis=0))
         own = {mode: each[np.arange(first.rank), numbers] for mode, each in cosines.items()}
-        stages.append(Stage(result, numbers, own, np.ones(first.rank)))
+        dark = [mode for mode in omitted if WHOLE in doubts_of(result).get(mode, {}).values()]
+        stages.append(
+            Stage(result, numbers, own, np.ones(first.rank), bool(dark or result.summary.omitted_gaps))
+        )
     return [replace(stage, observed=_observed_parts(stage, stages, modes)) for stage in stages]
 
 
@@ -181,7 +188,8 @@ def caveats(stages: Sequence[Stage], names: Sequence[str]) -> list[str]:
     served = np.any([own for stage in stages if (own := stage.result.summary.weekdays)], axis=0)
     for name, result in zip(names, (stage.result for stage in stages), strict=True):
         weekdays = [count or not served[day] for day, count in enumerate(result.summary.weekdays)]
-        if lacking := gaps(result, doubts_of(result), weekdays, hidden_modes(result)):
+        unnamed = [f"some {plural(result, mode)}" for mode in result.summary.omitted_gaps]
+        if lacking := gaps(result, doubts_of(result), weekdays, hidden_modes(result)) + unnamed:
             notes.append(f"{name} did not observe {', '.join(lacking)}, so that is not compared")
         days, first_days = (int(_counted(each).sum()) for each in (result, stages[0].result))
         if days and first_days and days != first_days and _has_a_period(result):
