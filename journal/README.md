@@ -116,6 +116,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [one-tree](one-tree.md) | One tree for calls, heartbeats and announcements | Stands |
 | [sums-in-the-tree](sums-in-the-tree.md) | Calls packed and answers added up; idle nodes; what the transport costs | Stands |
 | [relays](relays.md) | Exchanges added up in rows | Relays stand; one-tree replaced heads and the owners' places |
+| [crowded-hosts](crowded-hosts.md) | Asking the kernel whether a silent node waits for a core | Stands |
 | [suspicion](suspicion.md) | Telling a failure from load | The second opinion stands; one-tree replaced observers, and cheaper-failures the times |
 | [jobs-side-by-side](jobs-side-by-side.md) | Which nodes each job gets, and who waits | Stands; "Where the time went" replaced the first division of the nodes |
 | [resuming-from-memory](resuming-from-memory.md) | Recovery from the workers' rows | Stands |

@@ -1,6 +1,6 @@
 # Fifty clients at once wait minutes for small jobs on weak machines
 
-Status: open. It has no expected failure, since what is left is processor time.
+Status: open.
 Cases: cluster 21
 
 **Found** in the project's own [measurement](../fair-shares.md#a-burst-on-a-weak-cluster), which named two suspects. Both were now tried, with 50 clients and small jobs on six one-node machines. They shared three cores with etcd and the clients, without quotas.
@@ -15,3 +15,19 @@ A job alone took 0.9 to 1.3 s. Under `py-spy`, a fifth of the leader's samples w
 The first was kept. In `tests/simulation/test_long_queue.py` it makes 1,810 calls for 5,760. The second gains too little for half a second of the time in which a stall must show.
 
 So neither suspect explains much. Here the cores were full, and the burst took as long as its jobs would in a row. The first measurement's quotas of 0.4 of a core, under which the leader was the limit, were not repeated.
+
+**A further attempt, which was kept.** A queued client read the ledger about six times a second. It now reads nothing while the leader says that it reaches the ledger, and that the record is unchanged.
+Fifty `fit` commands of 21,800 nonzeros ran on the same kind of cluster. The rows are in the order of the runs, and other work on the host varied much.
+
+| | A job alone, s | The slowest, s | Core-seconds: leader | Clients | etcd |
+|---|---|---|---|---|---|
+| A first form, which read every 2 s | 2.4 | 93 | 38 | 73 | 41 |
+| Before | 1.8 | 135 | 55 | 109 | 90 |
+| **No reads** | 6.1 | 195 | 58 | 112 | 62 |
+| Before | 2.3 | 172 | 63 | 148 | 125 |
+| **No reads** | 2.9 | 143 | 65 | 105 | 67 |
+
+So etcd has less to do, but the burst still takes minutes, and no gain in time is shown. The first form could show a lost ledger after 6 s, and was dropped for that.
+In the third run 17 clients showed a stall, and in the fourth one did. Their reasons were not kept.
+
+**Test.** `tests/simulation/test_long_queue.py` has the expected failure: waiting clients keep asking the leader, so a job costs it twice the looks in a burst of 18 as in one of 3.

@@ -11,6 +11,6 @@ Of the same kind: an add's choice of files to merge squared a week's files, and 
 **Fix.** A job's files are summed up once, as their distinct sets of holders. Merging sweeps over the ends of the ranges. Neighbouring blocks share one list of files, and one estimate of where those lie.
 
 **Tests.** `tests/simulation/test_handouts.py` counts lines and bytes, and holds the merging against its plain rule. `test_a_year_at_full_size.py` bounds the longest step of a fit's opening.
-The case passes, but says little: its dataset now has far fewer files. In one run, with its 1,000 nodes on three cores where it was written for nine, the leader still stood still for 2.4, 2.4 and 3.4 s. That was not traced.
+The case passes, but says little: its dataset now has far fewer files. In one run, with its 1,000 nodes on three cores where it was written for nine, the leader still stood still for 2.4, 2.4 and 3.4 s. On eleven cores it never does. Such standstills were traced to [waiting for a core](../crowded-hosts.md).
 
 **Cost.** A range is placed by its 16 largest files only.

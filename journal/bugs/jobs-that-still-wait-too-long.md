@@ -7,8 +7,6 @@ All are from the project's own records. No fix was attempted. They have **no tes
 
 | What happens | What is known |
 |---|---|
-| 499 machines that started together never formed a cluster. | [The mend](../raw-taps-on-499-machines.md) has run in a model, and with 150 machines on one host. |
-| The lead changed with no fault while a year's files were listed. | [Seen once](../a-year-on-64-machines.md). It may have been [this](choosing-readers-silenced-the-leader.md). |
-| 1,000 nodes on busy cores show false stalls. | [Not profiled](../fair-shares.md). |
+| 499 machines that started together never formed a cluster. | [The mend](../raw-taps-on-499-machines.md) has run in a model, and [with 300 machines](../crowded-hosts.md), which were as many as fitted on one host. |
 | A ledger of three survives no further fault during `cluster replace`. | See [its limits](../ledger-replacements.md). |
 | etcd 3.6 has never run. | [Its fix](etcd-3-6-needs-a-late-3-5.md) is from reading alone. |
