@@ -7,10 +7,14 @@ from datetime import date
 import pytest
 
 from elastic_cp.errors import ElasticError
+from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import dataset_states
 from elastic_cp.protocol.changes.undone import REPEATS_NOTE
+from elastic_cp.protocol.core.datasets import Change
+from elastic_cp.protocol.core.records import Spec
 from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.source import InputOptions
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.checkers.datasets import version_files
@@ -81,7 +85,7 @@ class Backup:
         if taps.record:
             self.versions[taps.record.version] = version_files(taps.record).keys(), taps.record.rows_by_day
 
-    def restore(self, story, *, late=()):
+    def restore(self, story, *, late=(), after_s=60):
         world = World(0, MACHINES)
 
         def wrote(record):
@@ -98,7 +102,7 @@ class Backup:
         async def whole(world):
             for node in late:
                 world.place(node).kill()
-            await asyncio.sleep(60)
+            await asyncio.sleep(after_s)
             await story(world)
 
         world.run(whole)
@@ -141,6 +145,17 @@ def test_a_log_that_is_later_than_every_disk_goes_back_to_the_version_that_was_k
         assert await backup.check(world) and record_of(world).version == 1
 
     (backup := Backup(0, ledger_last=True)).restore(story, late=late)
+
+
+def test_a_drop_that_is_given_as_the_restored_machines_start_holds_and_leaves_the_dataset_whole():
+    async def story(world):
+        change = Change(dataset=NAME, before=(monday := date(2025, 3, 3)))
+        spec = Spec(inputs=(), options=InputOptions.for_new_job({}), settings=Settings(rank=1), change=change)
+        await finished(world, await world.control.submit(spec))
+        await asyncio.sleep(60)
+        assert record_of(world).before == monday and not rest.lost(world, version_files(record_of(world)))
+
+    Backup(1, ledger_last=True).restore(story, after_s=0)  # Seed 0 would draw the same job id in both worlds.
 
 
 def test_a_dataset_that_only_the_log_has_is_not_restored_and_status_says_so():

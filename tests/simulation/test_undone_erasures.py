@@ -6,14 +6,16 @@ from datetime import date
 import pytest
 
 from elastic_cp.protocol.access.backups import keep_files
+from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.core import consenting
 from tests.simulation import users
 from tests.simulation.dataset_users import Taps
-from tests.simulation.scenarios import finished
-from tests.simulation.stored_datasets import NAME, state_of
+from tests.simulation.scenarios import finished, scenario
+from tests.simulation.stored_datasets import NAME, add, erase, on_disks, state_of
 from tests.simulation.test_backups_beside_changes import contents, put_back
 from tests.simulation.test_dataset_upkeep import notes
 from tests.simulation.test_going_back import Backup
+from tests.simulation.test_operators_steps import go_back_unseen_over
 from tests.simulation.world import World
 
 
@@ -114,3 +116,15 @@ def test_a_mistaken_erasure_is_undone_on_the_operators_word():
         assert (await finished(world, await restore.taps.fit())).layout.dataset.version == 1
 
     (restore := Restore(0)).world.run(story)
+
+
+@scenario()
+async def test_an_erasure_lists_the_files_that_the_ledger_does_not_know(world):
+    await go_back_unseen_over(world, add, bookmarks=False)
+    stray = min(on_disks(world)).partition("/")[0]
+    await add(world)
+    assert not (await state_of(world)).jobs_before_erasure
+    await erase(world)
+    assert (await state_of(world)).jobs_before_erasure == (stray,)
+    await delete_job(world.control, stray)
+    assert not (await state_of(world)).jobs_before_erasure

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import copy
 import math
-import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import Never, TypeVar
@@ -15,6 +14,7 @@ from elastic_cp import submissions
 from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.access.uploading import Uploader
 from elastic_cp.protocol.core import bounds, placement
+from elastic_cp.protocol.core.job_ids import new_job_id
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import (
     AskKernel,
@@ -120,7 +120,7 @@ class Control:
                 "for a job; give fewer, larger files, or name a folder that the nodes can read"
             )
         submitted_at = self.wall_clock()
-        job = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(submitted_at))}-{secrets.token_hex(3)}"
+        job = new_job_id(submitted_at)
         sending = bool(uploads or warm_start)
         record = JobRecord(id=job, submitted_at=submitted_at, spec=spec, uploading=sending)
         submissions.begun(job)

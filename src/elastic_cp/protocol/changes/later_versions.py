@@ -22,5 +22,7 @@ async def require_none(view: View, dataset: DatasetRecord) -> None:
             f"{state}, and {some(sorted(away))} may have a whole one. Start every machine; only for one "
             "that is gone for good, run `elastic-cp cluster forget NAME --lose-files`"
         )
-    if await saved_records.later(view.down, dataset, saved_records.copies_in(dataset, listings), present):
-        raise Hindrance(f"{state}, and a later one is being taken up from the disks")
+    copies = saved_records.copies_in(dataset, listings)
+    for which, find in (("a later", saved_records.later), ("an earlier", saved_records.earlier)):
+        if await find(view.down, dataset, copies, present):
+            raise Hindrance(f"{state}, and {which} one is being taken up from the disks")

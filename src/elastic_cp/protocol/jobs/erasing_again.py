@@ -1,5 +1,6 @@
 """The leader repeats the erasures that a restore has undone. Until then, no job begins to read that dataset.
 
+Nor does a job read or change a dataset whose disks show a restore, until the sweep has chosen its version.
 See journal/bugs/a-restore-brings-back-erased-riders.md.
 """
 
@@ -20,6 +21,7 @@ from elastic_cp.protocol.epochs.view import QUEUE_PHASE, Cluster
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.messages import Progress
 from elastic_cp.protocol.storage import saved_records
+from elastic_cp.protocol.storage.messages import RESTORED
 from elastic_cp.protocol.storage.saved_records import Listings
 from elastic_cp.tensor.source import InputOptions
 
@@ -35,6 +37,7 @@ class ErasingAgain:
         self._lacks: dict[str, tuple[bytes, undone.Undone]] = {}
         """By dataset, with its salt."""
         self._seen_on_all: set[str] = set()
+        self._awaits_sweep: dict[str, bool] = {}
         self._glances: dict[str, tuple[int, asyncio.Task[None]]] = {}
         """With the generation of the membership."""
 
@@ -65,12 +68,20 @@ class ErasingAgain:
             return None
         return next((name for name in self._catalog.datasets if record.spec.inputs == (PREFIX + name,)), None)
 
+    def _changed_by(self, job: str) -> str | None:
+        record = self._catalog.records[job]
+        name = record.spec.change.dataset if record.spec and record.spec.change and not record.ended else None
+        return name if name in self._catalog.datasets else None
+
+    def note_sweep(self, name: str) -> None:
+        self._awaits_sweep[name] = False
+
     async def until_ready_for(self, job: str) -> None:
-        while (name := self._opened_by(job)) is not None:
+        while (name := self._opened_by(job) or self._changed_by(job)) is not None:
             if name not in self._seen_on_all:
                 await self._members.changed.until(self._members.settled)
                 await self._glance(name)
-            if not self.why_unready(name):
+            if not (self._awaits_sweep.get(name) or (self._opened_by(job) and self.why_unready(name))):
                 return
             await self._catalog.changed.wait(GLANCE_S)
 
@@ -90,6 +101,8 @@ class ErasingAgain:
             )
             if len(listings) < len(self._members.alive()) and (has_sign or not listings):
                 listings = await saved_records.list_disks(self._down(), self._members, record.id)
+            if any(f"{record.id}/{RESTORED}" in own for own in listings.values()):
+                self._awaits_sweep.setdefault(name, True)
             await self._catalog.scan()
             await self.look(self._catalog.datasets[name], listings)
 

@@ -181,6 +181,7 @@ class Purging:
     ) -> set[str]:
         """Returns the files to spare. An erasure would sweep a later version that may yet be taken up."""
         spared = await self._erasing.look(record, listings)
+        self._erasing.note_sweep(record.name)
         is_decided = saved_records.are_all(listings, self._members) or not self._backups.may_be_behind(
             record, listings
         )
