@@ -25,7 +25,8 @@ async def dataset_state(control: Control, name: str) -> tuple[DatasetRecord, Dat
     record, overview = await dataset_record(control, name), await control.ask_leader(GetOverview())
     for state in overview.datasets if overview else ():
         if (state.name, state.version) == (name, record.version):
-            strays = overview.strays if record.erased_in else ()  # Nothing tells whose rows they have.
+            # Nothing tells whose rows they have.
+            strays = overview.strays if overview and record.erased_in else ()
             return record, replace(state, jobs_before_erasure=(*state.jobs_before_erasure, *strays))
     return record, (await _from_the_ledger(control, [record]))[0]
 
