@@ -4,7 +4,9 @@ import asyncio
 
 import pytest
 
+from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.watched_disk import FIRST_PATIENCE_S
+from elastic_cp.protocol.storage.messages import Copy, Located, Put
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play, request, stalled, training
 from tests.simulation.test_unsound_disks import loaded
@@ -88,3 +90,20 @@ def test_a_loaded_job_says_once_that_no_third_disk_takes_its_versions():
         place.platter.full = False
 
     play(story, World(0, 3))
+
+
+def test_a_write_whose_caller_gave_up_does_not_pass_for_a_durable_copy():
+    async def story(world):
+        place, name, data = followers(world)[0], "job/folder/0", packing.as_array(b"rows")
+        store, checksum = place.node._store, packing.checksum(data)
+        put = place.process.create_task(store.put(Put(place.member.incarnation, name, checksum, data)))
+        await world.when(lambda seen: seen.name == name, lambda _: setattr(place.platter, "latency_s", 20))
+        put.cancel()
+        await asyncio.sleep(0.1)
+        place.platter.latency_s = 0.005
+        copy = place.process.create_task(store.copy(Copy(Located(name, checksum, (place.member.address,)))))
+        await users.until(world, copy.done)
+        copy.result()
+        assert place.platter.files.pop(name).durable_at <= world.now
+
+    play(story, World(0))
