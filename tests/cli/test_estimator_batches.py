@@ -38,9 +38,7 @@ def test_under_a_log_link(cluster, monkeypatch, loss, kind):
     np.testing.assert_allclose(model.transform(trips[:1]), together[:1], rtol=1e-4)
     fitted = model.result_.matrix("mode1") * model.result_.weights
     assert np.linalg.norm(together - fitted) < 0.02 * np.linalg.norm(fitted)
-    # tests/model/test_lone_slices.py holds large samples to one event, which these wide ones still miss.
-    most = 3 if kind == "large" else 1
-    assert np.exp(model.inverse_transform(model.transform(0 * trips[:1]))).sum() < most
+    assert np.exp(model.inverse_transform(model.transform(0 * trips[:1]))).sum() < 1
 
 
 def test_an_empty_sample_beside_large_counts_is_not_taken_to_extremes():
@@ -48,6 +46,6 @@ def test_an_empty_sample_beside_large_counts_is_not_taken_to_extremes():
     factors = [np.c_[random.normal(0, 0.7, (size, 2)), np.ones(size)] for size in (120, 12, 8)]
     counts = random.poisson(1e6 * np.exp(full(factors))).astype(float)
     settings = Settings(rank=3, loss="poisson-log")
-    alone = LoneSlices(settings, 120, np.argwhere(counts), counts[counts > 0], factors[1:])
+    alone = LoneSlices(settings, np.argwhere(counts), counts[counts > 0], factors, 0)
     weights = alone.rows(1, np.zeros((0, 3), int), np.zeros(0))
     assert 0.1 < np.exp(full([weights, *factors[1:]])).sum() < 1

@@ -1,15 +1,12 @@
 """Slices that are solved by themselves get the rows that the fit gave them."""
 
 import numpy as np
-import pytest
 from numpy.linalg import norm
 
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.training import lone_slices
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import full
-
-IS_WIDE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fit's prior was on another mode")
 
 
 def trips_of(riders, stations, hours, rate):
@@ -32,7 +29,7 @@ def fitted(counts, rank):
     factors[0], factors[longest] = factors[longest], factors[0]
     rows = factors[0] * norm(factors[1], axis=0) * norm(factors[2], axis=0)
     others = [each / norm(each, axis=0) for each in factors[1:]]
-    alone = lone_slices.LoneSlices(settings, len(counts), *entries(counts), others)
+    alone = lone_slices.LoneSlices(settings, *entries(counts), [rows, *others], longest)
     return rows, others, lambda some: alone.rows(len(some), *entries(some))
 
 
@@ -45,7 +42,6 @@ def test_under_half_of_a_sparse_slices_cells_stand_for_all(monkeypatch):
     assert np.exp(full([transform(0 * trips[:1]), *others])).sum() < 1
 
 
-@IS_WIDE
 def test_where_the_samples_are_not_the_longest_mode():
     random, kinds = np.random.default_rng(0), np.arange(20) % 3
     stations, hours = random.dirichlet([0.05] * 800, 3), random.dirichlet([1] * 6, 3)
@@ -55,7 +51,6 @@ def test_where_the_samples_are_not_the_longest_mode():
     assert norm(transform(trips) - rows) < 0.02 * norm(rows)
 
 
-@IS_WIDE
 def test_an_empty_one_of_those_holds_less_than_an_event():
     _, others, transform = fitted(trips := trips_of(24, 210, 120, 0.25), 3)
     assert np.exp(full([transform(0 * trips[:1]), *others])).sum() < 1

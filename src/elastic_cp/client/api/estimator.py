@@ -63,9 +63,8 @@ class ElasticCP(ClassNamePrefixFeaturesOutMixin, TransformerMixin, BaseEstimator
         self.factors_ = [result.matrix(mode).astype(np.float64) for mode in result.modes[1:]]
         self._alone = None
         if loss_named(self.loss).log_link and not self.ridge:
-            self._alone = LoneSlices(
-                Settings(rank=result.rank, loss=self.loss), *_parts(entries), self.factors_
-            )
+            settings = Settings(rank=result.rank, loss=self.loss)
+            self._alone = LoneSlices(settings, *_parts(entries)[1:], *self._model())
         return self
 
     def transform(self, X: Any) -> Array:
@@ -83,8 +82,7 @@ class ElasticCP(ClassNamePrefixFeaturesOutMixin, TransformerMixin, BaseEstimator
         if not hasattr(self, "_alone"):  # An earlier release pickled it.
             self._alone, result = None, self.result_
             if loss_named(self.loss).log_link and not self.ridge:
-                settings, rows = Settings(rank=result.rank, loss=self.loss), result.matrix(_SAMPLES)
-                self._alone = LoneSlices.of_model(settings, rows * result.weights, self.factors_)
+                self._alone = LoneSlices.of_model(Settings(rank=result.rank, loss=self.loss), *self._model())
         if self._alone:
             return np.asarray(self._alone.rows(*_parts(entries)))
         fitted = self._job(entries, warm_start=self.result_, fix=self.result_.modes[1:])
@@ -102,6 +100,11 @@ class ElasticCP(ClassNamePrefixFeaturesOutMixin, TransformerMixin, BaseEstimator
         """The share of these samples' deviance that `factors_` explain. It tends to rise with the rank."""
         entries = self._entries(X, reset=False)
         return score(self.result_, entries, mode=_SAMPLES, **self._settings()).fit
+
+    def _model(self) -> tuple[list[Array], int]:
+        """The factors of every axis, and the one that the job took for its slices."""
+        result = self.result_
+        return [result.matrix(_SAMPLES) * result.weights, *self.factors_], result.summary.slice_mode
 
     def _job(self, entries: Coordinates, **options: Any) -> Result:
         with passing.deleted_if_failed(self.cluster, None) as watch:

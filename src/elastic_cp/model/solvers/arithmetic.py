@@ -36,11 +36,15 @@ def moment(rows: Array, weights: Array | None) -> Array:
     return np.asarray(sum((each.T @ each).astype(np.float64) for each in pieces_of(rows)) / max(len(rows), 1))
 
 
-def row_chances(margin: Array) -> Array:
-    """The chance of drawing each row of a layer: mostly by its margin, since the model is large there."""
-    even = np.full(len(margin), 1 / max(len(margin), 1))
+def row_chances(margin: Array, totals: Array | None = None) -> Array:
+    """The chance of drawing each row of a layer: mostly by its margin, since the model is large there.
+
+    With `totals`, it is that of rows with those instead.
+    """
+    totals = margin if totals is None else totals
+    even = np.full(len(totals), 1 / max(len(margin), 1))
     total = margin.sum()
-    return np.asarray(EVEN_SHARE * even + (1 - EVEN_SHARE) * margin / total) if total > 0 else even
+    return np.asarray(EVEN_SHARE * even + (1 - EVEN_SHARE) * totals / total) if total > 0 else even
 
 
 def row_dots(first: Array, second: Array) -> Array:

@@ -8,6 +8,7 @@ It leaves the slice's level free, and it has a closed form. See journal/log-link
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -30,6 +31,17 @@ LEAST_MARGIN = 0.01
 """Of the mean one, so that each has a logarithm."""
 
 
+class Pull(NamedTuple):
+    """The prior's gradient for a row of another mode than the slices', for each unit of that row's chance."""
+
+    hessian: Array
+    by_log: Array
+    constant: Array
+
+    def slopes(self, rows: Array, logs: Array) -> Array:
+        return np.asarray(rows @ self.hessian - np.outer(logs, self.by_log) - self.constant)
+
+
 class Prior:
     """One block's term, in the steps' unit. Of a shared slice, it takes its own cells' variance."""
 
@@ -50,9 +62,16 @@ class Prior:
         """For each slice. A ridge is the user's own prior, and takes the place of this one."""
         self.weight *= count / values_unit(problem)
         self.chances = [row_chances(margin) for margin in margins]
-        logs = [np.log(each + LEAST_MARGIN * each.sum() / max(len(each), 1) + 1e-300) for each in margins]
-        self._logs = [each - chances @ each for each, chances in zip(logs, self.chances, strict=True)]
+        self._margins, logs = margins, [_logs(each, each) for each in margins]
+        self._centers = [chances @ each for each, chances in zip(logs, self.chances, strict=True)]
+        self._logs = [each - center for each, center in zip(logs, self._centers, strict=True)]
         self._variance = sum(q @ each**2 for each, q in zip(self._logs, self.chances, strict=True))
+
+    def weights_of(self, mode: int, totals: Array, empty: float) -> tuple[Array, Array]:
+        """The chances of new labels, and their terms in the null model's logarithm. `empty` stands for 0."""
+        margin = self._margins[mode]
+        logs = np.where(totals > 0, _logs(margin, totals), math.log(empty))
+        return row_chances(margin, totals), logs - self._centers[mode]
 
     def begin(self, others: Sequence[Array]) -> None:
         """Takes the other modes' rows for what follows."""
@@ -87,16 +106,26 @@ class Prior:
         return slopes, np.maximum(row_dots(slopes, rows) - rows @ with_null + self._variance, 0)
 
     def other_gradients(self, rows: Array) -> list[Array]:
+        return [
+            (chances[:, None] * pull.slopes(other, logs)).astype(np.float32)
+            for (other, chances, logs), pull in zip(self._modes, self.pulls(rows), strict=True)
+        ]
+
+    def pulls(self, rows: Array) -> list[Pull]:
+        """Of the slices with these rows, on each other mode."""
         held = self.slice_gradient(rows)[1] * rows
         gram, sums, found = held.T @ rows, column_sums(held), []
         levels = gram @ np.prod(self._means, axis=0)
-        rests = zip(self._modes, all_but_each(self._moments), all_but_each(self._means), strict=True)
-        for n, ((other, chances, logs), moments, means) in enumerate(rests):
+        rests = zip(all_but_each(self._moments), all_but_each(self._means), strict=True)
+        for n, (moments, means) in enumerate(rests):
             with_logs, its_means = (each[:n] + each[n + 1 :] for each in (self._with_logs, self._means))
-            slopes = other @ (gram * moments) - np.outer(logs, sums * means)
-            slopes -= levels * means + sums * _covariances(with_logs, its_means)
-            found.append((chances[:, None] * slopes).astype(np.float32))
+            constant = levels * means + sums * _covariances(with_logs, its_means)
+            found.append(Pull(gram * moments, sums * means, constant))
         return found
+
+
+def _logs(margin: Array, totals: Array) -> Array:
+    return np.asarray(np.log(totals + LEAST_MARGIN * margin.sum() / max(len(margin), 1) + 1e-300))
 
 
 def _covariances(with_logs: Sequence[Array], means: Sequence[Array]) -> Array:

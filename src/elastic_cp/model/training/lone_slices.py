@@ -11,10 +11,12 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import FreeLoss, loss_named, loss_of
 from elastic_cp.model.problem import Problem, Settings, Totals
+from elastic_cp.model.solvers.arithmetic import row_chances
 from elastic_cp.model.solvers.cells import products_at
 from elastic_cp.model.solvers.prior import Prior
 from elastic_cp.model.solvers.units import values_unit
-from elastic_cp.model.training.slice_cells import cells_for, every_cell, keys_of
+from elastic_cp.model.training.lone_priors import CrossPrior, OwnPrior
+from elastic_cp.model.training.slice_cells import cells_around, cells_for, every_cell, keys_of
 
 MOST_NUMBERS = 1 << 24
 """Cells times the rank, of the slices that are fitted at once."""
@@ -30,26 +32,36 @@ class LoneSlices:
     """Keeps the prior of the tensor that was fitted. The slices are those of the first mode."""
 
     def __init__(
-        self, settings: Settings, slices: int, cells: Array, values: Array, others: Sequence[Array]
+        self, settings: Settings, cells: Array, values: Array, factors: Sequence[Array], slice_mode: int
     ) -> None:
-        shape, total = (slices, *map(len, others)), float(values.sum())
+        """The `factors` and the `slice_mode` are the job's."""
+        shape, total = tuple(map(len, factors)), float(values.sum())
         totals = Totals(len(values), total, total, float(values @ values), float(values.max()))
-        problem = Problem(settings=settings, shape=shape, grid=(1,) * len(shape), slice_mode=0, totals=totals)
-        margins = [np.bincount(at, values, size) for at, size in zip(cells.T[1:], shape[1:], strict=True)]
-        self._others, self._unit, self._prior = others, values_unit(problem), Prior(problem, margins, values)
-        self._prior.begin(others)
+        problem = Problem(
+            settings=settings, shape=shape, grid=(1,) * len(shape), slice_mode=slice_mode, totals=totals
+        )
+        margins = [np.bincount(at, values, size) for at, size in zip(cells.T, shape, strict=True)]
+        self._others, self._unit = factors[1:], values_unit(problem)
+        rest = [mode for mode in range(len(shape)) if mode != slice_mode]
+        prior, others = Prior(problem, [margins[n] for n in rest], values), [factors[n] for n in rest]
+        empty = EMPTY_EVENTS * min(float(values.min()), 1.0)
+        self._prior = (
+            CrossPrior(prior, others, factors[slice_mode], empty) if slice_mode else OwnPrior(prior, others)
+        )
+        self._mean = math.prod(row_chances(margins[n]) @ factors[n] for n in range(1, len(shape)))
         loss = loss_of(problem).in_units(self._unit)
         assert isinstance(loss, FreeLoss)
-        self._loss, self._empty = loss, EMPTY_EVENTS * min(float(values.min()), 1.0) / self._unit
+        self._loss, self._empty = loss, empty / self._unit
         self._chosen = None
         if math.prod(shape[1:]) > (most := MOST_NUMBERS // settings.rank):
-            self._chosen = cells_for(margins, cells[:, 1:], values, min(most, MOST_CHOSEN))
+            self._chosen = cells_for(margins[1:], cells[:, 1:], values, min(most, MOST_CHOSEN))
 
     @classmethod
-    def of_model(cls, settings: Settings, rows: Array, others: Sequence[Array]) -> "LoneSlices":
-        """Where the tensor is gone, counts that are drawn from some of its fitted `rows` take its place."""
+    def of_model(cls, settings: Settings, factors: Sequence[Array], slice_mode: int) -> "LoneSlices":
+        """Where the tensor is gone, counts that are drawn from some of its fitted rows take its place."""
         random, loss = np.random.default_rng(0), loss_named(settings.loss)
         assert isinstance(loss, FreeLoss)
+        rows, *others = factors
         even, rows = [np.ones(len(each)) for each in others], rows[:: -(-len(rows) // MODELLED_SLICES)]
         cells, stands_for = cells_for(
             even, np.zeros((0, len(others)), np.uint32), np.zeros(0), MODELLED_CELLS
@@ -58,34 +70,37 @@ class LoneSlices:
         unit = min(means.sum() / len(rows), 1.0)
         counts = random.poisson(np.minimum(means / unit, 1e18))
         owners, places = np.nonzero(counts)
-        return cls(settings, len(rows), np.c_[owners, cells[places]], unit * counts[owners, places], others)
+        values = unit * counts[owners, places]
+        return cls(settings, np.c_[owners, cells[places]], values, [rows, *others], slice_mode)
 
     def rows(self, slices: int, cells: Array, values: Array) -> Array:
         listed, weights = self._chosen or every_cell(list(map(len, self._others)))
         order, keys = np.argsort(cells[:, 0]), keys_of(listed)
         owners, cells, values = cells[order, 0], cells[order, 1:], values[order] / self._unit
-        places = np.searchsorted(keys, keys_of(cells)) % len(keys)
-        places[keys[places] != keys_of(cells)] = -1
         products, found = products_at(listed, self._others), []
         is_whole = self._chosen is None
         at_once = max(1, MOST_NUMBERS // (products.size + products.shape[1] ** 2)) if is_whole else 1
-        mean = math.prod(q @ each for q, each in zip(self._prior.chances, self._others, strict=True))
+        all_totals = self._unit * np.bincount(owners, values, slices)
         for first in range(0, slices, at_once):
             run = slice(*np.searchsorted(owners, [first, first + at_once]))
-            sums = np.tile(self._empty * mean, (min(at_once, slices - first), 1))
+            totals = all_totals[first : first + at_once]
+            sums = np.tile(self._empty * self._mean, (len(totals), 1))
             sums[owners[run] - first] = 0
             np.add.at(sums, owners[run] - first, values[run, None] * products_at(cells[run], self._others))
             if is_whole:
-                found.append(self._solved(sums, products, weights))
+                found.append(self._solved(sums, totals, products, weights))
                 continue
-            # The slice's nonzeros stand for themselves, or the model could grow there at no cost.
-            own = products_at(np.unique(cells[run], axis=0), self._others)
+            # The slice's own cells stand for themselves, or the model could grow there at no cost.
+            own = cells_around(cells[run], len(keys))
+            places = np.searchsorted(keys, keys_of(own)) % len(keys)
             stands_for = np.r_[weights, np.ones(len(own))]
-            stands_for[places[run][places[run] >= 0]] = 0
-            found.append(self._solved(sums, np.concatenate([products, own]), stands_for))
+            stands_for[places[keys[places] == keys_of(own)]] = 0
+            found.append(
+                self._solved(sums, totals, np.r_[products, products_at(own, self._others)], stands_for)
+            )
         return np.concatenate(found)
 
-    def _solved(self, sums: Array, products: Array, stands_for: Array) -> Array:
+    def _solved(self, sums: Array, totals: Array, products: Array, stands_for: Array) -> Array:
         """By Newton's method. Each slice ends by its own gain.
 
         The losses are linear in the values, so they need only the `sums` of those times their `products`.
@@ -93,13 +108,13 @@ class LoneSlices:
 
         def cost(at: Array, rows: Array) -> Array:
             if_absent = self._loss.value(np.zeros(1), rows @ products.T) @ stands_for
-            return np.asarray(if_absent - (sums[at] * rows).sum(axis=1) + self._prior.costs(rows))
+            return np.asarray(if_absent - (sums[at] * rows).sum(axis=1) + self._prior.costs(rows, totals[at]))
 
         rows, moving = np.zeros(sums.shape), np.arange(len(sums))
         costs = cost(moving, rows)
         for _ in range(MOST_STEPS):
             at, before = moving, costs[moving]
-            moves = self._moves(sums[moving], rows[moving], products, stands_for)
+            moves = self._moves(sums[moving], totals[moving], rows[moving], products, stands_for)
             for _ in range(HALVINGS):
                 gains = (new := cost(at, rows[at] + moves)) < costs[at]
                 rows[at[gains]] += moves[gains]
@@ -109,11 +124,11 @@ class LoneSlices:
                 break
         return rows
 
-    def _moves(self, sums: Array, rows: Array, products: Array, stands_for: Array) -> Array:
+    def _moves(self, sums: Array, totals: Array, rows: Array, products: Array, stands_for: Array) -> Array:
         m, eye, none = rows @ products.T, np.eye(rows.shape[1]), np.zeros(1)
-        of_prior, holds = self._prior.slice_gradient(rows)
+        of_prior, bends = self._prior.derivatives(rows, totals)
         gradients = (stands_for * self._loss.derivative(none, m)) @ products - sums + of_prior
         hessians = ((stands_for * self._loss.curvature(none, m))[:, None] * products.T) @ products
-        hessians += self._prior.times_hessian(eye, holds[:, None])
+        hessians += bends
         hessians += eye * (DAMPING * hessians + 1e-300)
         return np.asarray(-np.linalg.solve(hessians, gradients[..., None])[..., 0])

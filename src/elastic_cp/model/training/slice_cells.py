@@ -18,6 +18,14 @@ def every_cell(sizes: Sequence[int]) -> tuple[Array, Array]:
     return np.indices(sizes, np.uint32).reshape(len(sizes), -1).T, np.ones(math.prod(sizes))
 
 
+def cells_around(nonzeros: Array, most: int) -> Array:
+    """Every mixture of one slice's labels, where its model is highest. If they are more, just its nonzeros."""
+    labels = [np.unique(each) for each in nonzeros.T]
+    if math.prod(map(len, labels)) > most:
+        return np.unique(nonzeros, axis=0)
+    return np.stack(np.meshgrid(*labels), axis=-1).reshape(-1, len(labels))
+
+
 def cells_for(margins: Sequence[Array], used: Array, values: Array, most: int) -> tuple[Array, Array]:
     """At most so many cells in rising order, and how many each stands for.
 
