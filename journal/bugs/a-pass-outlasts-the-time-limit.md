@@ -26,7 +26,7 @@ The simulator's checker took every rank to have one. It now lets a job that is p
 
 The same input on `--grid 2x2x1` then still took 14.5 s, since the eight starting steps of a replicated long mode never looked at the time. They now end with it, after at least one.
 
-The case takes 5.2 s, and took 6.6 s beside another job on its cores. `docs/cli.md` states the allowance, and what happens if loading alone exceeds the limit.
+The case takes 5.2 s, and took 6.6 s beside another job on its cores. Beside tests that filled its cores, three later runs took 4.5 to 6.4 s. `docs/cli.md` states the allowance, and what happens if loading alone exceeds the limit.
 
 **Not done.** A period of training is left whole, since the stopping rule counts on it, and so is a refit's first round, without which a slice has a rate of 1 everywhere. So the allowance is in passes, not in seconds.
 

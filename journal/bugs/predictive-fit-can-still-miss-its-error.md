@@ -12,7 +12,10 @@ On the large tensors no fit afresh is affordable, and no local step undoes a cho
 **Tried.** More folds left the worst week where it was: 0.027 low with 4, and 0.036 with 9 others. So the rest is probably the draw of the data.
 Three standard errors would leave such a week without a figure, though half of them are within 0.01.
 
-**Test,** expected to fail: `test_a_figure_is_given_only_if_it_cannot_be_off_by_chance`, in `tests/model/test_figure.py`.
+**The interval was too narrow, and is mended.** Real fits of five shapes under five losses, at the planted rank and twice that, were held against 11 further draws. The 95% interval missed 13 of 124 truths. All were among the 85 sparse tensors.
+It now widens by 8% of the optimism, up to 0.02 on each side. On two new seeds it missed 1 of 83, by a figure that was 0.023 off. Without that cap a quarter of the figures would have been withheld, though all were within 0.02. The test is `test_the_interval_allows_for_what_the_folds_cannot_show`.
+
+**Test,** expected to fail: `test_a_figure_is_given_only_if_it_cannot_be_off_by_chance`, in `tests/model/test_open_fits.py`.
 
 No rule can end this altogether: the tensor is one draw, so any finite number of standard errors is sometimes exceeded, and each further one withholds right figures.
 

@@ -27,6 +27,16 @@ The closer rows showed that `assign` stopped too soon: it gave a card 0.28 and 0
 
 **What failed.** The first guess was that the audit leaves the saddle because it lifts entries off zero. With a lift of 1e-12 it gains nearly as much, and lifting the fit's start did not help. Forbidding rest before 400 or 3,000 passes mended the saddle, and still left 25,274% on one seed. Watching every slice alone took twice the exchanges on 2,000 riders, and failed 4 of 27 fits against 5. Counting every small tensor's pace as measured mended two more fits (19 and 27%), but took a small warm start from five exchanges to six, past what a test holds it to.
 
+**Going further where it matters.** A Poisson fit of over 15 rounds, in which some group has under a tenth of the median gain, now asks its groups to be ten times as slow, until it has gone twice as far as to its first rest. Fits that fail, of 24 new seeds each:
+
+| Tensor | Before | Only beside a negative gain | Under a tenth of the mean |
+|---|---|---|---|
+| 600 riders, rank 8 | 5 | 3 | 2, in 58% more exchanges |
+| 500 riders, weaker patterns | 1 | 1 | Not run |
+
+The median then took the mean's place, which a giant raises above all other groups. Case fits-14 passes. A fit whose time ends in that stretch has converged if it is at rest by the plain rule. Without the 15 rounds, an ordinary warm start took seven exchanges for five.
+A hundred times as slow gained nothing more: the audit still moves some rider by 0.003, also with closer rows, lower floors or no lift. Under `gaussian` the rule took fits-17b only from 111% to 101%, so it is not used there.
+
 **Open.** A group whose gain is nearly zero still fails, and no stopping rule can prevent that: the gain can be as small as one likes, while float32 rows and the audit's own lift move it by a fixed amount. For the same reason, any measure that such a group passes asks less of it than the documented one. So none was put in its place. Three were considered:
 
 | Denominator | Why not |

@@ -18,6 +18,15 @@ On 60 such tiny tables, with the mean of 399 further draws as the truth:
 
 On 50 tables of `experiments/rank_choice.py` the fix changes no figure. The next two rows were not kept: a random start no longer scores the version's own optimum, and a lower power [gained nothing](../choosing-the-rank.md) on 105 tables.
 
+`experiments/rank_margins.py` lets the larger rank win only by a margin, in standard errors of the folds' differences. On 100 such tables that trades one mistake for the other, so it was not kept either:
+
+| Margin | Mean loss | Too large a rank, by over 0.02 | Too small |
+|---|---|---|---|
+| **None** | 0.021 | 14 | 6 |
+| 0.5 | 0.016 | 7 | 11 |
+| 1 | 0.016 | 6 | 14 |
+| 2 | 0.015 | 1 | 17 |
+
 **No rule can end it.** The last row has twice the data that any job has, and still errs in one table of six. Under heavy tails, a few cells decide which rank seems better.
 
 **Test.** `test_the_rank_that_is_kept_predicts_a_second_draw_as_well` in tests/model/test_open_fits.py is expected to fail.

@@ -300,3 +300,23 @@ def test_a_falling_pace_is_not_counted_on_where_small_groups_gains_lie_around_ze
     growth = np.cumprod(1 + 3e-3 * (np.arange(1, 9) / 7) ** -1.5)
     controller = controller_for(shape=(slices, 10))
     assert run(controller, lambda step: report(quiet_group=growth[step] - 2), steps=8)[0] is verdict
+
+
+@pytest.mark.parametrize(("slices", "is_longer"), [(1000, True), (100_000, False)])
+def test_a_small_group_with_little_gain_is_brought_closer_to_rest_but_not_for_ever(slices, is_longer):
+    growth = np.cumprod(np.r_[np.full(20, 1.01), np.full(280, 1.0003)])
+    ends = [
+        run(
+            controller_for(WITHOUT_A_GUESS, shape=(slices, 10)),
+            lambda step, g=gains: report(quiet_group=g[step]),
+        )
+        for gains in (growth, 100 * growth)
+    ]
+    assert all(verdict is Verdict.CONVERGED for verdict, _ in ends)
+    assert (ends[0][1] > 1.5 * ends[1][1]) == is_longer
+
+
+@pytest.mark.parametrize(("explained", "verdict"), [(-1e30, Verdict.STOPPED), (1.0, Verdict.CONVERGED)])
+def test_a_loss_that_stands_still_because_it_overflowed_has_not_converged(explained, verdict):
+    controller = controller_for(msgspec.msgpack.encode(Memory(stage=Stage.TRAIN)), loss="poisson-log")
+    assert run(controller, lambda _: report(explained))[0] is verdict

@@ -22,7 +22,7 @@ def of(*estimates, fit=0.4):
 def test_more_folds_give_a_figure_where_one_does_not():
     fold = Estimate(0.3, 0.015**2)
     assert of(fold) == Figure(None, pytest.approx(0.268), pytest.approx(0.3))
-    assert of(*[fold] * 4) == Figure(pytest.approx(0.3), interval=pytest.approx((0.283, 0.317)))
+    assert of(*[fold] * 4) == Figure(pytest.approx(0.3), interval=pytest.approx((0.28, 0.32)))
 
 
 @pytest.mark.parametrize("spoiled", [{"noise": 0.015**2}, {"doubt": 0.03}, {"gain": math.nan}])
@@ -101,6 +101,12 @@ def test_the_interval_holds_the_truth_about_19_times_in_20():
     estimates = 0.3 + 0.008 * np.random.default_rng(0).standard_normal(1000)
     intervals = [of(Estimate(each, 0.008**2)).interval for each in estimates]
     assert 0.95 <= np.mean([low <= 0.3 <= high for low, high in intervals]) < 1
+
+
+def test_the_interval_allows_for_what_the_folds_cannot_show():
+    """A real fit of 2,000 x 30 x 20 counts at rank 8 had these figures, and 0.230 on further draws."""
+    low, high = figure(BOUNDS, 64.7, [HeldOut((Estimate(0.243, 0.002**2),), fit=0.353)]).interval
+    assert 0.223 <= low <= 0.230 < high <= 0.263
 
 
 def test_the_cells_held_out_of_a_full_slice_have_many_labels():

@@ -7,13 +7,12 @@ from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the steps raise peaks that no pool meets")
-def test_many_small_clusters_do_not_make_it_diverge():
+def assert_holds_its_course(grid, seeds):
     random = np.random.default_rng(0)
     events = 2 * random.integers(200, size=(4000, 1)) + random.integers(2, size=(4000, 4))
     cells, counts = np.unique(events, axis=0, return_counts=True)
-    tensor = Partitioned(cells, counts.astype(float), (400,) * 4, (2, 1, 1, 1))
-    for seed in range(8):
+    tensor = Partitioned(cells, counts.astype(float), (400,) * 4, grid)
+    for seed in seeds:
         job = Job(tensor, Settings(rank=12, loss="poisson-log", seed=seed), entry_s=1e-5, searchers=1)
         for _ in range(40):
             job.step()
@@ -21,14 +20,23 @@ def test_many_small_clusters_do_not_make_it_diverge():
         assert job.fit() > 0.2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the steps raise peaks that no pool meets")
+def test_many_small_clusters_do_not_make_it_diverge():
+    assert_holds_its_course((2, 1, 1, 1), range(8))
+
+
 def test_nor_in_three_modes_where_any_center_may_be_saved():
     random = np.random.default_rng(0)
     events = 2 * random.integers(1500, size=(40_000, 1)) + random.integers(2, size=(40_000, 3))
     cells, counts = np.unique(events, axis=0, return_counts=True)
     tensor = Partitioned(cells, counts.astype(float), (3000,) * 3, (2, 1, 1))
-    job = Job(tensor, Settings(rank=12, loss="poisson-log"), searchers=1)
+    job = Job(tensor, Settings(rank=12, loss="poisson-log"), entry_s=1e-5, searchers=1)
     for _ in range(4):
         for _ in range(3):
             job.step()
         assert job.fit() > -100
+
+
+@pytest.mark.filterwarnings("ignore:overflow")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no block sees the merged rows' peaks in time")
+def test_nor_on_a_grid_that_splits_the_slices():
+    assert_holds_its_course((2, 2, 1, 1), range(3, 33))

@@ -147,3 +147,21 @@ def test_a_busy_slice_in_the_sample_does_not_stand_for_sixteen():
     anchor = estimating.Anchor([busy + others], [busy + others / 16], 1 / 16)
     (estimate,) = anchor.estimate([busy + move + others / 16])
     assert estimate - (busy + others) == pytest.approx(move, abs=200)
+
+
+@pytest.mark.parametrize("is_sampled", [False, True])
+def test_the_block_of_a_busy_slice_makes_real_passes(long_passes, monkeypatch, is_sampled):
+    random = np.random.default_rng(0)
+    counts = random.poisson(60_000 * full([random.dirichlet([0.3] * size, 4).T for size in (12_000, 8, 8)]))
+    counts[partitioned(counts, (1, 1, 1)).rows[0][0][-is_sampled]] = random.poisson(150, (8, 8))
+    tensor, found = partitioned(counts.astype(float), (1, 1, 1)), []
+    earlier = job_on(tensor).run(2).factors()
+    monkeypatch.setattr(controller, "NEAR_REST", 1e6)
+    for most in (3, 0):
+        monkeypatch.setattr(controller, "MOST_ESTIMATES", most)
+        job = Job(tensor, Settings(rank=5), earlier, entry_s=1e-5, searchers=0)
+        job.step(), job.step()
+        assert job.controller.plan.estimated == bool(most)
+        job.step()
+        found.append(job.factors()[1])
+    np.testing.assert_allclose(*found, rtol=1e-5)

@@ -86,6 +86,7 @@ MOST_ESTIMATES = 3
 LEAST_MASS = 1e-9
 """Of the total. A count that is kept up by differences cannot be told from zero below this."""
 DROWNED = "a few labels hold nearly all counts, so the fit may rest far short of the others' patterns"
+OVERFLOWED = "the model's rates overflowed, and training could not bring them back"
 
 
 class Stage(enum.Enum):
@@ -205,6 +206,8 @@ class Controller:
             self._adapt(tally, done)
         if self.stage is Stage.TRAIN and (self._stopping or self._memory.passes >= MOST_PASSES):
             self._memory.stage = Stage.FINISH
+            if self._gauges.is_beyond_rest and self._is_precise and not self._doubt:
+                self._memory.converged = self._is_refined(range(self._problem.blocks))
 
         if self.stage is Stage.FINISH and len(tally.work) < self._problem.blocks:
             # Late blocks would still move the shared rows, so gather them first.
@@ -307,6 +310,7 @@ class Controller:
                 gauges.restart()
         elif self._shows_rest() and memory.whole > 1:  # A share can miss a few busy slices.
             if self._loss.closed_form or gauges.had_every_block(gauges.window):
+                self._doubt = OVERFLOWED if gauges.is_wild() else self._doubt
                 memory.stage, memory.converged = Stage.FINISH, not self._doubt
             elif not memory.confirming:
                 # A late block's private rows take one step a visit, and so hold back a fit that creeps.

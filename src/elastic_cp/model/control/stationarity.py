@@ -28,17 +28,24 @@ GROUP_GAIN = 0.12
 """The same for a group. Half of what "converged" allows, since neighbouring labels may gain together."""
 MANY_SLICES = 1 << 15
 """With fewer, a group may be a handful of them whose gain on the null model is near zero."""
+NEAR_ZERO, NEAR_ZERO_RIGOUR, NEAR_ZERO_PATIENCE = 0.1, 10, 2
+"""Where a small group has under this part of the median gain, a 512th may have next to none. So groups must
+then be so many times as slow, until the fit has gone this many times as far as to its first rest."""
 NOISY_PATIENCE, LEAST_NOISY_GAIN = 200, 0.1
 """Small groups of a noisy fit are waited for up to so many passes, and held against at least this part of the
 mean group's gain."""
 SHORT_FIT = 5
 """Rounds. The window is a third of those beyond them."""
+CREEPING_FIT = 15
+"""Rounds. A fit that rests in fewer has a pace that falls steeply, and leaves little to any slice."""
 LONGEST_WINDOW = 100
 LEAST_NOISY_WINDOW = 3
 """Where steps sample their zeros, one round may be flat by chance, and cannot show its own error."""
 DIVERGENCE = 0.5
 WORSE_THAN_NULL = 0.01
 """Of the deviance. A fit that is so much worse may have diverged."""
+WILD = 100.0
+"""The same for one that surely has."""
 REMEMBERED_PACES = 8
 CLOSING_IN, ROUNDING = 0.1, 1e-7
 """Least squares is not at rest while a round removes this part of what is left, down to the gauge's rounding.
@@ -82,6 +89,11 @@ class Stationarity:
         self._noisy_groups = noisy_groups(problem) if has_slight_noise(problem) else None
         self._is_quadratic = loss_of(problem).quadratic
         self._group_paces = list(earlier.paces)
+        self._first_rest = np.inf if problem.settings.method in ("elastic", "sync") else 0.0
+        """The travel by then. The other methods are too slow to go on from there."""
+        self.is_beyond_rest = False
+        """Whether the latest round was at rest, but for `NEAR_ZERO_RIGOUR`."""
+        self._may_go_wild = loss_of(problem).log_link and not problem.settings.ridge
         self.residual = np.inf
         """At most 1 at rest: what `HORIZON` passes would gain, over what they may."""
         self.fall = 1.0
@@ -105,7 +117,7 @@ class Stationarity:
             self.rounds = [*(self.rounds[-LONGEST_WINDOW:] or self._leading_to(latest)), latest]
             self._first_loss = self._first_loss if self._count else loss
             self._least_loss = min(self._least_loss, loss)
-            self._count += 1
+            self._count, self.is_beyond_rest = self._count + 1, False
             before, self.residual = (
                 self.residual,
                 np.inf if past and self._lateness.has_jumped else self._residual(),
@@ -167,6 +179,10 @@ class Stationarity:
         rounds = [(each - flat[-1]).astype(np.float32).tobytes() for each in flat[:-1]]
         return Trend(self._lateness.travelled, self._group_paces[-REMEMBERED_PACES:], rounds)
 
+    def is_wild(self) -> bool:
+        """Rates that have overflowed are capped, so their loss stands still."""
+        return self._may_go_wild and self.rounds[-1].loss > self.null + WILD * self._deviance
+
     def diverged(self) -> bool:
         loss = self.rounds[-1].loss
         lost = loss - self._least_loss > DIVERGENCE * self.explained
@@ -206,7 +222,18 @@ class Stationarity:
         # Groups follow the momentum's swings, also where the center gets no further.
         swung = travelled + [self._lateness.forgone[step] for step in steps]
         pace = float(np.max(_slopes(swung, groups)[0] / np.maximum(np.abs(groups[0]), least)))
-        return max(overall, pace * self._lasting(pace) / GROUP_GAIN, self._part_removed() / CLOSING_IN)
+        by_group = pace * self._lasting(pace) / GROUP_GAIN
+        residual = max(overall, by_group, self._part_removed() / CLOSING_IN)
+        if residual <= 1 and self._count > CREEPING_FIT and self._are_gains_near_zero():
+            self._first_rest = min(self._first_rest, travelled[-1])
+            if travelled[-1] < NEAR_ZERO_PATIENCE * self._first_rest:
+                self.is_beyond_rest = True
+                return max(residual, NEAR_ZERO_RIGOUR * by_group)
+        return residual
+
+    def _are_gains_near_zero(self) -> bool:
+        gains = np.extract(self.rounds[-1].groups, self.rounds[-1].groups)
+        return self._has_small_groups and len(gains) > 0 and bool(gains.min() < NEAR_ZERO * np.median(gains))
 
     def _part_removed(self) -> float:
         """By the latest round, of the squares that were left."""

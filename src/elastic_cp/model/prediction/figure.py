@@ -15,6 +15,9 @@ from elastic_cp.model.problem import Problem
 MOST_ERROR = 0.02
 OTHER_OPTIMUM = 0.02
 """Of the optimism: how far the job's own model may predict from another that fits as well."""
+UNSHOWN = 0.08
+"""Of the optimism: the error that held-out entries cannot show, since the model has shared their draw. It
+widens an interval up to `MOST_ERROR`, which holds 19 truths in 20 by itself."""
 FAVOUR, MOST_FAVOUR = 6.0, 0.8
 """What part of a doubt counts against a rank: so many times its optimism, and no more than the second.
 Spare components that fit outliers show both. Sharp patterns that are true show the doubt alone.
@@ -76,7 +79,10 @@ def figure(baseline: Baseline, loss: float, terms: Sequence[HeldOut]) -> Figure:
         return Figure(None, -1.0, None if was_hurried else -1.0)
     low, value, high = np.clip([min(share, most) - error, share, share + error], -1.0, most).tolist()
     if max(value - low, high - value) <= MOST_ERROR:
-        return Figure(value, interval=(low, high))
+        wider = min(error + UNSHOWN * (most - value), MOST_ERROR)
+        return Figure(
+            value, interval=(max(min(low, value - wider), -1.0), min(max(high, value + wider), most))
+        )
     if was_hurried and unlike:
         return Figure(None, low)
     favour = min(FAVOUR * (most - value), MOST_FAVOUR) * max(mean.doubt - SLIGHT_DOUBT, 0.0)

@@ -23,6 +23,7 @@ from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.model.solvers.chunks import ENTRIES_PER_LABEL, Chunk, other_sizes
 from elastic_cp.model.solvers.linear import conjugate_gradients
 from elastic_cp.model.solvers.newton import NewtonSteps, System, Term
+from elastic_cp.model.solvers.peaks import CLIMBING_SLICES, Peaks, are_vast
 from elastic_cp.model.solvers.pool import Pool, alike_groups, chances_of_mixing, labels_mixed, other_gradients
 from elastic_cp.model.solvers.prior import Prior
 from elastic_cp.model.solvers.steps import LEAST_STEP, NO_VALUE, pools_whole_slices, takes_whole_passes
@@ -69,6 +70,8 @@ HOT = 10.0
 """A slice that costs this many times its best level row is moved toward that, by `COOLING` at a time."""
 COOLING = 0.15
 MOST_COOLINGS = 20
+MOMENTUM_RETURN = 0.1
+"""For each step that raises no peak too far."""
 UNSEEN_ROWS = 0.05
 """Of a typical size in every component, which a layer is taken to have beside its own."""
 LARGEST_ODDS_COST = 4.0
@@ -82,6 +85,8 @@ class LogLinkSteps(NewtonSteps):
     fine_step = LEAST_STEP
     damping = 1e-3
     _caution = _shared_prior = 1.0
+    _peaks: Peaks | None = None
+    """While one has lately outgrown its slice."""
 
     def __init__(
         self,
@@ -102,6 +107,7 @@ class LogLinkSteps(NewtonSteps):
         self.knows_losses = self.pooled
         is_whole = self.listed or self.pooled
         self._whole_slice = EveryCell(other_sizes(block)).cells(1) if is_whole else None
+        self._is_vast = not is_whole and are_vast(other_sizes(block), problem.totals.nnz)
         self._mean_value = problem.totals.total / problem.totals.nnz / loss.unit
         self.mean_cells = [
             (margins[mode] / loss.unit + self._mean_value) * (problem.shape[mode] / math.prod(problem.shape))
@@ -116,6 +122,7 @@ class LogLinkSteps(NewtonSteps):
             # One block in many may know of a slice's steepest direction. A firm hold lets its tilt keep up.
             self.exact, self.momentum, self.slice_prior = True, 0.8, 10.0
             self.largest_growth = math.inf  # A step that is cut short would let its tilt wind up.
+        self._full_momentum = self.momentum
 
     def adapt(self, worse: bool, caution: float) -> None:
         super().adapt(worse, caution)
@@ -124,6 +131,7 @@ class LogLinkSteps(NewtonSteps):
     def begin(self, others: Sequence[Array]) -> None:
         super().begin(others)
         self._prior.begin(others)
+        self._peaks = self._peaks and Peaks(others, self._random)
         self._examples: tuple[Array, Array] | None = None
         self._extremes = [np.abs(other).max(axis=0) + np.float32(1e-20) for other in others]
         self._added: list[tuple[Chunk, Array]] = []
@@ -213,7 +221,13 @@ class LogLinkSteps(NewtonSteps):
         # The nonzeros understate the curvature of a slice whose rates are too high.
         move /= np.maximum(1, costs / counts / (LARGEST_ODDS_COST if self._loss.binary else 1))[:, None]
         bend = penalty * move + self._prior.times_hessian(move, holds)
-        return self._backtracked(tiles, rows, move, costs, row_dots(rest - bend / 2, move))
+        moved = self._backtracked(tiles, rows, move, costs, row_dots(rest - bend / 2, move))
+        return self._peaks.lowered(moved, rows, self._ceilings(chunk)) if self._peaks else moved
+
+    def _ceilings(self, chunk: Chunk) -> Array:
+        """The model at which one absent cell would make each slice hot."""
+        costs = HOT * (self._counts(chunk, chunk.x) + self._surplus(chunk))
+        return np.asarray(costs if self._loss.binary else self._loss.model_for(costs))
 
     def _linearised(self, chunk: Chunk, rows: Array) -> Chunk:
         """A 1 counts in full, but a pool has only its cell's weight. The rest of its slope comes off it."""
@@ -343,6 +357,8 @@ class LogLinkSteps(NewtonSteps):
         if self._whole_slice:
             return self._whole_pool(chunk, self.others)
         nonzeros, sure = _nonzeros_of(chunk.nonzeros, group)
+        if self._peaks:
+            sure = np.vstack([sure, self._peaks.of(rows[group])])
         sampler = self._current_sampler(len(nonzeros))
         guide = self._slice_guide(rows[group], sampler.mass).mean(axis=0, keepdims=True)
         least = np.clip(AFFORDABLE_CELLS / self._tensor_slices, *LEAST_POOL_DRAWS)
@@ -439,7 +455,25 @@ class LogLinkSteps(NewtonSteps):
 
     def finish(self, fraction: float, rate: float, scale_shares: Sequence[float]) -> list[Array]:
         # Taking the scale's part out of a gradient would spread the busy rows' noise over the quiet ones.
-        return super().finish(fraction, rate, [1.0] * len(scale_shares))
+        moves = super().finish(fraction, rate, [1.0] * len(scale_shares))
+        if self._is_vast and self._added:
+            self._curb(moves, rate)
+        return moves
+
+    def _curb(self, moves: Sequence[Array], rate: float) -> None:
+        """The momentum would carry a peak past this check, so it returns only as steps pass it."""
+        random = self._random.spawn(1)[0]
+        part = CLIMBING_SLICES / sum(len(rows) for _, rows in self._added)
+        sample = []
+        for chunk, rows in self._added:
+            some = random.permutation(len(rows))[: math.ceil(part * len(rows))]
+            sample.append((rows[some], self._ceilings(chunk)[some]))
+        rows, ceilings = map(np.concatenate, zip(*sample, strict=True))
+        if (peaks := Peaks(self.others, random)).curb(moves, rate, rows, ceilings):
+            self._peaks, self.momentum = peaks, 0.0
+        else:
+            self.momentum = min(self.momentum + MOMENTUM_RETURN, self._full_momentum)
+            self._peaks = self._peaks if self.momentum < self._full_momentum else None
 
     def _terms_for_others(self, chunk: Chunk, rows: Array) -> list[Term]:
         return [Term(chunk.nonzeros, -self._linearised(chunk, rows).x, NO_VALUE)]

@@ -19,6 +19,8 @@ WORTH = 2 / 3
 """Of a real pass, in judging the pace. That is the least measured, and errs toward training on."""
 LEAST_LEFT = 0.25
 """Of a count, since EM cannot bring back a zero."""
+BUSIEST = 0.1
+"""A slice's counts, as a part of the sample's."""
 UNSEEN = np.float32(1e-20)
 
 
@@ -29,6 +31,11 @@ def can_estimate(problem: Problem) -> bool:
 
 def sampled_part(problem: Problem) -> float:
     return max(least_part_of_slices(problem), SAMPLED_PART[0])
+
+
+def has_a_fair_sample(problem: Problem, activity: Array) -> bool:
+    """Of a block with these slices' totals. A sample would multiply a busy slice's change, or miss it."""
+    return bool(activity.max(initial=0) <= BUSIEST * sampled_part(problem) * activity.sum(dtype=np.float64))
 
 
 class Anchor(NamedTuple):

@@ -29,7 +29,7 @@ class OwnPrior:
 
 
 class CrossPrior:
-    """Where they were not. A sample pays for its distance from each slice's mean, by its share of the counts."""
+    """Where they were not. A sample pays for its distance from each slice's mean, by its own total."""
 
     def __init__(self, prior: Prior, others: Sequence[Array], slices: Array, empty: float) -> None:
         """The samples are the first of the `others`. One without counts is taken to hold `empty`."""

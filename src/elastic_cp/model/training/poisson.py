@@ -36,7 +36,7 @@ from elastic_cp.model.solvers.exposure import (
 from elastic_cp.model.solvers.steps import lists_its_cells
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.budget import Budget, has_long_passes
-from elastic_cp.model.training.estimating import WORTH, Anchor, sampled_part
+from elastic_cp.model.training.estimating import WORTH, Anchor, has_a_fair_sample, sampled_part
 from elastic_cp.model.training.filling import filled
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
@@ -190,6 +190,7 @@ class PoissonReplica:
         start = self._start(ahead)
         self._solve_faint(start, own, budget)
         anchors = plan.anchor and self._total > 0 and not self._is_below_float32
+        anchors = anchors and has_a_fair_sample(self._problem, self._margins[mode])
         observed = self._observed(start, start.own, [mode, *self._shared_modes])
         self._expose_private(observed[0])
         sampled = self._count_the_sample(start, own, stopped) if anchor or anchors else []

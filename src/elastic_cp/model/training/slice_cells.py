@@ -19,7 +19,7 @@ def every_cell(sizes: Sequence[int]) -> tuple[Array, Array]:
 
 
 def cells_around(nonzeros: Array, most: int) -> Array:
-    """Every mixture of one slice's labels, where its model is highest. If they are more, just its nonzeros."""
+    """Every mixture of one slice's labels, where its model is highest. If too many, just its nonzeros."""
     labels = [np.unique(each) for each in nonzeros.T]
     if math.prod(map(len, labels)) > most:
         return np.unique(nonzeros, axis=0)
