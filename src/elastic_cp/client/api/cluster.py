@@ -17,7 +17,7 @@ from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.datasets import Dataset
 from elastic_cp.client.api.fixed_result import FixedResult
 from elastic_cp.client.api.fixing import modes_to_fix
-from elastic_cp.client.api.job import Job, look_at_unended, status_of
+from elastic_cp.client.api.job import Job, look_at_all, look_at_unended, look_up
 from elastic_cp.client.api.machines import Machine, machines
 from elastic_cp.client.api.own_files import Comparison
 from elastic_cp.client.api.result import Result
@@ -43,7 +43,7 @@ from elastic_cp.protocol.core.datasets import named_by
 from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec, Timing
 from elastic_cp.protocol.core.registry import OnStall
-from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.core.tasks import both
 from elastic_cp.resources import parse_memory
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input import manifests
@@ -220,17 +220,13 @@ class Cluster:
 
     def job(self, id: str, *, stall_timeout: float | None = None) -> Job:
         """Raises InputError if there is no such job. A ledger that is away gets `stall_timeout`, or 30 s."""
-        look = functools.partial(self._control.job, id)
-        if stall_timeout is None:
-            self._run(look())
-        else:
-            self._within(stall_timeout, look)
-        return self._job(id)
+        job, look = self._job(id), functools.partial(look_up, self._control, id)
+        job._lookup = self._run(look()) if stall_timeout is None else self._within(stall_timeout, look)
+        return job
 
     def jobs(self) -> list[Status]:
         """Oldest first."""
-        records = self._run(self._control.jobs())
-        return self._run(every(status_of(self._control, record, insists=True) for record in records))
+        return self._run(look_at_all(self._control))
 
     def timings(self) -> list[Timing]:
         """Of the deleted fits, oldest first."""

@@ -47,6 +47,8 @@ class Job:
 
     has_succeeded = False
     """Whether `finish` got as far as the export."""
+    _lookup: tuple[float, float] | None = None
+    """When `Cluster.job` began and ended, by the loop's clock."""
 
     def __init__(self, id: str, cluster: object, control: Control, bridge: Bridge) -> None:
         self.id = id
@@ -59,7 +61,7 @@ class Job:
         return f"<Job {self.id}>"
 
     def status(self) -> Status:
-        return self._run(look_at(self._control, self.id))[1]
+        return self._run(look_at(self._control, self.id, lookup=self._lookup))[1]
 
     def versions(self) -> list[SavedVersion]:
         """Oldest first. Only the latest ones can still be exported."""
@@ -245,9 +247,21 @@ def _outcome(status: Status) -> Status:
     return status
 
 
-async def look_at(control: Control, job: str, *, patient: bool = False) -> tuple[JobRecord, Status]:
-    """One deadline covers the ledger and the leader, since one paused machine can hold up both."""
-    due_at = now() + PROGRESS_TIMEOUT_S
+async def look_up(control: Control, job: str) -> tuple[float, float]:
+    """Raises InputError if there is no such job. Returns when it began and ended."""
+    began = now()
+    await control.job(job)
+    return began, now()
+
+
+async def look_at(
+    control: Control, job: str, *, patient: bool = False, lookup: tuple[float, float] | None = None
+) -> tuple[JobRecord, Status]:
+    """One deadline covers the ledger and the leader, since one paused machine can hold up both.
+
+    It also covers a `lookup` that has only just ended.
+    """
+    due_at = (lookup[0] if lookup and now() - lookup[1] < _POLL_S else now()) + PROGRESS_TIMEOUT_S
     record = await (control.watched_job(job) if patient else control.job(job))
     return record, await status_of(control, record, insists=True, patient=patient, timeout_s=due_at - now())
 
@@ -256,8 +270,17 @@ async def look_at_unended(control: Control) -> tuple[list[Status], list[str]]:
     """With the same one deadline, and with the lines for the operator."""
     due_at = now() + PROGRESS_TIMEOUT_S
     records, notes = await unended_jobs(control)
-    looks = (status_of(control, record, insists=True, timeout_s=due_at - now()) for record in records)
-    return await every(looks), notes
+    return await _statuses(control, records, due_at), notes
+
+
+async def look_at_all(control: Control) -> list[Status]:
+    """Thousands of jobs take seconds to list anyway, after which a busy leader still needs its time."""
+    due_at, records = now() + PROGRESS_TIMEOUT_S, await control.jobs()
+    return await _statuses(control, records, max(due_at, now() + ASK_TIMEOUT_S))
+
+
+async def _statuses(control: Control, records: Collection[JobRecord], due_at: float) -> list[Status]:
+    return await every(status_of(control, each, insists=True, timeout_s=due_at - now()) for each in records)
 
 
 def _fit_seconds(record: JobRecord, now_s: float) -> float:

@@ -17,7 +17,7 @@ from typing import Any, Self
 
 from elastic_cp.cluster.ledger import own_copies
 from elastic_cp.cluster.ledger.gateway import Answer, AnswerTooLarge, Gateway
-from elastic_cp.protocol.core import tasks
+from elastic_cp.protocol.core import ledger_patience, tasks
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
 
 QUICK_READ_S = 0.2
@@ -73,9 +73,11 @@ class Agreement:
             )
 
         try:
-            return await attempt()
+            page = await attempt()
         except Disagreement:  # The first member's revisions may have run ahead of all others.
-            return await attempt()
+            page = await attempt()
+        ledger_patience.note_answer()
+        return page
 
     async def confirm(self, answer: Answer, keys: dict[str, Any], page: Page) -> None:
         """Returns if the keys were as `page` has them at the answer's revision."""

@@ -50,7 +50,7 @@ class EtcdLedger:
         put = {"request_put": {"key": _stored(key), "value": value}}
         keys = {"key": _stored(key)}
         request = {"compare": [unchanged], "success": [put], "failure": [{"request_range": keys}]}
-        answer = await self.gateway.ask("kv/txn", request)
+        answer = await self.gateway.ask("kv/txn", request, is_refusal=lambda body: not body.get("succeeded"))
         if answer.body.get("succeeded"):
             await self._agreement.confirm(answer, keys, Page({_stored(key): Entry(value, answer.revision)}))
             return answer.revision

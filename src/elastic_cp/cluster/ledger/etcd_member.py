@@ -31,6 +31,7 @@ from elastic_cp.cluster.ledger import (
     lines,
     replacements,
     resuming,
+    stuck_leader,
     succession,
     vetting,
 )
@@ -232,7 +233,7 @@ class EtcdMember:
         return True
 
     async def _run(self, members: Sequence[LedgerHost], token: str | None) -> int:
-        running = asyncio.create_task(self._etcd.run(members, token))
+        running = asyncio.create_task(self._etcd.run(members, token, self._watch_lead))
         try:
             checking = self._compare() if self._count > 1 else self._check_keys()
             await first(asyncio.shield(running), self._watch(), self._settle_in(), checking)
@@ -240,6 +241,11 @@ class EtcdMember:
             running.cancel()
             await asyncio.wait([running])
         return -signal.SIGTERM if running.cancelled() else running.result()
+
+    async def _watch_lead(self, process: asyncio.subprocess.Process) -> None:
+        if self._count > 1:
+            async with self._fellows.ledger_at([self._own_address]) as ledger:
+                await stuck_leader.keep_watch(process, ledger.gateway, self._etcd.folder)
 
     async def _watch(self) -> None:
         """Returns if the ledger has resumed without this member, which was only paused or cut off.

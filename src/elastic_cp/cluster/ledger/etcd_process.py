@@ -10,18 +10,21 @@ import signal
 import subprocess
 import sys
 import zlib
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from elastic_cp.cluster.config import ClusterConfig, Keys
 from elastic_cp.cluster.network import sockets
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core.tasks import beside
 
 STOP_S = 3.0
 GARBAGE_PERCENT = 25
 """Of what etcd holds, which is its last 5,000 writes of any size. Go's default of 100 doubles that."""
 _PR_SET_PDEATHSIG = 1
+
+Watch = Callable[[asyncio.subprocess.Process], Awaitable[object]]
 
 
 @dataclass(frozen=True)
@@ -124,9 +127,11 @@ class EtcdProcess:
             sockets.listen(address, self.host.port).close()
         sockets.listen(self.listen, self.host.port + 1).close()
 
-    async def run(self, members: Sequence[LedgerHost], founding_token: str | None = None) -> int:
-        """Returns the exit status. Once there is a log, neither argument counts."""
-        return await self._run(self._flags(members, founding_token))
+    async def run(
+        self, members: Sequence[LedgerHost], founding_token: str | None = None, watch: Watch | None = None
+    ) -> int:
+        """Returns the exit status. Once there is a log, neither the members nor the token count."""
+        return await self._run(self._flags(members, founding_token), watch)
 
     async def run_alone(self, client_port: int, peer_port: int) -> int:
         """Removes all other members, and takes a snapshot at every chance, on ports that nobody calls."""
@@ -138,7 +143,7 @@ class EtcdProcess:
         }
         return await self._run(self._flags([self.host], None) | private)
 
-    async def _run(self, flags: dict[str, object]) -> int:
+    async def _run(self, flags: dict[str, object], watch: Watch | None = None) -> int:
         # Imported here so that clients do not pay for the library that signs.
         from elastic_cp.cluster.ledger import peer_certificates
 
@@ -151,7 +156,8 @@ class EtcdProcess:
             preexec_fn=_end_with_parent if sys.platform == "linux" else None,
         )
         try:
-            return await process.wait()
+            with beside(watch(process)) if watch else contextlib.nullcontext():
+                return await process.wait()
         except asyncio.CancelledError:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 process.terminate()  # Lets a leader hand over.

@@ -4,6 +4,7 @@ The gateway leaves out fields that have their default value, and writes 64-bit i
 """
 
 import asyncio
+import contextlib
 import random
 import ssl
 from collections.abc import Callable, Container, Sequence
@@ -14,7 +15,7 @@ import msgspec
 
 from elastic_cp.cluster.ledger.https import NotSent, Poster
 from elastic_cp.protocol.core.ports import LedgerUnavailable
-from elastic_cp.protocol.core.tasks import abandon, now
+from elastic_cp.protocol.core.tasks import abandon, first_found, now
 
 ATTEMPT_S = 10.0
 """An attempt that is given up takes its connection with it, and the next costs the member a handshake."""
@@ -25,6 +26,8 @@ THIN_LINK_BYTES_A_SECOND = 100_000
 """A member is not asked again while its request may still be crossing such a link."""
 MOST_RESTS = 12
 _FAILURES = (OSError, ValueError)
+
+IsRefusal = Callable[[Any], bool]
 
 
 class AnswerTooLarge(LedgerUnavailable):
@@ -64,8 +67,9 @@ class Gateway:
         answer = await self.ask(path, request)
         return answer.body, answer.in_doubt
 
-    async def ask(self, path: str, request: dict[str, Any]) -> Answer:
-        answer, self._took_s = await self._first_answer(path, request, self._preferred, ())
+    async def ask(self, path: str, request: dict[str, Any], is_refusal: IsRefusal | None = None) -> Answer:
+        """A refusal may be due to the request's own repeat, so the others get as long again to answer."""
+        answer, self._took_s = await self._first_answer(path, request, self._preferred, (), is_refusal)
         self._preferred = answer.member
         return answer
 
@@ -78,7 +82,12 @@ class Gateway:
         self._preferred = (member + 1) % len(self)
 
     async def _first_answer(
-        self, path: str, request: dict[str, Any], start: int, without: Container[int]
+        self,
+        path: str,
+        request: dict[str, Any],
+        start: int,
+        without: Container[int],
+        is_refusal: IsRefusal | None = None,
     ) -> tuple[Answer, float]:
         """And the seconds that it took.
 
@@ -110,7 +119,11 @@ class Gateway:
                         in_doubt |= not isinstance(error, NotSent)
                         failures[member] = f"{self._addresses[member]}: {_cause(error)}"
                     else:
-                        return Answer(member, answer, in_doubt or bool(attempts)), now() - began
+                        in_doubt, took_s = in_doubt or bool(attempts), now() - began
+                        if is_refusal and is_refusal(answer):
+                            others = {each: asked for each, (asked, _) in attempts.items()}
+                            member, answer = await _accepted(others, is_refusal, took_s) or (member, answer)
+                        return Answer(member, answer, in_doubt), took_s
         finally:
             for attempt in attempts:
                 abandon(attempt)
@@ -143,6 +156,20 @@ class Gateway:
                 raise AnswerTooLarge(text[:200].decode(errors="replace"))
             raise ValueError(text[:200].decode(errors="replace"))
         return msgspec.json.decode(text)
+
+
+async def _accepted(
+    attempts: dict[asyncio.Future[Any], int], is_refusal: IsRefusal, within_s: float
+) -> tuple[int, Any] | None:
+    """The member and the answer of the attempt that was not refused."""
+
+    async def outcome(attempt: asyncio.Future[Any]) -> tuple[int, Any] | None:
+        with contextlib.suppress(*_FAILURES):
+            if not is_refusal(answer := await asyncio.wait_for(attempt, within_s)):
+                return attempts[attempt], answer
+        return None
+
+    return await first_found(map(outcome, attempts))
 
 
 def rest_s(took_s: float) -> float:

@@ -21,6 +21,7 @@ from elastic_cp.protocol.core import bounds, long_lists
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import FolderRecord
+from elastic_cp.protocol.core.ledger_patience import renewed_by_answers
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, Roster
 from elastic_cp.protocol.core.rollback import Rollback
@@ -460,10 +461,11 @@ class Registry:
     async def _insist(self, attempt: Callable[[], Awaitable[T]]) -> T:
         failure = LedgerUnavailable("the ledger is unavailable (no answer in time); any write may yet land")
         try:
-            async with asyncio.timeout(self._patience_s):
+            async with asyncio.timeout(self._patience_s) as limit:
                 while True:
                     try:
-                        return await self._timed(attempt())
+                        with renewed_by_answers(limit, self._patience_s):
+                            return await self._timed(attempt())
                     except LedgerUnavailable as error:
                         failure, self._failure = error, str(error)
                     await asyncio.sleep(RETRY_S)
