@@ -28,6 +28,11 @@ from tests.cluster.test_machines import count_up, member_id
 from tests.simulation.loop import Process, Scheduler
 
 LARGEST_PACKET = 1000
+LEADER = Member(
+    id="m-0", machine="m", address="m:1", incarnation="1", host="m", pid=1, data_dir="", memory_bytes=1
+)
+SEAT = encode(Lease(LEADER, 1))
+SILENT = SimpleNamespace(call=lambda *_: asyncio.Future())
 
 
 def behind_proxy(machine):
@@ -209,12 +214,9 @@ def test_a_command_still_ends_when_only_its_reads_are_answered():
 )
 def test_a_silent_leader_shows_in_time_although_its_host_led_the_ledger_too(look):
     """As the commands `status JOB` and `jobs` ask. The ledger answers once it has elected another."""
-    leader = Member(
-        id="m-0", machine="m", address="m:1", incarnation="1", host="m", pid=1, data_dir="", memory_bytes=1
-    )
     spec = Spec(inputs=(), options=InputOptions(), settings=Settings(rank=2))
     record = JobRecord(id="j", submitted_at=0, spec=spec, state="running")
-    stored = {"seat": Entry(encode(Lease(leader, 1)), 1), "jobs/j": Entry(encode(record), 2)}
+    stored = {"seat": Entry(SEAT, 1), "jobs/j": Entry(encode(record), 2)}
 
     def once_elected(answer):
         return asyncio.sleep(max(0, 2 - clock.now), answer)
@@ -223,6 +225,13 @@ def test_a_silent_leader_shows_in_time_although_its_host_led_the_ledger_too(look
         read=lambda key: once_elected(stored[key]), scan=lambda _: once_elected({"jobs/j": stored["jobs/j"]})
     )
     clock, cluster = VirtualBridge(), Cluster.__new__(Cluster)
-    cluster._control = Control(SimpleNamespace(call=lambda *_: asyncio.Future()), ledger)
+    cluster._control = Control(SILENT, ledger)
     cluster._bridge, cluster._run = clock, clock.run
     assert look(cluster).state == "stalled" and clock.now < 4.5
+
+
+def test_a_submission_shows_a_stall_while_the_leader_renews_its_lease_but_cannot_be_called():
+    clock, told = VirtualBridge(), []
+    ledger = SimpleNamespace(read=lambda _: asyncio.sleep(0, Entry(SEAT, 1 + int(2 * clock.now))))
+    clock.run(Control(SILENT, ledger, on_stall=lambda why: told.append((clock.now, why))).until_assembled())
+    assert told and told[0][0] < 5 and "coordinator" in told[0][1]

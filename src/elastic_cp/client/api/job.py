@@ -23,7 +23,7 @@ from elastic_cp.client.status import JobFailed, OnStatus, Status
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
 from elastic_cp.protocol.access import tracing
-from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, PROGRESS_TIMEOUT_S, Control
+from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, NO_COORDINATOR, PROGRESS_TIMEOUT_S, Control
 from elastic_cp.protocol.access.exporting import keep_connected
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.access.patience import Patience
@@ -35,7 +35,6 @@ from elastic_cp.protocol.jobs.messages import Progress
 _POLL_S = 0.25
 """The job's end cuts the pause short."""
 _NO_NODES = "no node of the cluster is running"
-_NO_COORDINATOR = "no answer from the coordinator"
 _NO_ANSWER = "no answer from the ledger or the nodes"
 _SILENCE_S = PROGRESS_TIMEOUT_S + 0.5
 _ROLL_CALL_S = 0.5
@@ -368,7 +367,7 @@ async def status_of(
             progress = await asking
         finally:
             abandon(asking)
-        reason = progress.failure if progress else _NO_COORDINATOR if insists else None
+        reason = progress.failure if progress else NO_COORDINATOR if insists else None
         if progress:
             why = status.reason or progress.why_waiting
             status = replace(status, queue_place=progress.queue_place, reason=why)
@@ -395,7 +394,7 @@ async def status_of(
         return replace(status, state="stalled", reason=_NO_NODES)
     if not is_silent and (newer := await _undeleted(control, record.id)) and newer.ended:
         return await status_of(control, newer)  # A job that has just ended needs no coordinator.
-    return replace(status, state="stalled", reason=record.reason or _NO_COORDINATOR)
+    return replace(status, state="stalled", reason=record.reason or NO_COORDINATOR)
 
 
 async def _progress_in_queue(control: Control, job: str, wait_s: float, *, insists: bool) -> Progress | None:

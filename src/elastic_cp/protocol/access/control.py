@@ -51,6 +51,7 @@ ASSEMBLY_PATIENCE_S = 60.0
 ASK_TIMEOUT_S = 2.0
 PROGRESS_TIMEOUT_S = 3.5
 """No answer shows as a stall. That is due within 5 s, and a busy leader must not cause it."""
+NO_COORDINATOR = "no answer from the coordinator"
 LEAST_TIMEOUT_S = 0.75
 """What the leader gets, however much of the time the ledger has taken."""
 SILENCE_KEPT_S = 2.0
@@ -290,8 +291,8 @@ class Control:
             machines = {node.member.machine for node in nodes if node.alive}
             if (len(machines) > 1 and not any(node.expected for node in nodes)) or now() > deadline:
                 return
-            if self._on_stall and nodes and len(machines) < 2 and now() > tell_at:
-                self._on_stall("waiting for a second machine")
+            if self._on_stall and len(machines) < 2 and now() > tell_at:
+                self._on_stall("waiting for a second machine" if nodes else NO_COORDINATOR)
                 tell_at = now() + 1.0
             await asyncio.sleep(0.25)
 
