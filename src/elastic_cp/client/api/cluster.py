@@ -116,8 +116,8 @@ class Cluster:
         """Raises Stalled if it does not answer in that time."""
         self._within(stall_timeout, self._control.registry.lease)
 
-    def _within(self, stall_timeout: float, call: Callable[[], Awaitable[object]]) -> None:
-        self._run(Patience(stall_timeout).within(call, self._control.registry.why_silent))
+    def _within(self, stall_timeout: float, call: Callable[[], Awaitable[T]]) -> T:
+        return self._run(Patience(stall_timeout).within(call, self._control.registry.why_silent))
 
     def close(self) -> None:
         self._close()
