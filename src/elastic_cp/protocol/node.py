@@ -12,7 +12,7 @@ from elastic_cp.protocol.access import keys
 from elastic_cp.protocol.access.leaving import leave
 from elastic_cp.protocol.access.rendering import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
-from elastic_cp.protocol.changes import cut_times, lost_zeros, speller, trimming
+from elastic_cp.protocol.changes import cut_times, late_options, lost_zeros, speller, trimming
 from elastic_cp.protocol.changes import messages as changes
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
@@ -163,6 +163,10 @@ class Roles:
             changes.FindErased: (rewriting.find_erased, ("block",)),
             changes.Rewrite: (rewriting.rewrite, ("block",)),
             changes.SaveCancelled: (rewriting.save_cancelled, ("path",)),
+            late_options.FindMarkers: (
+                functools.partial(late_options.find_markers, session, parts),
+                ("block",),
+            ),
             speller.ShowSigns: (functools.partial(speller.show_signs, session, parts), ("block",)),
             cut_times.ShowPrecision: (
                 functools.partial(cut_times.show_precision, session, parts),

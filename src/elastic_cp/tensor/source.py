@@ -126,7 +126,7 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     repeated_filters: tuple[int, ...] = ()
     """Of a job: the numbers of its dataset's filters that it was given too, and need not apply."""
     borrowed: tuple[str, ...] = ()
-    """The options that are a dataset's word and no command's, so that they bind no other dataset."""
+    """The options that came from other input, and not from the command, so that they bind no dataset."""
     emptied: tuple[date, ...] = ()
     """Of a dataset: the dates whose rows its filters of labels have all left out."""
     unlisted: str = ""
@@ -356,6 +356,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The cells of a file of one line, which has no modes. Only other files can tell if it is a header."""
     others: tuple[str, ...] = ()
     """The columns that all files have and that are not fitted, in lower case. Stored indices are left out."""
+    unstored: tuple[str, ...] = ()
+    """Of a dataset: the `others` of any of its adds."""
     numbering: tuple[str, ...] = ()
     """Those that number one text file's rows. If they do so in every file, they are stored indices."""
     is_one_table: bool = False

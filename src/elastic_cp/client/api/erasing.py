@@ -66,7 +66,9 @@ def erase(
 
 
 def _erasure(folder: ResultFolder, lists: Mapping[str, list[str]], exact_labels: bool) -> Erasure:
-    known = [*folder.modes, *(own.name for own in folder.summary.reading().where)]
+    options = folder.summary.reading()
+    known = [*folder.modes, *(own.name for own in options.where)]
+    known += options.unknown.columns if options.unknown else ()
     for name in (name for name in lists if name.lower() not in map(str.lower, known)):
         folder.mode_index(name)  # It refuses, since a misspelled mode would seem to hold nobody.
     return Erasure(folder, lists, exact_labels=exact_labels)

@@ -57,7 +57,7 @@ def reading_as(earlier: ResultFolder, given: Mapping[str, Any]) -> InputOptions:
         before = replace(before, unknown=before.unknown.after_a_dataset())
     own = replace(own, where=precedence.filters_of_warm_start(own.where, before.where))
     inherited = {name: getattr(before, name) for name in kept}
-    inherited["borrowed"] = tuple(name for name in before.borrowed if name in kept)
+    inherited["borrowed"] = precedence.borrowed_from(before, kept)
     options = replace(own, leave_out=left_out.joined([*lists, *own.leave_out]), **inherited)
     require_lists(earlier, options)
     return options

@@ -29,7 +29,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.factor_files import GROUP_ROWS, LABEL
 from elastic_cp.tensor.input.unknown.declared import Unknown
-from elastic_cp.tensor.labelling.forms import as_hex_digits, canonical, loosest
+from elastic_cp.tensor.labelling.forms import as_hex_digits, canonical, loosest, ungrouped
 from elastic_cp.tensor.labelling.spellings import trimmed
 from elastic_cp.tensor.source import Mode
 from elastic_cp.tensor.stored.erasures import as_stored
@@ -110,11 +110,11 @@ class Erasure:
         return {mode: "integers" for mode, path in firsts if pa.types.is_integer(self._labels_in(path).type)}
 
     def _loose_forms(self, labels: pa.Array) -> pa.Array:
-        """One or two rounds of them. Any column may have held bytes, unless the result says which did."""
-        if self._result.summary.typed_modes is not None:
-            return loosest(labels)
-        texts = labels.cast(pa.string())
-        return loosest(pa.concat_arrays([texts, pc.coalesce(as_hex_digits(texts), texts)]))
+        """Several rounds of them. Any column may have held bytes, unless the result says which did."""
+        rounds = [texts := labels.cast(pa.string()), ungrouped(texts)]
+        if self._result.summary.typed_modes is None:
+            rounds.append(pc.coalesce(as_hex_digits(texts), texts))
+        return loosest(pa.concat_arrays(rounds))
 
     def _files(self, mode: str) -> list[Path]:
         earlier = [previous_file(self._result.path, mode, kind) for kind in ("", FIRST)]

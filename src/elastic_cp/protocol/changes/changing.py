@@ -13,6 +13,7 @@ from elastic_cp.protocol.changes import (
     claims,
     dropping,
     erasing,
+    late_options,
     lists,
     looking,
     moves,
@@ -37,7 +38,7 @@ from elastic_cp.protocol.load import gridding, judging, shuffling
 from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.windows import ranges
-from elastic_cp.protocol.windows.versions import complete_options, current, existing
+from elastic_cp.protocol.windows.versions import as_said, complete_options, current, existing
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats import verdict
@@ -97,10 +98,11 @@ class Changing:
             self._notes = replace(notes, erased=await self._with_undone(erased))
         else:
             given = await self._compute(
-                lambda: unlisting.without(view.spec.options, dataset.options.unlisted, dataset.salt)
+                lambda: unlisting.without(as_said(view), dataset.options.unlisted, dataset.salt)
             )
             options = precedence.options_of_add(dataset.name, given, dataset.options, dataset.schema)
             await complete_options(view, options)
+            await late_options.refuse(view, dataset)
             self.inputs, self._notes = await adding.planned(view, dataset, notes)
             columns = self.inputs.schema if self.inputs else existing(dataset.name, dataset)[1].schema
         dropping.planned(dataset, change, view.spec.options, schemas.as_stored(columns))  # It may refuse.
@@ -148,7 +150,7 @@ class Changing:
 
     async def _make_version(self, changed: Changed) -> Changed:
         view, dataset, inputs, notes = self._view, self._dataset, self.inputs, self._notes
-        columns = schemas.as_stored(inputs.schema) if inputs else dataset.schema
+        columns = schemas.as_stored(inputs.schema, dataset.schema) if inputs else dataset.schema
         assert columns is not None
         columns, before = dropping.planned(dataset, self._change, view.spec.options, columns)
         await ranges.find(view, dataset.current_files())

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.tensor.source import InputOptions
 
 LONG_BYTES = 4096
 
@@ -30,9 +31,10 @@ def are_behind(lists: list[str], stored: JobRecord) -> bool:
 def _all_of(record: JobRecord) -> list[str]:
     if record.spec is None:
         return []
-    options = record.spec.options
-    packed = [*(listed for _, listed in options.leave_out), options.unknown and options.unknown.packed]
-    return [each for each in packed if each]
+    packed: list[str | None] = []
+    for options in filter(None, [record.spec.options, record.said]):
+        packed += [*(listed for _, listed in options.leave_out), options.unknown and options.unknown.packed]
+    return [each for each in dict.fromkeys(packed) if each]
 
 
 def taken_out(record: JobRecord, lists: list[str]) -> JobRecord:
@@ -52,8 +54,12 @@ def _by_number(lists: list[str]) -> dict[str, str]:
 def _exchanged(record: JobRecord, texts: Mapping[str, str]) -> JobRecord:
     if (spec := record.spec) is None:
         return record
-    leave_out = tuple((mode, texts.get(listed, listed)) for mode, listed in spec.options.leave_out)
-    if (unknown := spec.options.unknown) and unknown.packed:
-        unknown = replace(unknown, packed=texts.get(unknown.packed, unknown.packed))
-    options = replace(spec.options, leave_out=leave_out, unknown=unknown)
-    return replace(record, spec=replace(spec, options=options))
+
+    def within(options: InputOptions) -> InputOptions:
+        leave_out = tuple((mode, texts.get(listed, listed)) for mode, listed in options.leave_out)
+        if (unknown := options.unknown) and unknown.packed:
+            unknown = replace(unknown, packed=texts.get(unknown.packed, unknown.packed))
+        return replace(options, leave_out=leave_out, unknown=unknown)
+
+    said = record.said and within(record.said)
+    return replace(record, spec=replace(spec, options=within(spec.options)), said=said)

@@ -327,6 +327,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     submitted_at: float
     spec: Spec | None
     """None once the job is deleted. The record stays, so that a returning node learns of the deletion."""
+    said: InputOptions | None = None
+    """The command's own options, once those of the spec have been completed from a dataset's."""
     timing: Timing | None = None
     """Of a deleted job."""
     has_long_lists: bool = False

@@ -26,11 +26,11 @@ def cleared(job: JobRecord) -> JobRecord:
     """A change that has ended is never restarted, so it needs no list. Any other is the same object."""
     if not (job.ended and (spec := job.spec) and (change := spec.change)):
         return job
-    if not (change.salt or spec.options.unknown or spec.options.where or spec.options.leave_out):
+    if not (change.salt or job.said or spec.options.unknown or spec.options.where or spec.options.leave_out):
         return job
     change = replace(change, salt=b"", erases=tuple((name, b"") for name, _ in change.erases))
     options = replace(spec.options, unknown=None, where=(), leave_out=(), unlisted="")
-    return replace(job, spec=replace(spec, change=change, options=options), has_long_lists=False)
+    return replace(job, spec=replace(spec, change=change, options=options), said=None, has_long_lists=False)
 
 
 def changes_of(name: str, jobs: Collection[JobRecord]) -> list[JobRecord]:
@@ -51,8 +51,7 @@ def to_delete(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRe
 
     def may_hold_one(job: JobRecord, spec: Spec) -> bool:
         read = job.layout.dataset if job.layout else job.pin if job.ended else None
-        sifted = int(spec.notes.get(SIFTED_NOTE, 0 if job.warm_start else dataset.erased_in))
-        return min(sifted, read.version if read else sifted) < dataset.erased_in
+        return _oldest_held(job, spec, read.version if read else dataset.erased_in) < dataset.erased_in
 
     refused = {job.id for job in _earlier_adds(dataset, jobs) if job.bad_input}
     return [
@@ -61,6 +60,15 @@ def to_delete(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRe
         if job.id in refused
         or (job.spec and job.spec.inputs == (PREFIX + dataset.name,) and may_hold_one(job, job.spec))
     ]
+
+
+def having_read(job: JobRecord, spec: Spec, version: int) -> Spec:
+    """What a fit has had from that version stays in its lists and events, though it begins again."""
+    return replace(spec, notes=spec.notes | {SIFTED_NOTE: str(_oldest_held(job, spec, version))})
+
+
+def _oldest_held(job: JobRecord, spec: Spec, version: int) -> int:
+    return min(version, int(spec.notes.get(SIFTED_NOTE, 0 if job.warm_start else version)))
 
 
 def for_the_log(job: JobRecord, event: str) -> str:

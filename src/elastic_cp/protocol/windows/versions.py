@@ -6,6 +6,7 @@ from datetime import date
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import traces
 from elastic_cp.protocol.core.datasets import PREFIX, DatasetRecord, Pin, TileFile, VersionRead, named_by
 from elastic_cp.protocol.core.records import Inputs, Source, Upload
 from elastic_cp.protocol.core.registry import Registry
@@ -38,6 +39,10 @@ def window_of(
     Unless it `is_fit`, a result has settled which of the columns are looked at.
     """
     dataset, read = existing(name, found)
+    if is_fit:
+        precedence.refuse_other_reading(name, given, dataset.options, read.schema)
+    else:
+        given = precedence.on_the_results_days(given)
     options = precedence.options_of_job(
         name, given, dataset.options, read.schema, dataset.before, dataset.salt
     )
@@ -117,8 +122,9 @@ async def job_inputs(view: View) -> Inputs:
         await writer.write(lambda record: replace(record, pin=pin))
         dataset = await with_outages(view, existing(name, await current(registry, name))[0])
         found, options = await view.cluster.host.threads.compute(
-            lambda: window_of(name, dataset, view.spec.options, is_fit=view.spec.assigns is None)
+            lambda: window_of(name, dataset, as_said(view), is_fit=view.spec.assigns is None)
         )
+        view.spec = traces.having_read(writer.record, view.spec, dataset.version)
         await complete_options(view, options)
         share = await sizing.kept_share(view, dataset, found, lambda: _located(view, found))
         inputs = await fix(view, sizing.scaled(found.sources, share), found.schema, found.dataset)
@@ -146,11 +152,18 @@ async def current(registry: Registry, name: str) -> DatasetRecord | None:
     return (await registry.readable_datasets())[0].get(name) or await registry.dataset(name)
 
 
+def as_said(view: View) -> InputOptions:
+    """An earlier epoch or run may have completed the spec's options from another version."""
+    return view.writer.record.said or view.spec.options
+
+
 async def complete_options(view: View, options: InputOptions) -> None:
-    if options != view.spec.options:
-        view.spec = replace(view.spec, options=options)
+    said, view.spec = as_said(view), replace(view.spec, options=options)
+    if view.spec != view.writer.record.spec:
         are_long = await view.cluster.registry.add_lists(replace(view.writer.record, spec=view.spec))
-        await view.writer.write(lambda record: replace(record, spec=view.spec, has_long_lists=are_long))
+        await view.writer.write(
+            lambda record: replace(record, spec=view.spec, said=said, has_long_lists=are_long)
+        )
 
 
 def tile_files(sources: Sequence[Source]) -> list[TileFile]:

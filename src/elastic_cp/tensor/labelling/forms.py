@@ -27,6 +27,8 @@ from elastic_cp.tensor.labelling.spellings import (
 )
 
 _UUID = r"^\{?([0-9a-f]{8})-([0-9a-f]{4})-([0-9a-f]{4})-([0-9a-f]{4})-([0-9a-f]{12})\}?$"
+_GROUP_MARK = "[, '\u2019\u00a0\u202f]"
+_GROUPED = rf"^[1-9][0-9]{{0,2}}(({_GROUP_MARK}[0-9]{{3}})+|(\.[0-9]{{3}}){{2,}})$"
 _DAY = r"(?:[0-9]{4}-[0-9]{2}-[0-9]{2} )?"
 _TWELVE_HOURS = r"^(0?[1-9]|1[0-2])(:[0-9:.]+) ?([ap])m$"
 
@@ -98,6 +100,11 @@ def loosest(labels: pa.Array) -> pa.Array:
     if text_bytes(texts).max(initial=0) >= ord("f") and pc.min(pc.binary_length(texts)).as_py() <= 5:
         texts = _replaced(texts, ("^t(rue)?$", "1"), ("^f(alse)?$", "0"))
     return without_idle_zeros(texts)
+
+
+def ungrouped(texts: pa.Array) -> pa.Array:
+    """Without the marks between thousands, which a spreadsheet may have put into a list of ids."""
+    return _changed(texts.cast(pa.string()), _GROUPED, lambda ids: _replaced(ids, ("[^0-9]", "")))
 
 
 def as_truths(texts: pa.Array) -> pa.Array:

@@ -18,7 +18,7 @@ import pyarrow.compute as pc
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import text_array
-from elastic_cp.tensor.labelling.forms import canonical, loosest
+from elastic_cp.tensor.labelling.forms import canonical, loosest, ungrouped
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.labelling.spellings import trimmed_if_padded
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
@@ -87,13 +87,17 @@ def column_called(dataset: str, columns: Schema, name: str) -> Mode:
 def as_stored(labels: Sequence[str], column: Mode, options: InputOptions) -> list[str]:
     """As the column would hold them. One of integers may yet become one of text."""
     texts, of_text = text_array(labels), Mode(name=column.name, kind="text", label_type="string")
-    return list(pc.coalesce(*(canonical(texts, own, options) for own in (column, of_text))).to_pylist())
+    own = canonical(ungrouped(texts) if column.kind == "integer" else texts, column, options)
+    return list(pc.coalesce(own, canonical(texts, of_text, options)).to_pylist())
 
 
 def digests(labels: Sequence[str], salt: bytes, *, are_exact: bool = False) -> bytes:
     """Of labels `as_stored`, in their order."""
     texts = Labels.from_strings(labels)
-    table, loose = np.empty((len(labels), 3), DIGEST), _loosest(texts)
+    table, loose = (
+        np.empty((len(labels), 3), DIGEST),
+        _loosest(Labels.from_arrow(ungrouped(texts.to_arrow()))),
+    )
     table["sieve"], table["hash"] = (
         _sieves(texts, salt)[:, None],
         np.array(_hashes(texts, salt), "V16")[:, None],

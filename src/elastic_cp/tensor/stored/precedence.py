@@ -35,7 +35,8 @@ _OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "ke
 _OF_THE_FILES = (*_SAID_WHEN_NEEDED, "columns", *_LENIENT, *CONSENT)
 _EDITIONS = ("reader_edition", "dataset_edition")
 _OF_ONE_JOB = ("leave_out", "keeps_times", "unlisted")
-_BORROWED = ("dated_by", "key", "timezone")
+_BORROWED = ("dated_by", "day_starts", "key", "timezone")
+_OF_THE_CELLS = (*_SAID_WHEN_NEEDED, "columns")
 _GATHERED = ("closed", "unknown", "dated_by", "emptied", "unlisted")
 HANDED_ON = (
     *_SAID_WHEN_NEEDED,
@@ -128,6 +129,35 @@ def options_of_job(
         repeated_filters=tuple(sorted({*given.repeated_filters, *repeated})),
         unknown=unknown,
     )
+
+
+def refuse_other_reading(name: str, given: InputOptions, stored: InputOptions, columns: Schema) -> None:
+    """A fit cannot read the stored cells again. It may say what changes none, or how its own list is written.
+
+    An earlier release's job does not tell its own words from those of its warm start.
+    """
+    idle = {*given.borrowed}
+    if columns.value is None:
+        idle.add("thousands")
+    if {mode.date_order for mode in (*columns.modes, *columns.key)} <= {None, given.date_order}:
+        idle.add("date_order")
+    own, theirs = {*given.markers} - {""}, {*stored.markers} - {""}
+    if own == theirs or (own < theirs and not stored.drop_incomplete):
+        idle.add("missing")
+    if given.unknown and not given.unknown.is_handed_on:
+        idle.update(["date_order", "time_format"], [] if given.drop_incomplete else ["missing"])
+    if given.reader_edition >= 7:
+        _refuse_differences(name, given, stored, {*_OF_THE_CELLS} - idle)
+
+
+def borrowed_from(earlier: InputOptions, kept: Collection[str]) -> tuple[str, ...]:
+    """Of the options that a warm start has `kept`, those that were only about the earlier input."""
+    return tuple(sorted({*earlier.borrowed, *(_stated(earlier).keys() & _OF_THE_CELLS)}.intersection(kept)))
+
+
+def on_the_results_days(given: InputOptions) -> InputOptions:
+    """Rows that are held against a result's factors go by its days, whichever dataset they are from."""
+    return replace(given, borrowed=tuple(field for field in given.borrowed if field != "day_starts"))
 
 
 def _borrowing(given: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:

@@ -46,15 +46,18 @@ def refuse_unused_format(found: Schema, options: InputOptions) -> None:
         )
 
 
-def as_stored(schema: Schema) -> Schema:
-    """Each mode is named for its column."""
+def as_stored(schema: Schema, earlier: Schema | None = None) -> Schema:
+    """Each mode is named for its column. `earlier` are the dataset's columns before this add."""
 
     def column(mode: Mode) -> Mode:
         if mode.time_part and not mode.undated:
             mode = replace(mode, time_part="date", kind="text", label_type="date32", declared=None)
         return replace(mode, name=mode.source, column=None)
 
-    return Schema(modes=tuple(map(column, schema.modes)), value=schema.value, key=schema.key)
+    unstored = tuple(sorted({*schema.others, *(earlier.unstored if earlier else ())}))
+    return Schema(
+        modes=tuple(map(column, schema.modes)), value=schema.value, key=schema.key, unstored=unstored
+    )
 
 
 def for_adding(found: Schema, columns: Schema, long_mode: int) -> Schema:
@@ -127,7 +130,8 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
     if (options.since or options.until) and not columns.dated_mode:
         raise InputError(f"{sample.path}: --since and --until need a column of dates or timestamps")
     modes, filters = (tuple(map(of_the_dataset, own)) for own in (found.modes, found.filters))
-    others = {mode.source.lower() for mode in columns.modes} - {mode.source.lower() for mode in modes}
+    others = {*columns.unstored, *(mode.source.lower() for mode in (*columns.modes, *columns.key))}
+    others -= {mode.source.lower() for mode in modes}
     schema = Schema(modes=modes, filters=filters, value=options.value, others=tuple(sorted(others)))
     return dating.of_job(schema, columns, options)
 

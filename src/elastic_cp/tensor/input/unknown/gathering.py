@@ -166,7 +166,10 @@ def _outages(rows: Rows, columns: Schema, options: InputOptions) -> Array:
     """For each row, the number of the outage that it speaks of."""
     keys = [local_times(rows, options)[0]]
     for name, texts, codes in zip(rows.columns, rows.labels, rows.codes, strict=True):
-        if mode := _possible_mode(name, columns):
+        unstored = (
+            Mode(name=name, kind="text", label_type="string") if name.lower() in columns.unstored else None
+        )
+        if mode := _possible_mode(name, columns) or unstored:
             alike = as_numpy(spelled(text_array(texts), mode, options).dictionary_encode().indices)
             keys.append(np.append(alike, [WHOLE] * 2)[codes])
     order, numbers = np.lexsort(keys), np.empty(len(rows.weights), np.int64)

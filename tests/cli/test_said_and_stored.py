@@ -1,0 +1,160 @@
+"""What a command says of a dataset's rows holds as it would for the files, or is refused."""
+
+from functools import partial
+
+import pandas as pd
+import pytest
+
+from elastic_cp import InputError, Result, erase, fit, verify
+from tests.cli.alike_weeks import MODES, at, period, week
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+STORED = ["card", "station", "time", "fare"]
+
+
+def outages(*rows):
+    return [{"start": str(at(1)), "end": str(at(5)), **row} for row in rows]
+
+
+def written(path, taps):
+    path.parent.mkdir(exist_ok=True)
+    taps.to_csv(path, index=False)
+    return path
+
+
+def test_one_gates_outage_darkens_no_station(cluster, tmp_path):
+    taps = week(0, cards=60)
+    path = written(tmp_path / "taps.csv", taps.assign(gate="G" + (taps.index % 3).astype(str)))
+    whole, part = outages({"station": "Stop 01", "gate": None}), outages({"station": "Stop 00", "gate": "G1"})
+    later = outages({"station": "Stop 01", "gate": "G2"})
+    (dataset := cluster.dataset(tmp_path.name)).add(path, modes=STORED, unknown=whole + part)
+    dataset.add(week(1, cards=60), unknown=later)
+    result = fit(dataset, 1, cluster=cluster, modes=MODES, **period(0))
+    is_dark = (taps.station == "Stop 01") & taps.time.between(at(1), at(5), "left")
+    assert result.summary.total == (~is_dark).sum()
+    assert verify(result, path).agrees
+
+
+def test_a_warm_start_takes_the_hour_at_which_its_own_datasets_days_start(cluster, tmp_path):
+    taps, asked = week(0, cards=60), {"cluster": cluster, "modes": MODES, **period(1, 3)}
+    old, new = (cluster.dataset(tmp_path.name + name) for name in "ab")
+    old.add(taps, modes=STORED, day_starts="02:00")
+    new.add(taps, modes=STORED, day_starts="06:00")
+    earlier = fit(old, 1, **asked)
+    later = fit(new, warm_start=earlier, **asked)
+    assert later.summary.total == taps.time.between(at(1, 6), at(4, 6), "left").sum()
+    assert verify(earlier, new, cluster=cluster).agrees
+
+
+def test_a_card_is_erased_from_the_outages_of_a_result_without_cards(cluster, tmp_path):
+    listed = outages({"card": "C7", "station": None}, {"card": None, "station": "Stop 00"})
+    fit(week(0, cards=60), 1, out := tmp_path / "out", cluster=cluster, modes=MODES[1:], unknown=listed)
+    assert erase(out, {"card": ["C7"]}).had_any
+    assert not any("C7" in own for own in Result(out).summary.reading().unknown.rows().labels)
+
+
+@pytest.mark.parametrize("listed", ["700,001", "700 001"])
+@pytest.mark.parametrize("kind", [int, str])
+def test_a_card_with_grouped_digits_is_erased_or_refused(cluster, tmp_path, listed, kind):
+    taps = week(0, cards=20)
+    taps = taps.assign(card=(700_000 + taps.card.str[1:].astype(int)).astype(kind))
+    (dataset := cluster.dataset(tmp_path.name)).add(taps, modes=STORED)
+    fit(dataset, 1, out := tmp_path / "out", cluster=cluster)
+    if kind is str:
+        for erasure in (partial(erase, out), dataset.erase):
+            with pytest.raises(InputError, match="--exact-labels"):
+                erasure({"card": [listed]})
+    else:
+        assert erase(out, {"card": [listed]}).rows == {"card": 1}
+        assert dataset.erase({"card": [listed]}).rows == (taps.card != 700_001).sum()
+
+
+@pytest.mark.parametrize(("marker", "column"), [("C3", "card"), ("999", "paid"), ("-", None)])
+def test_a_later_add_may_bring_a_marker_that_no_stored_row_has(cluster, tmp_path, marker, column):
+    first, later = week(0, cards=20).assign(paid=999), week(1, cards=20).assign(paid=1).replace("pass", "-")
+    (dataset := cluster.dataset(tmp_path.name)).add(first, modes=STORED, value="paid")
+    add = partial(dataset.add, later, missing=[marker], drop_incomplete=True)
+    if column:
+        with pytest.raises(InputError, match=f"rows whose {column} would count as missing"):
+            add()
+    else:
+        assert add().rows == len(first) + (later.fare != "-").sum()
+
+
+def test_how_a_warm_starts_files_were_written_binds_no_dataset(cluster, tmp_path):
+    taps = week(0, cards=20)
+    earlier = fit(taps, 1, cluster=cluster, modes=MODES, missing=["-"], drop_incomplete=True)
+    (dataset := cluster.dataset(tmp_path.name)).add(taps, modes=STORED)
+    assert fit(dataset, warm_start=earlier, cluster=cluster).summary.total == len(taps)
+    with pytest.raises(InputError, match="omit --missing"):
+        fit(dataset, warm_start=earlier, cluster=cluster, missing=["pass"])
+
+
+@pytest.fixture(scope="module")
+def feed(cluster, tmp_path_factory):
+    """Each option of the table changes its tensor, or makes it unreadable, or has nothing to act on."""
+    taps = week(2, cards=20)
+    taps = taps.assign(
+        card=taps.card.str[1:].str.zfill(3),
+        station=taps.station.replace("Stop 00", "UNKNOWN"),
+        time=taps.time.dt.strftime("%d/%m/%Y %H:%M:%S"),
+        paid="1.200",
+    )
+    path = written(tmp_path_factory.mktemp("feed") / "a.csv", taps)
+    (dataset := cluster.dataset("said-and-stored")).add(path, modes=STORED, value="paid")
+    return path, dataset
+
+
+SAID = [
+    {"missing": ["UNKNOWN"], "drop_incomplete": True},
+    {"missing": ["UNKNOWN"]},
+    {"thousands": "."},
+    {"date_order": "mdy"},
+    {"time_format": "%m/%d/%Y %H:%M:%S"},
+    {"columns": ["station", "card", "time", "fare", "paid"]},
+    {"timezone": "Asia/Tokyo"},
+    {"strip_zeros": True},
+    {"exact_labels": True},
+    {"key": ["card", "fare"]},
+    {"shape": [50, 0, 0, 0]},
+    {"first_index": 1},
+]
+HARMLESS = [
+    {"missing": []},
+    {"date_order": "dmy", "drop_incomplete": True, "allow_overlap": True, "trust_lone_quotes": True},
+    {"count_rows": True, "value": None, "day_starts": "04:00", "dated_by": "time", **period(15, 3)},
+    {"where": ["fare=pass"], "leave_out": {"card": ["003"]}, "value_is": "amount"},
+]
+
+
+def outcome(data, cluster, options):
+    try:
+        result = fit(data, 1, cluster=cluster, loss="gaussian", **{"modes": MODES, "value": "paid"} | options)
+    except InputError:
+        return "refused"
+    return round(result.summary.total), result.summary.shape, sorted(result.labels("card").to_pylist())
+
+
+@pytest.mark.parametrize("options", SAID, ids="-".join)
+def test_a_datasets_fit_follows_an_option_or_refuses_it(feed, cluster, options):
+    path, dataset = feed
+    assert (own := outcome(dataset, cluster, options)) == "refused" or own == outcome(path, cluster, options)
+
+
+@pytest.mark.parametrize("options", HARMLESS, ids="-".join)
+def test_it_takes_those_that_the_stored_rows_allow(feed, cluster, options):
+    path, dataset = feed
+    assert outcome(dataset, cluster, options) == outcome(path, cluster, options) != "refused"
+
+
+@pytest.mark.parametrize("options", SAID + HARMLESS, ids="-".join)
+def test_a_later_add_follows_an_option_or_refuses_it(feed, cluster, tmp_path, options):
+    taps = pd.read_csv(feed[0], dtype=str)
+    first = written(tmp_path / "taps" / "a.csv", taps)
+    (dataset := cluster.dataset(tmp_path.name)).add(first, modes=STORED, value="paid")
+    written(first.with_name("b.csv"), taps.assign(time=taps.time.str.replace("/03/", "/04/")))
+    try:
+        dataset.add(first.parent, **options)
+    except InputError:
+        return
+    assert outcome(dataset, cluster, {}) == outcome(first.parent, cluster, options)
