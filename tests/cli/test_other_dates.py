@@ -4,6 +4,7 @@ import pandas as pd
 import pytest
 
 from elastic_cp import InputError, anomalies, assign, fit, verify
+from elastic_cp.client.results.periods import periods
 from tests.cli.alike_weeks import MODES, Outage, at, period, week
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -109,3 +110,37 @@ def test_anomalies_puts_an_outage_on_its_day_after_dated_by(cluster):
     later = Outage("Stop 01", at(9), at(10))
     by = ["station", "hour-of-week"]
     assert not anomalies(result, later.taken_from(week(1)), by, unknown=later.listed, **period(7))
+
+
+def with_service_days(taps, hour=0):
+    return taps.assign(day=(taps.time - pd.Timedelta(hours=hour)).dt.date)
+
+
+def test_an_outage_stays_on_its_day_though_the_dating_column_is_no_mode(stored, cluster):
+    taps = TUESDAY.taken_from(week(0).query("station in ['Stop 00', 'Stop 01']"))
+    data = stored(with_service_days(taps), dated_by="day")
+    asked = {"modes": ["card", "station", "time:weekday"], "dated_by": "day", "unknown": TUESDAY.listed}
+    result = fit(data, 1, cluster=cluster, **asked, **period(0))
+    days = result.matrix("weekday")[:, 0]
+    assert days[1] == pytest.approx(days.mean(), rel=0.1)
+    assert verify(result, data, cluster=cluster).agrees
+    assert not anomalies(result, data, ["station", "weekday"], cluster=cluster, **period(0))
+
+
+def test_or_it_is_refused_if_only_most_rows_have_that_date(stored, cluster):
+    data = stored(with_service_days(two_weeks(), 4), dated_by="day")
+    with pytest.raises(InputError, match="cannot be put on its days"):
+        fit(data, 1, cluster=cluster, modes=MODES, dated_by="day", unknown=TUESDAY.listed, **period(0))
+
+
+@pytest.mark.parametrize("hour", [0, 4])
+def test_a_result_has_the_dates_of_a_column_that_is_no_mode(stored, cluster, hour):
+    taps = pd.concat([week(number, cards=60) for number in range(4)], ignore_index=True)
+    data = stored(with_service_days(taps, hour), dated_by="day")
+    asked = {"cluster": cluster, "modes": MODES, "dated_by": "day"}
+    earlier = fit(data, 1, **asked, **period(0, 14))
+    later = fit(data, warm_start=earlier, **asked, **period(14))
+    assert later.summary.dates == [at(day).date() for day in range(14, 21)]
+    assert periods(later, later.summary).scales(1) == pytest.approx([0.5])
+    assert not anomalies(earlier, data, ["fare"], cluster=cluster, **period(14))
+    assert len(fit(data, 1, **asked).summary.dates) == 28 + bool(hour)

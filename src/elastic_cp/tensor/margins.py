@@ -22,6 +22,7 @@ from elastic_cp.tensor.days.calendar import (
     joined_hours,
 )
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_batch, hours_of_quarters
+from elastic_cp.tensor.days.two_columns import compared_times, hours_of_rows
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.survey import encode_column
@@ -103,7 +104,7 @@ class Margin(msgspec.Struct, eq=False):
             self.seen |= msgspec.structs.replace(batch.seen, numerals=frozenset())
             if not len(batch.values):
                 continue
-            self.days = joined_hours(self.days + hours_of_batch(batch))
+            self.days = joined_hours(self.days + hours_of_batch(batch) + batch.seen.day_hours)
             columns = list(map(encode_column, batch.labels[: len(self.labels) - bool(self.clock)]))
             values = batch.values.astype(np.float64)
             if self.clock and self.hours:
@@ -119,6 +120,8 @@ class Margin(msgspec.Struct, eq=False):
         """As `add_batches`, but a label or a time is looked at once, and not once a row."""
         question, clock, dated = coded.question, self.clock, coded.question.schema.dated_mode
         modes, told = question.schema.modes, {clock.days, clock.hours} if clock else set()
+        if not dated and question.other_times and (column := question.stored.dated_mode):
+            self.days = joined_hours(self.days + hours_of_rows(coded.times(column).take(coded.codes(column))))
         if not dated or any(
             own.name in told and question.column_of(own) != question.column_of(dated) for own in modes
         ):
@@ -211,6 +214,7 @@ def schema_for(by: Sequence[str], schema: Schema, options: InputOptions) -> Sche
     modes = {mode.name: mode for mode in schema.modes}
     if missing := [name for name in by if name not in modes]:
         raise InputError(f"the input has no mode {missing[0]!r}; it has {', '.join(modes)}")
-    names = dict.fromkeys([*by, schema.dated_mode.name] if schema.dated_mode else by)
+    dated = [schema.dated_mode] if schema.dated_mode else compared_times(schema, options)
+    names = dict.fromkeys([*by, *(mode.name for mode in dated)])
     needs_all = options.may_drop_rows or verdict.is_needed(schema, options)
     return schema.led_by([modes[name] for name in names], only=not needs_all)

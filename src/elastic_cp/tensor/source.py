@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
-from itertools import zip_longest
+from itertools import starmap, zip_longest
 from typing import Any, ClassVar, Literal
 
 import msgspec
@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import text_array
-from elastic_cp.tensor.days.calendar import TIME_PARTS, date_of
+from elastic_cp.tensor.days.calendar import TIME_PARTS, DayHours, date_of, joined_hours
 from elastic_cp.tensor.input.columns import listed_dates
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.input.unknown.declared import Unknown
@@ -372,6 +372,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The columns of dates that are no modes, where a period must be held against them."""
     same_dates: tuple[str, ...] = ()
     """Once all rows are read: the modes of other columns that have each row's date, and so its outages."""
+    near_dates: str | None = None
+    """Likewise, where no mode tells a row's date: the first that has that date in most rows."""
     keeps_zeros: bool = False
     """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 
@@ -391,6 +393,11 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         """The first mode whose column tells a row's date."""
         dated = (mode for mode in self.modes if mode.time_part and not mode.undated)
         return next((mode for mode in dated if self.dated_by in (None, mode.name)), None)
+
+    @property
+    def period_mode(self) -> Mode | None:
+        """The mode whose times lie in the tensor's period."""
+        return self.mode_called(self.near_dates) if self.near_dates else self.dated_mode
 
 
 class Numerals(msgspec.Struct, frozen=True, array_like=True):
@@ -429,6 +436,8 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """Those by which the period would have other rows."""
     rows_on_their_date: tuple[int, ...] = ()
     """For the dated column, and then each of `dating.other_times`: the rows that have their date there."""
+    day_hours: DayHours = ()
+    """Those of the kept rows, by a dated column that is no mode."""
 
     @property
     def served_days(self) -> frozenset[int]:
@@ -441,7 +450,9 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
                 return tuple(map(sum, zip_longest(own, theirs, fillvalue=0)))
             return own + theirs if isinstance(own, int) else own | theirs
 
-        return Seen(*map(joined, msgspec.structs.astuple(self), msgspec.structs.astuple(other)))
+        *fields, _ = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
+        hours = joined_hours(self.day_hours + other.day_hours) if other.day_hours else self.day_hours
+        return msgspec.structs.replace(Seen(*starmap(joined, fields)), day_hours=hours)
 
 
 NOTHING_SEEN = Seen()

@@ -241,7 +241,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         inputs=[] if layout.dataset else msgspec.convert(files, list[Fingerprint], from_attributes=True),
         dataset=msgspec.convert(layout.dataset, DatasetVersion | None, from_attributes=True),
         dates=[EPOCH + datetime.timedelta(day) for day in layout.days],
-        dated_by=dated.name if (dated := layout.schema.dated_mode) else None,
+        dated_by=dated.name if (dated := layout.schema.period_mode) else None,
         on_service_days=[mode.name for mode in layout.schema.modes if mode.has_service_days],
         slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
         has_partial_days=bool(layout.partial_days),

@@ -33,7 +33,8 @@ def _all_of(record: JobRecord) -> list[str]:
         return []
     packed: list[str | None] = []
     for options in filter(None, [record.spec.options, record.said]):
-        packed += [*(listed for _, listed in options.leave_out), options.unknown and options.unknown.packed]
+        packed += (listed for _, listed in options.leave_out)
+        packed += [options.unknown.packed] if options.unknown else []
     return [each for each in dict.fromkeys(packed) if each]
 
 

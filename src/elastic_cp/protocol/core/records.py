@@ -169,7 +169,10 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
 
     def rescaling(self, earlier: Earlier | None) -> Rescaling | None:
         """None unless both periods have whole days, in other numbers, and a mode tells their weekdays."""
-        bounds, dated = weekday_bounds(self.days, self.slight_days, self.partial_days), self.schema.dated_mode
+        bounds, dated = (
+            weekday_bounds(self.days, self.slight_days, self.partial_days),
+            self.schema.period_mode,
+        )
         if not (earlier and earlier.weekdays and bounds and dated) or self.partial_days:
             return None
         counts = zip(bounds, earlier.weekdays, strict=True)

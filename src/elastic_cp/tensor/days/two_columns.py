@@ -1,18 +1,47 @@
 """Places outages where a tensor's times are made from its columns in two ways, or refuses them."""
 
+from collections.abc import Sequence
+
+import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, DayHours
+from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.input.columns.dating import other_times
-from elastic_cp.tensor.source import Schema, Seen
+from elastic_cp.tensor.input.columns.timestamps import DAY_S
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.source import NO_MODE, InputOptions, Mode, Schema, Seen
+
+
+def compared_times(schema: Schema, options: InputOptions) -> list[Mode]:
+    """The modes whose dates are held against the rows' own, for the outages or for the period."""
+    return other_times(schema) if options.unknown or schema.dated_by == NO_MODE else []
+
+
+def dates_seen(schema: Schema, seconds: Sequence[Array]) -> Seen:
+    """From some kept rows' times: in the dated column, and then in each of the `compared_times`."""
+    days = [own // DAY_S for own in seconds]
+    seen = Seen(rows_on_their_date=tuple(int(np.count_nonzero(own == days[0])) for own in days))
+    return seen if schema.dated_mode else replace(seen, day_hours=hours_of_rows(seconds[0]))
+
+
+def hours_of_rows(seconds: Array) -> DayHours:
+    """Each counts 1."""
+    if not len(seconds):
+        return ()
+    quarters, codes = Labels(seconds // QUARTER_S).encode()
+    rows = np.bincount(codes)
+    return hours_of_quarters(quarters.values, rows, rows.astype(np.float64))
 
 
 def with_same_dates(schema: Schema, seen: Seen) -> Schema:
     """`seen` is of the whole input. An outage is spread over any other dates, as it is over the riders."""
     rows, *counts = seen.rows_on_their_date or (0,)
     same = (mode.name for mode, count in zip(other_times(schema), counts, strict=False) if count == rows)
-    return replace(schema, same_dates=tuple(same))
+    near = (mode.name for mode, count in zip(other_times(schema), counts, strict=False) if count > rows / 2)
+    return replace(schema, same_dates=tuple(same), near_dates=None if schema.dated_mode else next(near, None))
 
 
 def require_placed(schema: Schema, seen: Seen, dated_by: str, *, are_whole_days: bool) -> None:

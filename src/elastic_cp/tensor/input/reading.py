@@ -168,7 +168,7 @@ def _with_others(
     )
     if dating.looks_at_unfitted(schema, options):
         schema = replace(schema, unfitted_dates=tuple(dates_among(table, others, options)))
-    for column in dates_among(table, dating.named_among(others, options), options):
+    for column in dates_among(table, dating.named_among(schema, others, options), options):
         schema = replace(schema, dating_column=column)
     cells = cells or (_first_cells(table) if others else {})
     numbering = (name.lower() for name, own in cells.items() if samples.counts_rows(own, table.stored.files))

@@ -14,6 +14,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.bindings import PADDING_BYTES, RANGES_WORDS, call
+from elastic_cp.tensor.days import two_columns
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import dating, selection
@@ -83,8 +84,8 @@ class Question(msgspec.Struct, frozen=True, dict=True):
 
     @functools.cached_property
     def other_times(self) -> list[int]:
-        """Likewise for the modes that outages may have to follow."""
-        return self._after_the_dated(dating.other_times(self.schema) if self.options.unknown else ())
+        """Likewise for the modes that outages or the period may have to follow."""
+        return self._after_the_dated(two_columns.compared_times(self.schema, self.options))
 
     def _after_the_dated(self, modes: Sequence[Mode]) -> list[int]:
         dated = self.schema.dated_mode or self.stored.dated_mode
@@ -180,9 +181,11 @@ class Window:
         return Tile(cut.labels.take(used), lengths[used], rows, ranges, records) if rows else None
 
     def rows(self, file: int, cut: Cut) -> Array:
-        """Those that are wanted."""
+        """Those that are wanted. The caller counts their hours."""
         nothing = np.zeros(RANGES_WORDS, np.int64), np.empty(PADDING_BYTES, np.uint8)
-        return np.flatnonzero(self._sift(file, cut, (), *nothing)[0])
+        rows = np.flatnonzero(self._sift(file, cut, (), *nothing)[0])
+        self.seen = replace(self.seen, day_hours=())
+        return rows
 
     def marks(self, file: int, cut: Cut) -> tuple[Array | None, int]:
         """The rows that are kept unless a code leaves them out, or None for all; and how many are live."""
@@ -209,8 +212,9 @@ class Window:
             rows = np.flatnonzero(is_kept)
             for at in self._sifting[file]:
                 rows = rows[self.codes[file][at].take(each(cut.numbers(at), cut.size)[rows]) != LEFT_OUT]
-            days = [seconds[at][rows] // DAY_S for at in question.other_times]
-            self.seen |= Seen(rows_on_their_date=tuple(int(np.count_nonzero(own == days[0])) for own in days))
+            self.seen |= two_columns.dates_seen(
+                question.schema, [seconds[at][rows] for at in question.other_times]
+            )
         return is_kept, live
 
     def _compare_periods(self, seconds: dict[int, Array], is_kept: Array) -> None:

@@ -63,10 +63,11 @@ def settled(schema: Schema, options: InputOptions) -> Schema:
     return replace(schema, rival_dates=tuple(mode.name for mode in dated_columns(schema).values())[1:])
 
 
-def named_among(others: Sequence[str], options: InputOptions) -> list[str]:
-    """The one of these columns, which are no modes, by whose dates rows are to be chosen."""
+def named_among(schema: Schema, others: Sequence[str], options: InputOptions) -> list[str]:
+    """The one of these columns, which are no modes, that chooses rows or gives the modes' times a period."""
     name = (options.dated_by or "").strip().lower()
-    return [name] if name in others and _asker(options) and not options.keeps_times else []
+    is_needed = _asker(options) or dated_columns(schema)
+    return [name] if name in others and is_needed and not options.keeps_times else []
 
 
 def looks_at_unfitted(schema: Schema, options: InputOptions) -> bool:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
+from elastic_cp.tensor.days import two_columns
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
 from elastic_cp.tensor.input.columns import cells, dating, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
@@ -168,7 +169,8 @@ class _Rows:
         # A dataset stores dark rows too, and a pass over the keys has no modes.
         if options.unknown and self._count and schema.modes and not options.keeps_times:
             seen |= Seen(dark_rows=self._leave_out_dark(schema))
-            seen |= Seen(rows_on_their_date=self._rows_on_their_date(schema))
+        if self._count and not options.keeps_times:
+            seen |= self._dates_seen(schema)
         dropped = rows_read - self._count, self._kept
         if not self._count:
             seen |= self._signs_of_dates(schema)
@@ -396,12 +398,11 @@ class _Rows:
             self._keep(np.bincount(dark, minlength=self._count) == 0)
         return len(dark)
 
-    def _rows_on_their_date(self, schema: Schema) -> tuple[int, ...]:
-        dated, others = schema.dated_mode, dating.other_times(schema)
-        if not (dated and others and self._count):
-            return ()
-        days = [self._times(mode) // DAY_S for mode in (dated, *others)]
-        return tuple(int(np.count_nonzero(own == days[0])) for own in days)
+    def _dates_seen(self, schema: Schema) -> Seen:
+        dated = schema.dated_mode or schema.dating_column
+        if not (dated and (others := two_columns.compared_times(schema, self._options))):
+            return Seen()
+        return two_columns.dates_seen(schema, [self._times(mode) for mode in (dated, *others)])
 
     def _keep(self, wanted: np.ndarray) -> None:
         if wanted.all():
