@@ -41,9 +41,9 @@ Two dead hosts of five were replaced by two commands at once.
 
 ## Limits
 
-- A running host leaves before the new one joins, as with a replacement under the same name. Until then a ledger of three survives no further fault, and C's log counts as lost. For the same reason a single host cannot be replaced.
+- A running host leaves before the new one joins, as with a replacement under the same name. Until then a ledger of three [survives no further fault](bugs/a-fault-during-a-replacement-stops-a-ledger-of-three.md), and C's log counts as lost. For the same reason a single host cannot be replaced.
 - If all hosts lost power in the seconds between the swap and their hearing of it, they still waited for C. That is [mended](bugs/a-power-cut-after-a-replacement-waited-for-the-old-host.md).
-- The two models of restarts do not include replacements. Nothing here was run on etcd 3.5 or later.
+- The two models of restarts do not include replacements. The tests also pass on etcd 3.5.30.
 
 `tests/cluster/test_ledger_replacement.py` covers a running and a dead host under writes and a job, a killed command, the old host's return, and a host that cannot record the change.
 

@@ -35,4 +35,4 @@ So the 5 s hold from the first lost packet, which is when the stall begins. To f
 
 **Cost.** A cut that a copy could get round by another keeper now shows as a stall too, and may set a node aside.
 
-Still open: [false and late stalls on busy cores](busy-cores-make-stalls-false-or-late.md), and [this fault on a ledger host](a-ledger-host-that-loses-large-packets-stops-the-ledger.md).
+Still open: [false and late stalls on busy cores](busy-cores-make-stalls-false-or-late.md). [This fault on a ledger host](a-ledger-host-that-loses-large-packets-stops-the-ledger.md) is fixed.

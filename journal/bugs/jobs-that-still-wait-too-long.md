@@ -3,10 +3,8 @@
 Status: open.
 Cases: none
 
-All are from the project's own records. No fix was attempted. They have **no test**. They need real time on busy cores, many machines or another etcd, or have not been staged.
+All are from the project's own records. No fix was attempted. They have **no test**. They need real time on busy cores or many machines, or have not been staged.
 
 | What happens | What is known |
 |---|---|
 | 499 machines that started together never formed a cluster. | [The mend](../raw-taps-on-499-machines.md) has run in a model, and [with 300 machines](../crowded-hosts.md), which were as many as fitted on one host. |
-| A ledger of three survives no further fault during `cluster replace`. | See [its limits](../ledger-replacements.md). |
-| etcd 3.6 has never run. | [Its fix](etcd-3-6-needs-a-late-3-5.md) is from reading alone. |

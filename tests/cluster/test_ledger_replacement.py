@@ -12,6 +12,7 @@ import uvloop
 
 from elastic_cp import Cluster, generate, replace_ledger_host
 from elastic_cp.cluster.config import ClusterConfig, connect
+from elastic_cp.cluster.ledger.etcd_ledger import serves
 from elastic_cp.cluster.ledger.replacements import Replacement, decode, encode
 from elastic_cp.cluster.setup import init
 from elastic_cp.errors import ElasticError, InputError
@@ -163,3 +164,20 @@ def test_only_a_whole_list_that_continues_the_known_one_is_believed(tmp_path):
         assert config.ledger_hosts == ["d:1", "b:1", "c:1"]
     config.learn(decode(Entry(value, 1)))
     assert config.ledger_hosts == ["d:1", "e:1", "c:1"]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/a-fault-during-a-replacement-stops-a-ledger-of-three.md")
+def test_a_ledger_of_three_survives_a_fault_before_the_new_host_has_joined(tmp_path):
+    async def is_serving():
+        async with connect(machines.config) as (_, ledger):
+            return await serves(ledger)
+
+    _, second, old, new = machines = Machines(tmp_path, 4, nodes=0)
+    machines.remove(new)
+    with machines:
+        with pytest.raises(ElasticError, match="does not serve yet"):
+            replace_ledger_host(machines.path, old.address, new.address, timeout=0)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            old.process.wait(90)
+        second.kill()
+        assert uvloop.run(is_serving())
