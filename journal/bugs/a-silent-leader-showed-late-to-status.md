@@ -10,6 +10,6 @@ Cases: none
 **Fix.** A `status()` that directly follows `Cluster.job` counts from the start of that call. `jobs` counts from before its listing, but leaves the leader at least 2 s, since a long listing takes time with no fault.
 
 **Test.** `a_silent_leader_shows_in_time_although_its_host_led_the_ledger_too` in `tests/cluster/test_ledger_waits.py`, which takes 5.5 s of virtual time without the fix.
-With the tester's script, a paused or cut-off leader then showed after 3.5 to 3.7 s, also in a run where its host had been made etcd's leader.
+With the tester's script, a paused or cut-off leader then showed after 3.5 to 3.7 s, also in three runs where its host had been made etcd's leader.
 
-**Not a bug.** The tester also saw `wait` miss the stall of a paused worker. In two repeats, the job's log has the stall 2.6 to 2.7 s after the pause, and the job running again 0.14 s later. A poll can fall on either side of that.
+**Not a bug.** The tester also saw `wait` miss the stall of a paused worker. In four repeats, the job's log has the stall 2.5 to 2.8 s after the pause, and the job running again 0.1 to 0.4 s later. A poll can fall on either side of that.
