@@ -4,6 +4,7 @@ import tracemalloc
 
 import numpy as np
 import pytest
+from msgspec.structs import astuple
 
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.resources import thread_pool
@@ -15,6 +16,7 @@ from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import of_piece
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.tiles import waiting
 from tests.simulation.spills import small_pool
 
 from .reading_support import write
@@ -56,11 +58,59 @@ def test_a_bucket_that_is_opened_in_parts_gives_the_same_block(tmp_path, seed):
     np.testing.assert_allclose(found[1], found[3])
 
 
+@pytest.mark.parametrize("seed", range(15))
+def test_giant_cells_give_the_same_block_and_counts(tmp_path, monkeypatch, seed):
+    random, rows = np.random.default_rng(seed), 6000
+    monkeypatch.setattr(waiting, "LEAST_OPENED_ROWS", 200)
+    is_apart = random.random(rows) < random.choice([0, 0.001, 0.3])
+    values = [
+        [1],
+        [0],
+        [0, 1, 300],
+        [-0.5, 0.5],
+        random.normal(size=3000) * 10.0 ** random.integers(0, 9, 3000),
+    ]
+    columns = {
+        "card": random.integers(0, 500, rows) * is_apart,
+        "stop": random.integers(0, random.choice([1, 3]), rows),
+        "time": np.datetime64("2025-03-03", "s") + random.integers(0, random.choice([1, 3600]), rows),
+        "tap": random.integers(0, rows, rows),
+        "riders": np.where(np.arange(rows) < 1000 * (seed > 5), 2, random.choice(values[seed // 3], rows)),
+        "kind": random.choice(["tap", "test"], rows, p=[0.9, 0.1]),
+    }
+    columns["time"] += 86400 * random.integers(0, 3, rows) + 3600
+    options = {"modes": ["card", "stop", "time:hour"], "key": ["card", "tap"] if seed % 3 == 0 else None}
+    path, exact, close = write(tmp_path / "taps.parquet", columns, row_group_size=1000), [], []
+    for pool in (None, small_pool(10_000, disk=SpillFolder(tmp_path))):
+        opened = builder_of(
+            path,
+            pool,
+            value="riders",
+            where=[{"name": "kind", "labels": ["tap"], "is_list": False, "keeps": True}],
+            **options,
+        )._open()
+        tally = opened.tally
+        counts = tally.repeats, tally.superseded, tally.void, *astuple(tally.equals)
+        exact.append((content_hash(opened.block), counts, [own.to_list() for own in opened.labels]))
+        close.append(np.concatenate([*opened.margins, *(day for _, day in tally.hours)]))
+    np.testing.assert_equal(*exact)
+    np.testing.assert_allclose(*close)
+
+
 @pytest.mark.parametrize("cash_share", [0, 0.8])
 def test_a_block_is_opened_within_its_budget(tmp_path, cash_share):
     random = np.random.default_rng(0)
     columns = {name: random.integers(0, 2000, ROWS) for name in ("card", "stop", "line")}
     columns["card"][random.random(ROWS) < cash_share] = 0
+    assert_opened_within_the_budget(tmp_path, columns)
+
+
+def test_the_rows_of_one_cell_are_opened_within_the_budget(tmp_path):
+    columns = {name: np.arange(ROWS) // (ROWS - 1) for name in ("card", "stop", "line")}
+    assert_opened_within_the_budget(tmp_path, columns)
+
+
+def assert_opened_within_the_budget(tmp_path, columns):
     pool = small_pool(BUDGET, disk=SpillFolder(tmp_path))
     builder = builder_of(write(tmp_path / "taps.parquet", columns), pool, modes=list(columns))
     tracemalloc.start()

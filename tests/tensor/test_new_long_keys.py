@@ -47,12 +47,7 @@ def test_neither_new_nor_stored_keys_are_gathered_in_a_list(monkeypatch, tmp_pat
     assert held[-1] < ROWS
 
 
-IS_OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/an-add-of-very-long-keys-exceeds-the-memory.md"
-)
-
-
-@pytest.mark.parametrize("key_bytes", [48, pytest.param(1920, marks=IS_OPEN)])
+@pytest.mark.parametrize("key_bytes", [48, 1920])
 def test_a_large_add_stays_within_the_nodes_memory(tmp_path, key_bytes):
     table = pq.read_table(taps(tmp_path, 0, 60_000, key_bytes, cards=5000))
     dataset, paths = keyed(), [tmp_path / f"part-{number:02}.parquet" for number in range(30)]
@@ -61,3 +56,13 @@ def test_a_large_add_stays_within_the_nodes_memory(tmp_path, key_bytes):
     dataset.host.me = replace(ME, memory_bytes=MEMORY_BYTES)
     dataset.pool = small_pool(MEMORY_BYTES // 2, disk=SpillFolder(tmp_path))
     assert peak_bytes(lambda: dataset.add(paths, 1)) < MEMORY_BYTES
+
+
+def test_stored_long_keys_are_met_within_the_nodes_memory(tmp_path):
+    """Packed, they take almost nothing."""
+    dataset = keyed()
+    dataset.add([path := taps(tmp_path, 0, 15_000, 1920)], 1)
+    pq.write_table(pq.read_table(path).slice(0, 200), again := tmp_path / "again.parquet")
+    dataset.pool = small_pool(20_000_000, disk=SpillFolder(tmp_path))
+    assert peak_bytes(lambda: dataset.add([again], 1)) < 20_000_000
+    assert dataset.record.rows == 15_000

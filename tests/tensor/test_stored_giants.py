@@ -6,8 +6,11 @@ import numpy as np
 import pytest
 
 from elastic_cp.cluster.storage.spills import SpillFolder
+from elastic_cp.protocol.changes import compaction
+from elastic_cp.protocol.windows import parts
 from elastic_cp.tensor.blocks import builder
-from elastic_cp.tensor.stored import giants
+from elastic_cp.tensor.stored import giants, opening, rewriting
+from elastic_cp.tensor.tiles import waiting
 from tests.simulation.spills import small_pool
 from tests.tensor import feeds, test_long_keys, test_stored
 from tests.tensor.reading_support import write
@@ -36,6 +39,24 @@ def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, monkeypatch, sm
     test_stored.test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed)
 
 
+@pytest.mark.parametrize("seed", range(60, 66))
+def test_any_history_holds_with_giants_in_several_files_and_all_spilled(tmp_path, monkeypatch, small, seed):
+    def tiny(**options):
+        dataset = HeldDataset(**options)
+        dataset.pool = small_pool(20 * waiting.BUDGET_BYTES_A_ROW)
+        dataset.pool_for_loading = lambda *_: dataset.pool
+        return dataset
+
+    make_giants(monkeypatch, seed)
+    monkeypatch.setattr(rewriting, "FILE_BYTES", 200)
+    monkeypatch.setattr(parts, "SPILLED_SHARE", 0)
+    monkeypatch.setattr(parts, "SPILLED_AT_ONCE", 50)
+    monkeypatch.setattr(waiting, "LEAST_OPENED_ROWS", 20)
+    monkeypatch.setattr(opening, "BUCKET_ROWS", 10)
+    monkeypatch.setattr(test_stored, "HeldDataset", tiny)
+    test_stored.test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed)
+
+
 @pytest.mark.parametrize("seed", range(40, 56))
 def test_a_dataset_has_what_duckdb_finds(tmp_path, monkeypatch, seed):
     make_giants(monkeypatch, seed)
@@ -53,6 +74,29 @@ def taps(path, rows, first=0):
     }
     columns["time"] = np.datetime64("2025-03-03", "s") + rng.integers(0, rows // 2, rows)
     return write(path, columns | {"tap": first + np.arange(rows)})
+
+
+def test_one_cards_week_is_cut_into_files(monkeypatch, tmp_path):
+    for module in (rewriting, compaction):
+        monkeypatch.setattr(module, "FILE_BYTES", 10_000)
+    monkeypatch.setattr(compaction.extent, "FILE_BYTES", 10_000)
+    dataset = spilling(modes=["card", "stop", "time"])
+    dataset.add([taps(tmp_path / "taps.parquet", 30_000)], 1)
+    assert max(map(len, dataset.files.values())) < 3 * rewriting.FILE_BYTES
+    assert not list(compaction.due(dataset.record.tile_files))
+
+
+def test_a_fit_does_not_hold_all_packed_rows_of_a_card(monkeypatch, tmp_path):
+    monkeypatch.setattr(opening, "BUCKET_ROWS", 10_000)
+    monkeypatch.setattr(parts, "SPILLED_AT_ONCE", 100_000)
+    rows, rng = 1_000_000, np.random.default_rng(0)
+    columns = {"card": rng.integers(0, 500, rows) * (rng.random(rows) < 0.01)}
+    columns |= {"stop": rng.integers(0, 300, rows), "fare": rng.random(rows)}
+    dataset = HeldDataset(modes=["card", "stop"], value="fare")
+    dataset.pool = small_pool(80_000_000, disk=SpillFolder(tmp_path))
+    dataset.add([write(tmp_path / "taps.parquet", columns)], 1)
+    dataset.pool_for_loading = lambda *_: small_pool(5_000_000, disk=SpillFolder(tmp_path))
+    assert test_long_keys.peak_bytes(lambda: list(dataset.opened_blocks(1))) < 5_000_000
 
 
 def test_equal_rows_are_counted_as_with_ample_memory(tmp_path):

@@ -7,7 +7,7 @@ import numpy as np
 
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.windows import extent
-from elastic_cp.tensor.stored.rewriting import week_of
+from elastic_cp.tensor.stored.rewriting import FILE_BYTES, week_of
 
 MERGED_RATIO = 8
 """A file is merged with the smaller ones of its week and range once they have an eighth of its rows."""
@@ -20,10 +20,15 @@ def due(files: Sequence[TileFile]) -> Iterator[TileFile]:
     for group in extent.slivers(files)[:MOST_MERGED_GROUPS]:
         yield from group
     by_week = defaultdict(list)
-    for file in sorted(files, key=lambda file: file.rows):
+    for file in sorted(filter(_may_gain, files), key=lambda file: file.rows):
         by_week[week_of(file.first_day)].append(file)
     for own in by_week.values():
         yield from _due_in_a_week(own)
+
+
+def _may_gain(file: TileFile) -> bool:
+    """A giant label fills several files with the same range, which a merge would only write again."""
+    return file.high - file.low > 1 or file.file.stored.size < FILE_BYTES or file.cancelled is not None
 
 
 def _due_in_a_week(files: Sequence[TileFile]) -> Iterator[TileFile]:

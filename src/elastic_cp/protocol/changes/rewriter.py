@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -83,10 +84,17 @@ class Rewriting:
 
         async def advance(low: int, high: int) -> None:
             needed = await compute(lambda: rewriter.files_needed(high))
-            portions = await every(
-                self._parts.portion(located[at], files[at], columns[at], low, high) for at in needed
-            )
-            await compute(lambda: rewriter.advance(dict(zip(needed, portions, strict=True)), low, high))
+            wanted = [(located[at], files[at], columns[at]) for at in needed]
+            portions = await self._parts.portions(wanted, low, high, self._session.pool)
+            pauses = rewriter.advance(dict(zip(needed, portions, strict=True)), low, high)
+            while end := await compute(lambda: next(pauses, None)):
+                await save_all(partial(rewriter.ended, end, goes_on=True))
+
+        async def save_all(some_ended: Callable[[], list[Ended]]) -> None:
+            nonlocal saving
+            while ended := await compute(some_ended):
+                saved.extend(await saving)
+                saving = asyncio.create_task(every(map(save, ended)))
 
         async def save(own: Ended) -> TileFile:
             name, written = (
@@ -112,14 +120,15 @@ class Rewriting:
         saved: list[TileFile] = []
         saving = asyncio.create_task(every(map(save, ())))
         try:
-            for step in steps(
+            for low, stop in steps(
                 *ends, rows + NEW_ROW_WEIGHT * plan.form.rows / plan.form.grid.blocks, PORTION_ROWS
             ):
-                progress.note_step(self._session, ends, step)
-                await advance(*step)
-                while ended := await compute(partial(rewriter.ended, step[1], is_last=step[1] == ends[1])):
-                    saved += await saving
-                    saving = asyncio.create_task(every(map(save, ended)))
+                while low < stop:
+                    high = await compute(partial(rewriter.reach, stop))
+                    progress.note_step(self._session, ends, (low, high))
+                    await advance(low, high)
+                    await save_all(partial(rewriter.ended, high, is_last=high == ends[1]))
+                    low = high
             saved += await saving
         finally:
             abandon(saving)

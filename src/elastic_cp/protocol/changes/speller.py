@@ -110,7 +110,7 @@ async def stored_cells(
         return {at: list(map(pa.concat_arrays, zip(*own, strict=True))) for at, own in rows.items() if own}
 
     if long_mode in wanted or None in wanted:
-        async for step in stored_steps(parts, request, files, keyed):
+        async for step in stored_steps(session, parts, request, files, keyed):
             for own in (await session.threads.compute(partial(unpacked, *step))).items():
                 yield own
 
@@ -133,6 +133,6 @@ async def labels_by_row(
         pairs = zip(files, portions, strict=True)
         return [of_cut(file, cut) for file, portion in pairs for cut in portion.cuts(low, high)]
 
-    async for step in stored_steps(parts, request, files, [*listed, FILE]):
+    async for step in stored_steps(session, parts, request, files, [*listed, FILE]):
         for own in await session.threads.compute(partial(unpacked, *step)):
             yield own

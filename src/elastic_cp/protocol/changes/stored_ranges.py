@@ -1,18 +1,19 @@
 """Questions about a dataset's stored rows, of which each node answers for one range of hashes."""
 
 from collections.abc import AsyncIterator, Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
 import msgspec
 
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Epoch, Member, Request
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.stored.reading import OpenFile, Portion, steps
+from elastic_cp.tensor.stored.reading import OpenFile, Portion, rows_like, steps
 from elastic_cp.tensor.stored.rewriting import STEP_ROWS
 from elastic_cp.tensor.stored.rows import bounds
 
@@ -46,12 +47,13 @@ async def ask_ranges(
 
 
 async def stored_steps(
-    parts: Parts, request: OfRange, files: Sequence[OpenFile], columns: list[int]
+    session: Session, parts: Parts, request: OfRange, files: Sequence[OpenFile], columns: list[int]
 ) -> AsyncIterator[tuple[Sequence[Portion], int, int]]:
     """A portion of each file, with a range of hashes within them."""
     ends, tiles = bounds(request.block, request.form.grid.blocks), [own.tiles for own in request.files]
     for span in steps(*ends, rows_between(tiles, *ends), ROWS_READ_AT_ONCE):
-        located = zip(request.files, files, strict=True)
-        portions = await every(parts.portion(*own, columns, *span) for own in located)
-        for low, high in steps(*span, rows_between(tiles, *span), STEP_ROWS):
+        wanted = [(*own, columns) for own in zip(request.files, files, strict=True)]
+        portions = await parts.portions(wanted, *span, session.pool)
+        at_once = await session.threads.compute(partial(rows_like, STEP_ROWS, portions))
+        for low, high in steps(*span, rows_between(tiles, *span), at_once):
             yield portions, low, high

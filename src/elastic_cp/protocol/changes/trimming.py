@@ -161,6 +161,6 @@ async def sum_stored_rows(session: Session, parts: Parts, request: SumStoredRows
                     )
                     key_sums.add(table, keys[taken], rows[taken])
 
-    async for step in stored_steps(parts, request, files, list(columns)):
+    async for step in stored_steps(session, parts, request, files, list(columns)):
         await session.threads.compute(partial(add, *step))
     return table if summed.cells else totals[summed.numbers]

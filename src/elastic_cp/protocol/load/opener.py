@@ -17,12 +17,10 @@ from elastic_cp.tensor.blocks.opening import Opened
 from elastic_cp.tensor.layout.needs import portion_rows
 from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.stored.opening import WindowOpener
-from elastic_cp.tensor.stored.reading import Portion, steps
+from elastic_cp.tensor.stored.opening import BUCKET_ROWS, WindowOpener
+from elastic_cp.tensor.stored.reading import Portion, cuts_of, steps
 from elastic_cp.tensor.stored.rows import bounds
 from elastic_cp.tensor.stored.window import Question, Window
-
-BUCKET_ROWS = 1 << 20
 
 
 class OpenWindow(Request[None], frozen=True):
@@ -70,12 +68,12 @@ async def open_block(
     opener = await compute(lambda: WindowOpener(form, window, most_rows, pool))
 
     async def read(step: tuple[int, int]) -> list[Portion]:
-        portions = (parts.portion(*own, columns, *step) for own in zip(request.files, files, strict=True))
-        return await few_at_a_time(portions, FILES_AT_ONCE)
+        wanted = [(*own, columns) for own in zip(request.files, files, strict=True)]
+        return await parts.portions(wanted, *step, pool)
 
     def open_buckets(step: tuple[int, int], portions: list[Portion]) -> None:
         for bucket in steps(*step, rows_between((own.tiles for own in request.files), *step), BUCKET_ROWS):
-            opener.open_cuts([(file, cut) for file, own in enumerate(portions) for cut in own.cuts(*bucket)])
+            opener.open_cuts(cuts_of(enumerate(portions), *bucket))
 
     step, *later = steps(*ends, most_rows, min(PORTION_ROWS, portion_rows(pool.budget)))
     portions = await read(step)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import weakref
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Sequence
 from functools import partial
@@ -10,7 +11,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.paging.pool import Pool
+from elastic_cp.model.paging.pool import Page, Pool, SpillError, Writer
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.peers import Peers
@@ -22,10 +23,13 @@ from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows.shared import SharedWindows
 from elastic_cp.tensor.stored import long_keys
 from elastic_cp.tensor.stored.file_format import HEADS, Index, Span
-from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile, Portion, unpacked_heads
+from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile, Portion, Section, SpilledParts, unpacked_heads
 
 PORTION_ROWS = 8_000_000
 """Of all files together, that are read at a time."""
+SPILLED_SHARE = 0.15
+"""Of a node's memory. Portions that take more, as those of a giant label do, wait on its disk."""
+SPILLED_AT_ONCE = 4 << 20
 INLINE_BYTES = 1 << 20
 FILES_AT_ONCE = 16
 SMALL_FILE_BYTES = 16 << 10
@@ -123,13 +127,41 @@ class Parts:
         self, located: LocatedTiles, file: OpenFile, columns: Sequence[int], low: int, high: int
     ) -> Portion:
         tiles, sections = file.index.tiles_between(low, high), [HEADS, *columns]
+        return Portion(file, tiles, {at: await self._parts(located, file, at, tiles) for at in sections})
 
-        async def parts(section: int) -> list[Array]:
-            if file.repacked_keys and section == file.index.long_key_column:
-                return await self._host.threads.compute(partial(file.repacked_keys, tiles))
-            return await self._read(located, file.index.span(section, tiles))
+    async def portions(
+        self, wanted: Sequence[tuple[LocatedTiles, OpenFile, Sequence[int]]], low: int, high: int, pool: Pool
+    ) -> list[Portion]:
+        """Of some columns of each file."""
+        sizes = (file.index.bytes_between(columns, low, high) for _, file, columns in wanted)
+        if await self._host.threads.quick(lambda: sum(sizes)) <= SPILLED_SHARE * pool.budget:
+            return await few_at_a_time((self.portion(*own, low, high) for own in wanted), FILES_AT_ONCE)
+        writer, found = Writer(pool), []
+        for located, file, columns in wanted:
+            tiles = file.index.tiles_between(low, high)
+            sections: dict[int, Section] = {HEADS: await self._parts(located, file, HEADS, tiles)}
+            for at in columns:
+                sections[at] = SpilledParts(pool, await self._spilled(located, file, at, tiles, writer))
+            found.append(Portion(file, tiles, sections))
+        return found
 
-        return Portion(file, tiles, {section: await parts(section) for section in sections})
+    async def _spilled(
+        self, located: LocatedTiles, file: OpenFile, column: int, tiles: range, writer: Writer
+    ) -> list[Page]:
+        runs = np.cumsum(file.index.parts(column)["size"][tiles.start : tiles.stop]) // SPILLED_AT_ONCE
+        pages: list[Page] = []
+        for first, end in itertools.pairwise([*np.unique(runs, return_index=True)[1].tolist(), len(tiles)]):
+            pages += map(Page, await self._parts(located, file, column, tiles[first:end]))
+            with contextlib.suppress(SpillError):  # Then they wait in memory.
+                await self._host.threads.compute(
+                    partial(writer.spill, [own for own in pages[first:] if own.size])
+                )
+        return pages
+
+    async def _parts(self, located: LocatedTiles, file: OpenFile, section: int, tiles: range) -> list[Array]:
+        if file.repacked_keys and section == file.index.long_key_column:
+            return await self._host.threads.compute(partial(file.repacked_keys, tiles))
+        return await self._read(located, file.index.span(section, tiles))
 
     async def _read(self, located: LocatedTiles, span: Span) -> list[Array]:
         if not any(span.sizes):

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ from elastic_cp.model.paging.pool import Claim, Pool
 from elastic_cp.model.problem import Totals
 from elastic_cp.tensor.bindings import MOST_FIELDS, call, freed_with
 from elastic_cp.tensor.blocks.entries import Entries
+from elastic_cp.tensor.blocks.giant_cells import PIECE, ROW, GiantCell
 from elastic_cp.tensor.blocks.renumbering import index_type, renumbered
 from elastic_cp.tensor.blocks.settled import Settled
 from elastic_cp.tensor.days.calendar import DayHours
@@ -30,9 +32,8 @@ from elastic_cp.tensor.tiles.dealing import Field
 from elastic_cp.tensor.tiles.tile import Tile
 from elastic_cp.tensor.tiles.waiting import Bucket, most_opened_rows
 
-GIANT, SAMPLED_A_PART = 2, 100
-"""A bucket is opened in parts only if it makes more than so many. So many rows choose where each begins."""
-_PIECE, _ROW = 2, 3
+GIANT = 2
+"""A bucket or a cell is opened in parts only if it makes more than so many."""
 _CARRIED, _COMPARED = 1, 2
 _BINARY, _WITH_ZEROS = 1, 2
 _KEYED_USES = {"void": _CARRIED, "piece": _CARRIED, "row": _CARRIED, "key": _COMPARED}
@@ -152,6 +153,7 @@ class BlockOpener(_Opener):
         """`labels_of` gives a field's labels by code, and `rows` are those of all the tiles."""
         super().__init__(form)
         native, self._rows, self._form, self._pool = self._native, rows, form, pool or Pool()
+        self._most_whole = GIANT * most_opened_rows(self._pool)
         self._labels: list[list[Labels]] = []
         self._margins: list[list[Array]] = [[] for _ in form.schema.modes]
         self._has_zeros: list[list[Array]] = [[] for _ in form.schema.modes]
@@ -184,7 +186,7 @@ class BlockOpener(_Opener):
 
     def open(self, bucket: Sequence[Tile] | Bucket) -> None:
         rows = bucket.rows if isinstance(bucket, Bucket) else sum(tile.rows for tile in bucket)
-        if rows > GIANT * most_opened_rows(self._pool):
+        if rows > self._most_whole:
             return self._open_in_parts(bucket, rows, int(most_opened_rows(self._pool)))
         tiles = list(bucket)
         labels, slices = Labels.concatenate([tile.labels for tile in tiles]).in_hash_order()
@@ -192,29 +194,34 @@ class BlockOpener(_Opener):
             return self._open(tiles, slices, len(labels))
 
     def _open_in_parts(self, tiles: Iterable[Tile], rows: int, at_once: int) -> None:
-        """Each is a range of the cells. Rows of one key may be of any cells, so keys are settled first."""
-        native, count = self._native, -(-rows // at_once)
+        """Rows of one key may be of any cells, so keys are settled first."""
         names = (tile.labels.take(np.arange(len(tile.labels))) for tile in tiles)  # Copies, so the tiles go.
         labels, _ = Labels.concatenate(list(names)).in_hash_order()
-        fields = [field for mode, field in enumerate(native.mode_fields) if mode != self._slice_mode]
-        losers = self._losers(tiles, count, at_once)
-        native.superseded += len(losers)
+        losers = self._losers(tiles, -(-rows // at_once), at_once)
+        self._native.superseded += len(losers)
+        self._begin(labels)
+        self._open_ranges(tiles, rows, at_once, labels, losers)
+
+    def _open_ranges(
+        self, tiles: Iterable[Tile], rows: int, at_once: int, labels: Labels, losers: Array, agreed: int = 0
+    ) -> None:
+        """Deals the rows into ranges of the cells. They all agree in their first so many indices."""
+        count, sizes = -(-rows // at_once), [len(labels), *map(len, self._rows_by_code)]
 
         def cell_of(tile: Tile) -> Callable[[Array, Field], Array]:
-            slices = tile.labels.positions_in(labels).astype(np.int64)
+            indices = self._indices_of(labels, tile)
 
             def cells(places: Array, field: Field) -> Array:
-                found, size = slices.take(places), len(labels)
-                for number, by_code in zip(fields, self._rows_by_code, strict=False):
-                    if (size := size * len(by_code)) < 1 << 63:
-                        found = found * len(by_code) + by_code.take(field(number))
+                found, cells = np.zeros(len(places), np.int64), 1
+                for own, size in zip(indices(places, field)[agreed:], sizes[agreed:], strict=True):
+                    if (cells := cells * size) < 1 << 63:
+                        found = found * size + own
                 return found
 
             return cells
 
-        step = max(1, at_once // SAMPLED_A_PART)
-        sample = [own[::step].copy() for tile in tiles for own in dealing.numbers(tile, cell_of, at_once)]
-        cuts = np.quantile(np.concatenate(sample), np.arange(1, count) / count, method="lower")
+        cuts, times = np.unique(dealing.cuts(tiles, cell_of, count, at_once), return_counts=True)
+        cuts = np.union1d(cuts, cuts[times > 1] - 1)  # A common cell gets a part to itself.
 
         def part_of(tile: Tile) -> Callable[[Array, Field], Array]:
             cells = cell_of(tile)
@@ -222,35 +229,60 @@ class BlockOpener(_Opener):
             def parts(places: Array, field: Field) -> Array:
                 found = np.asarray(np.searchsorted(cuts, cells(places, field)))
                 if len(losers):
-                    own = Superseded.of(field(_PIECE), field(_ROW)).positions
+                    own = Superseded.of(field(PIECE), field(ROW)).positions
                     found[losers.take(np.searchsorted(losers, own), mode="clip") == own] = count
                 return found
 
             return parts
 
-        self._begin(labels)
         for part in dealing.dealt(tiles, part_of, count, at_once, self._pool):
-            slices = Labels.concatenate([tile.labels for tile in part]).positions_in(labels).astype(np.uint32)
-            with self._room_for(sum(tile.rows for tile in part)):
-                self._open(part, slices, len(labels))
+            if part.rows <= self._most_whole:
+                self._open_part(part.whole()(), labels)
+            elif varying := dealing.varying(part, partial(self._indices_of, labels), at_once):
+                self._open_ranges(part, part.rows, at_once, labels, NONE.positions, varying[0])
+            else:
+                self._open_cell(GiantCell(part, self._form.has_keys, at_once, self._pool), labels)
+
+    def _indices_of(self, labels: Labels, tile: Tile) -> Callable[[Array, Field], Array]:
+        """The slices come first, and then the other modes."""
+        slices = tile.labels.positions_in(labels).astype(np.uint32)
+        fields = [field for mode, field in enumerate(self._native.mode_fields) if mode != self._slice_mode]
+        pairs = list(zip(fields, self._rows_by_code, strict=False))
+        return lambda places, field: np.stack(
+            [slices.take(places), *(own.take(field(at)) for at, own in pairs)]
+        )
+
+    def _open_cell(self, cell: GiantCell, labels: Labels) -> None:
+        """Its rows are tallied here, and the native code gets one row with their sum."""
+        native, settling, dated = self._native, self._native.settling, self._native.dated_field
+        if settling == Settling.COUNT_EQUALS:
+            native.equal_rows += cell.count_equals(self._compared(), self._with_equals, self._shares)
+        if dated >= 0:
+            cell.tally(dated, *self._dated[1:])
+        total, rows, addends = cell.summed()
+        native.void_rows += cell.rows - rows
+        native.repeats += max(0, addends - 1)
+        if rows:
+            native.settling, native.dated_field = Settling.ADD_EQUALS, -1
+            self._open_part([cell.as_one_row(total)], labels)
+            native.settling, native.dated_field = settling, dated
+
+    def _open_part(self, tiles: Sequence[Tile], labels: Labels) -> None:
+        slices = Labels.concatenate([tile.labels for tile in tiles]).positions_in(labels).astype(np.uint32)
+        with self._room_for(sum(tile.rows for tile in tiles)):
+            self._open(tiles, slices, len(labels))
 
     def _losers(self, tiles: Iterable[Tile], count: int, at_once: int) -> Array:
         if self._form.settling != Settling.KEEP_LAST:
             return NONE.positions
-
-        def part_of(tile: Tile) -> Callable[[Array, Field], Array]:
-            def parts(places: Array, field: Field) -> Array:
-                hashes = tile.labels.hashes().take(places)
-                for number in (at for at, own in enumerate(self._form.body) if own.role == "key"):
-                    hashes = Labels(hashes.view(np.int64) ^ field(number)).hashes()
-                return np.asarray(hashes % np.uint64(count))
-
-            return parts
-
+        part_of = dealing.by_hash(self._compared(), count)
         opener = KeyOpener(self._form, self._pool)
         for part in dealing.dealt(tiles, part_of, count, at_once, self._pool):
-            opener.open(part)
+            opener.open(part.whole()())
         return opener.finish().of_pieces(range(self._form.pieces)).positions
+
+    def _compared(self) -> list[int]:
+        return [field for field, use in enumerate(self._native.uses) if use == _COMPARED]
 
     def _bucket(self, labels: Labels, rows: int) -> contextlib.AbstractContextManager[object]:
         """Gives the native opening, with room for these slices and rows."""

@@ -135,6 +135,10 @@ class Heads(NamedTuple):
         return np.frombuffer(packed, np.uint8)
 
     @staticmethod
+    def unpacked_bytes(part: Array) -> int:
+        return int(_LABELS.unpack_from(part.data)[1])
+
+    @staticmethod
     def unpack(part: Array, *, is_text: bool) -> "Heads":
         count, size = _LABELS.unpack_from(part.data)
         plain = np.frombuffer(

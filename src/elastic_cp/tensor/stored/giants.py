@@ -4,19 +4,21 @@ They are dealt into parts by the columns in which rows are compared, so a row's 
 """
 
 import contextlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Page, Pool, SpillError, Writer
-from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored import long_keys
 from elastic_cp.tensor.stored.columns import described, pack, unpack
 from elastic_cp.tensor.stored.file_format import Heads
 from elastic_cp.tensor.stored.rows import Rows, prefixes
-from elastic_cp.tensor.tiles.waiting import most_opened_rows
+from elastic_cp.tensor.tiles import dealing
+from elastic_cp.tensor.tiles.tile import Tile
+from elastic_cp.tensor.tiles.waiting import KEY_BYTES_A_ROW, Bucket, most_opened_rows
 
 PARTS = 128
 UNPACKED_WEIGHT = 4
@@ -29,9 +31,33 @@ def most_rows(pool: Pool) -> int:
 
 def among(heads: Iterable[tuple[Labels, Array]], most: int) -> list[int]:
     """The rising hashes that have more than so many rows. Takes labels with the rows of each."""
-    hashes, lengths = zip(*((prefixes(labels), own.copy()) for labels, own in heads), strict=True)
+    hashes, rows = _by_hash(heads)
+    return list(hashes[rows > most].tolist())
+
+
+def in_ranges(bucket: Bucket, pool: Pool) -> Iterable[Bucket]:
+    """Buckets are sized by their rows. This cuts one whose long keys are too many bytes to unpack at once."""
+    if bucket.key_bytes <= (most := KEY_BYTES_A_ROW * most_rows(pool)):
+        return [bucket]
+    hashes, sizes = _by_hash(
+        (tile.labels, np.diff(long_keys.or_blank(tile.long_keys, tile.rows).values[offsets_of(tile.lengths)]))
+        for tile in bucket
+    )
+    # By the middle of its bytes, a label with many gets a range to itself.
+    found, parts = np.unique((2 * np.cumsum(sizes) - sizes) // most, return_inverse=True)
+
+    def part_of(tile: Tile) -> Callable[[Array, dealing.Field], Array]:
+        own = parts[hashes.searchsorted(prefixes(tile.labels))]
+        return lambda places, _: own.take(places)
+
+    return dealing.dealt(bucket, part_of, len(found), most_rows(pool), pool)
+
+
+def _by_hash(sized: Iterable[tuple[Labels, Array]]) -> tuple[Array, Array]:
+    """The labels' rising hashes, and the sum of the sizes of each."""
+    hashes, sizes = zip(*((prefixes(labels), own.copy()) for labels, own in sized), strict=True)
     found, places = np.unique(np.concatenate(hashes), return_inverse=True)
-    return list(found[np.bincount(places, np.concatenate(lengths)) > most].tolist())
+    return found, np.bincount(places, np.concatenate(sizes))
 
 
 class _Packed(msgspec.Struct, array_like=True):
@@ -65,6 +91,7 @@ class Dealt:
     def __init__(self, columns: Sequence[int], pool: Pool) -> None:
         """Rows that are equal in `columns` and in their long keys get the same part."""
         self.sizes = np.zeros(PARTS, np.int64)
+        """In rows, of which one with a very long key counts as several."""
         self._columns, self._pool, self._writer = columns, pool, Writer(pool)
         self._pages: list[list[Page]] = [[] for _ in range(PARTS)]
 
@@ -77,7 +104,7 @@ class Dealt:
         for part, own in rows.split((hashes % PARTS).astype(np.uint8)):
             pages.append(Page(np.frombuffer(msgspec.msgpack.encode(_Packed.of(own)), np.uint8)))
             self._pages[part].append(pages[-1])
-            self.sizes[part] += own.size
+            self.sizes[part] += max(own.size, long_keys.text_bytes(own.long_keys) // KEY_BYTES_A_ROW)
         with contextlib.suppress(SpillError):  # Then they wait in memory.
             self._writer.spill(pages)
 

@@ -47,6 +47,11 @@ def unpack(part: Array, first_row: int, rows: int) -> Labels | None:
     return Labels.concatenate(runs).slice(skipped, skipped + rows)
 
 
+def unpacked_bytes(part: Array) -> int:
+    starts = part[: part[:8].view(np.int64)[0]].view(np.int64)[:-1].tolist() if len(part) else []
+    return sum(Heads.unpacked_bytes(part[start:]) for start in starts)
+
+
 def repacked(index: Index, column: int, listed: Array, codes: list[Array], pool: Pool) -> list[Page]:
     """Each tile's part, from a file in format 1: from its list of long keys, and each tile's packed codes."""
 

@@ -1,22 +1,25 @@
 """Opens a block from a window of a dataset. Plain events take a shorter way, in `native/blocks/events.c`."""
 
-from collections.abc import Sequence
+import itertools
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
-from elastic_cp.model.paging.pool import Pool
+from elastic_cp.model.paging.pool import Pool, Writer
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.blocks.opening import BlockOpener, Opened
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.stored.reading import Cut
+from elastic_cp.tensor.stored.reading import Cut, up_to
 from elastic_cp.tensor.stored.rows import merged_labels
 from elastic_cp.tensor.stored.window import LEFT_OUT, Window, fields_for
+from elastic_cp.tensor.tiles.waiting import Bucket
 
 _MOST_OTHER_MODES, _MOST_INDEX_BITS, _KEY_BITS = 4, 16, 32
+BUCKET_ROWS = 1 << 20
 LONGEST_SORTED = 1 << 16
 """The sorting network takes longer for each row than the general way does beyond this."""
 MOST_SLICES = 1 << 17
@@ -36,8 +39,18 @@ class WindowOpener(BlockOpener):
         self._parts_by_file: dict[int, dict[int, Array]] = {}
         self._dated_by_file: dict[int, Array] = {}
 
-    def open_cuts(self, cuts: Sequence[tuple[int, Cut]]) -> None:
+    def open_cuts(self, coming: Iterator[tuple[int, Cut]]) -> None:
         """Those of one bucket, each with the number of its file."""
+        cuts, is_giant = up_to(coming, max(self._most_whole, 2 * BUCKET_ROWS))
+        if is_giant:
+            bucket, writer = Bucket(self._pool), Writer(self._pool)
+            for file, cut in itertools.chain(cuts, coming):
+                for piece in cut.pieces(BUCKET_ROWS):
+                    if tile := self._window.tile(file, piece, self._fields):
+                        bucket.write(tile, writer)
+            if bucket:
+                self.open(bucket)
+            return
         if self._parts and cuts:
             labels, slices = merged_labels([cut.labels for _, cut in cuts])
             lengths = np.bincount(slices, np.concatenate([cut.lengths for _, cut in cuts]))

@@ -1,12 +1,14 @@
 """The parts of a file that have been read, and the rows that they hold for any range of hashes."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+import functools
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.paging.pool import Page, Pool
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import Coding
 from elastic_cp.tensor.stored import long_keys
@@ -14,6 +16,7 @@ from elastic_cp.tensor.stored.columns import Column, Numbers, described, unpack
 from elastic_cp.tensor.stored.file_format import HEADS, Heads, Index
 from elastic_cp.tensor.stored.rows import prefixes
 from elastic_cp.tensor.tiles.dealing import runs_of_rows
+from elastic_cp.tensor.tiles.waiting import fewer_for_keys
 
 NO_ROWS = np.empty(0, np.int64)
 
@@ -39,7 +42,9 @@ class Cut(NamedTuple):
     """Within the file."""
     value_type: int
     packed: Mapping[int, tuple[int, int, int, int]]
-    """By column. Valid while its portion is kept."""
+    """By column."""
+    parts: Mapping[int, Array]
+    """The memory that those point into."""
     is_live: Array | None
     """For each row, unless none is cancelled."""
     packed_keys: tuple[Array, int] | None = None
@@ -50,7 +55,8 @@ class Cut(NamedTuple):
             packed = {at: (own[0], own[1] + first, own[2], own[3]) for at, own in self.packed.items()}
             is_live = None if self.is_live is None else self.is_live[first : first + rows]
             keys = self.packed_keys and (self.packed_keys[0], self.packed_keys[1] + first)
-            yield Cut(labels, lengths, rows, self.first_row + first, self.value_type, packed, is_live, keys)
+            place = labels, lengths, rows, self.first_row + first
+            yield Cut(*place, self.value_type, packed, self.parts, is_live, keys)
 
     def long_keys(self, rows: Array | None = None) -> Labels | None:
         keys = long_keys.unpack(*self.packed_keys, self.size) if self.packed_keys else None
@@ -60,35 +66,61 @@ class Cut(NamedTuple):
         return unpack(self.packed[column], self.size if rows is None else rows)
 
 
+@dataclass(frozen=True)
+class SpilledParts:
+    """Each is read when it is asked for, which blocks."""
+
+    pool: Pool
+    pages: list[Page]
+
+    def __getitem__(self, tile: int) -> Array:
+        return self.pool.fetch([self.pages[tile]])()[0]
+
+
+Section = Sequence[Array] | SpilledParts
+
+
 class Portion:
     """Some sections of neighbouring tiles."""
 
-    def __init__(self, file: OpenFile, tiles: range, sections: Mapping[int, Sequence[Array]]) -> None:
+    def __init__(self, file: OpenFile, tiles: range, sections: Mapping[int, Section]) -> None:
         self._file, self._tiles, self._sections = file, tiles, sections
         self._entries = file.index.tiles[tiles.start : tiles.stop].tolist()
         self.rows: int = sum(rows for _, _, rows, _ in self._entries)
         self._parts = {at: file.index.parts(at)[tiles.start : tiles.stop].tolist() for at in sections}
         self._unpacked: tuple[int, Heads, Array, Array] | None = None
 
+    @functools.cached_property
+    def key_bytes(self) -> int:
+        """Of the long keys, once they are unpacked."""
+        if (column := self._file.index.long_key_column) is None or column not in self._sections:
+            return 0
+        return sum(long_keys.unpacked_bytes(self._sections[column][at]) for at in range(len(self._tiles)))
+
+    def heads(self, low: int, high: int) -> Iterator[Heads]:
+        """Those of the cuts, which need nothing that was spilled."""
+        return (heads for heads, *_ in self._places(low, high))
+
     def cuts(self, low: int, high: int) -> Iterator[Cut]:
-        for tile, (first_hash, last_hash, _, value_type) in enumerate(self._entries):
+        for heads, tile, start, size in self._places(low, high):
+            parts = {column: own[tile] for column, own in self._sections.items() if column != HEADS}
+            packed = {at: described(own, start, *self._parts[at][tile][2:]) for at, own in parts.items()}
+            keys = None
+            if (column := self._file.index.long_key_column) in packed:
+                packed[column], keys = described(NO_ROWS, 0, 0, 0), (parts[column], start)
+            first_row = int(self._file.index.first_rows[self._tiles[tile]]) + start
+            value_type, is_live = self._entries[tile][-1], self._live(first_row, size)
+            yield Cut(*heads, size, first_row, value_type, packed, parts, is_live, keys)
+
+    def _places(self, low: int, high: int) -> Iterator[tuple[Heads, int, int, int]]:
+        """Each cut's heads and tile, its first row there, and its size."""
+        for tile, (first_hash, last_hash, _, _) in enumerate(self._entries):
             if last_hash < low or first_hash >= high:
                 continue
             _, heads, hashes, starts = self._heads(tile)
             first, end = hashes.searchsorted((low, high)).tolist()
-            if not (size := int(starts[end]) - (start := int(starts[first]))):
-                continue
-            packed = {
-                column: described(parts[tile], start, *self._parts[column][tile][2:])
-                for column, parts in self._sections.items()
-                if column != HEADS
-            }
-            keys = None
-            if (column := self._file.index.long_key_column) in packed:
-                packed[column], keys = described(NO_ROWS, 0, 0, 0), (self._sections[column][tile], start)
-            first_row = int(self._file.index.first_rows[self._tiles[tile]]) + start
-            own = heads.labels.slice(first, end), heads.lengths[first:end]
-            yield Cut(*own, size, first_row, value_type, packed, self._live(first_row, size), keys)
+            if size := int(starts[end]) - (start := int(starts[first])):
+                yield Heads(heads.labels.slice(first, end), heads.lengths[first:end]), tile, start, size
 
     def _heads(self, tile: int) -> tuple[int, Heads, Array, Array]:
         if self._unpacked is None or self._unpacked[0] != tile:
@@ -103,6 +135,25 @@ class Portion:
         is_live = np.ones(size, np.bool_)
         is_live[self._file.cancelled[first:end] - first_row] = False
         return is_live
+
+
+def cuts_of(portions: Iterable[tuple[int, Portion]], low: int, high: int) -> Iterator[tuple[int, Cut]]:
+    """Each with the number of its file."""
+    return ((file, cut) for file, portion in portions for cut in portion.cuts(low, high))
+
+
+def up_to(cuts: Iterator[tuple[int, Cut]], most_rows: float) -> tuple[list[tuple[int, Cut]], bool]:
+    """Takes cuts until they have more than so many rows, and says whether they have."""
+    taken, rows = [], 0
+    while rows <= most_rows and (own := next(cuts, None)):
+        taken.append(own)
+        rows += own[1].size
+    return taken, rows > most_rows
+
+
+def rows_like(most: int, portions: Collection[Portion]) -> int:
+    """How many of their rows take the memory of `most` without long keys."""
+    return fewer_for_keys(most, sum(own.rows for own in portions), sum(own.key_bytes for own in portions))
 
 
 def unpacked_heads(part: Array, column: Column) -> Heads:

@@ -5,7 +5,6 @@ Each file has rows of one week, from Monday on, so that a window reads and a dro
 
 import contextlib
 import itertools
-import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
@@ -22,7 +21,7 @@ from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding, RowFormat
-from elastic_cp.tensor.stored import giants, matching
+from elastic_cp.tensor.stored import giants, long_keys, matching
 from elastic_cp.tensor.stored.columns import (
     FILE,
     VOID,
@@ -36,11 +35,20 @@ from elastic_cp.tensor.stored.columns import (
 from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.matching import ORIGIN, Matcher
 from elastic_cp.tensor.stored.overlaps import Overlap
-from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion, common_codes, steps
+from elastic_cp.tensor.stored.reading import (
+    Cut,
+    OpenFile,
+    Portion,
+    common_codes,
+    cuts_of,
+    rows_like,
+    steps,
+    up_to,
+)
 from elastic_cp.tensor.stored.rows import Rows, holding, prefixes
 from elastic_cp.tensor.stored.writing import FileWriter, Written
 from elastic_cp.tensor.tiles import dealing
-from elastic_cp.tensor.tiles.waiting import Bucket
+from elastic_cp.tensor.tiles.waiting import KEY_BYTES_A_ROW, Bucket, fewer_for_keys
 
 QUARTERS_A_DAY = 96
 FILE_BYTES = 24 << 20
@@ -150,7 +158,7 @@ class Ended(NamedTuple):
 
 
 class Rewriter:
-    """Takes ranges that follow each other: each first by `files_needed`, and then by `advance`."""
+    """Takes ranges that follow each other: each by `reach`, `files_needed` and `advance` in turn."""
 
     def __init__(
         self,
@@ -192,7 +200,9 @@ class Rewriter:
             if column.role == "label" and column.name in self._erased
         }
         self._erased_rows = self._passed_over = self._dropped_from = 0
-        self._buckets = new.buckets if new else iter(())
+        self._buckets = (
+            own for bucket in (new.buckets if new else ()) for own in giants.in_ranges(bucket, pool)
+        )
         self._waiting: deque[Rows] = deque()
         """New rows, a bucket at a time."""
         self._giants: dict[int, giants.Dealt] = {}
@@ -202,10 +212,19 @@ class Rewriter:
         self._begun: dict[int, int] = defaultdict(lambda: low)
         """By week, the hash at which its next file's range begins."""
 
-    def files_needed(self, high: int) -> list[int]:
-        while not (self._waiting and self._waiting[-1].end >= high) and (bucket := next(self._buckets, None)):
+    def reach(self, high: int) -> int:
+        """Unpacks the new rows up to here, or as far as their long keys allow. The next range ends there."""
+        while not (self._waiting and self._waiting[-1].end >= high):
+            key_bytes = sum(long_keys.text_bytes(own.long_keys) for own in self._waiting)
+            if 2 * key_bytes > KEY_BYTES_A_ROW * self._most_rows:
+                return self._waiting[-1].end
+            if not (bucket := next(self._buckets, None)):
+                break
             if (rows := self._without_giants(bucket)).size:
                 self._waiting.append(self._settled(rows))
+        return high
+
+    def files_needed(self, high: int) -> list[int]:
         if any(giant < high for giant in self._giants):
             return list(range(len(self._files)))
         others = self._files[self._replaced :]
@@ -215,35 +234,38 @@ class Rewriter:
         )
         return [*range(self._replaced), *met]
 
-    def advance(self, portions: Mapping[int, Portion], low: int, high: int) -> None:
-        for start, stop in steps(low, high, sum(own.rows for own in portions.values()), STEP_ROWS):
+    def advance(self, portions: Mapping[int, Portion], low: int, high: int) -> Iterator[int]:
+        """Pauses between the parts of a giant, and gives the end of its hash, so that files can end."""
+        rows, most = sum(own.rows for own in portions.values()), rows_like(self._most_rows, portions.values())
+        for start, stop in steps(low, high, rows, min(most, rows_like(STEP_ROWS, portions.values()))):
             while start < stop:
                 new = self._waiting[0] if self._waiting else None
                 end = min(stop, new.end) if new else stop
-                self._step(new, portions, start, end)
+                yield from self._step(new, portions, most, start, end)
                 if new and end == new.end:
                     self._waiting.popleft()
                 start = end
 
-    def ended(self, high: int, *, is_last: bool) -> list[Ended]:
-        """Some of the files that end here. Ask until there are none.
+    def ended(self, high: int, *, is_last: bool = False, goes_on: bool = False) -> list[Ended]:
+        """Some of the files that end here. Ask until there are none. `goes_on` is said within a giant.
 
         Those of many weeks are spilled while they grow. Only without a disk for that do they end early.
         """
         if not is_last:
-            self._spill(self._file_bytes)
+            self._spill()
         least_bytes, ended, size_bytes = 0 if is_last or self._is_full() else self._file_bytes, [], 0
         for week, writer in sorted(self._writers.items()):
             if writer.size_bytes >= least_bytes and size_bytes < self._most_bytes / 2:
                 size_bytes += writer.size_bytes
                 ended.append(self._end(week, high))
+                self._begun[week] = high - goes_on
         return ended
 
-    def _spill(self, below_bytes: float) -> None:
+    def _spill(self) -> None:
         if self._is_full() and self._pool.has_disk:
             with contextlib.suppress(SpillError):
                 for writer in self._writers.values():
-                    if writer.size_bytes < below_bytes:
+                    if writer.size_bytes < self._file_bytes:
                         writer.spill(self._pool, self._pages)
 
     def _is_full(self) -> bool:
@@ -283,7 +305,6 @@ class Rewriter:
     def _end(self, week: int, high: int) -> Ended:
         written, low = self._writers.pop(week).finish(), self._begun[week]
         days = written.lists[self._dated].values // QUARTERS_A_DAY if self._dated else self._days
-        self._begun[week] = high
         self._weeks_of_files.update((file, week) for file in written.files)
         return Ended(written, low, high, int(days.min()), int(days.max()))
 
@@ -313,11 +334,16 @@ class Rewriter:
     def _without_giants(self, bucket: Bucket) -> Rows:
         """Their rows are dealt, and wait for their turn."""
         fields = [None if field == self._plan.form.long_key_field else field for field in self._fields]
-        heads, most, rest = ((tile.labels, tile.lengths) for tile in bucket), self._most_rows, []
+        heads, most, rest = (
+            ((tile.labels, tile.lengths) for tile in bucket),
+            bucket.rows_like(self._most_rows),
+            [],
+        )
         if bucket.rows <= most or not (found := giants.among(heads, most)):
             return Rows.of_tiles(list(bucket), fields)
         self._giants |= {giant: self._no_rows() for giant in found}
-        for piece in (piece for tile in bucket for piece in dealing.pieces(tile, most)):
+        sized = ((tile, fewer_for_keys(self._most_rows, tile.rows, tile.key_bytes)) for tile in bucket)
+        for piece in itertools.chain.from_iterable(itertools.starmap(dealing.pieces, sized)):
             rows = Rows.of_tiles([piece], fields)
             for giant in found:
                 self._giants[giant].add(rows.between(giant, giant + 1))
@@ -329,12 +355,18 @@ class Rewriter:
         columns = [at for at in self._matcher.compared if self._columns[at].role not in ("second", "value")]
         return giants.Dealt(columns, self._pool)
 
-    def _step(self, new: Rows | None, portions: Mapping[int, Portion], low: int, high: int) -> None:
+    def _step(
+        self, new: Rows | None, portions: Mapping[int, Portion], most: int, low: int, high: int
+    ) -> Iterator[int]:
+        """A label with more than `most` stored rows is a giant."""
         new = new and new.between(low, high)
-        cuts = [(file, cut) for file, portion in portions.items() for cut in portion.cuts(low, high)]
+        coming = cuts_of(portions.items(), low, high)
+        cuts, are_many = up_to(coming, most)
         found = [giant for giant in self._giants if low <= giant < high]
-        if sum(cut.size for _, cut in cuts) > self._most_rows:
-            found += giants.among(((cut.labels, cut.lengths) for _, cut in cuts), self._most_rows)
+        if are_many:
+            found += giants.among(
+                (own for portion in portions.values() for own in portion.heads(low, high)), most
+            )
 
         def rivals(hashes: Array) -> list[Rows]:
             return [
@@ -343,37 +375,44 @@ class Rewriter:
             ]
 
         if not found:
+            cuts += coming
             self._merge(new, rivals if portions else None, self._replaced_rows(cuts))
         elif high - low == 1:
-            self._merge_in_parts(new, self._giants.pop(low, self._no_rows()), cuts)
+            dealt = self._giants.pop(low, self._no_rows())
+            yield from (high for _ in self._merge_in_parts(new, dealt, itertools.chain(cuts, coming), most))
         else:
+            cuts.clear()
             for own in itertools.pairwise(sorted({low, high, *found, *(giant + 1 for giant in found)})):
-                self._step(new, portions, *own)
+                yield from self._step(new, portions, most, *own)
 
     def _replaced_rows(self, cuts: Iterable[tuple[int, Cut]]) -> Iterator[Rows]:
         columns = range(len(self._columns))
         return (self._rows(file, cut, columns, None) for file, cut in cuts if file < self._replaced)
 
-    def _merge_in_parts(self, few: Rows | None, new: giants.Dealt, cuts: Sequence[tuple[int, Cut]]) -> None:
+    def _merge_in_parts(
+        self, few: Rows | None, new: giants.Dealt, cuts: Iterable[tuple[int, Cut]], most: int
+    ) -> Iterator[None]:
         """A giant's new rows are either `few`, which are settled, or already dealt."""
         stored, replaced, are_settled = self._no_rows(), self._no_rows(), not new.sizes.any()
-        cuts = [(file, piece) for file, cut in cuts for piece in cut.pieces(self._most_rows)]
+        has_stored = False
         if few:
             new.add(few)
-        for file, cut in cuts if new.sizes.any() else ():
-            stored.add(self._rows(file, cut, self._matched, None))
-        for rows in self._replaced_rows(cuts):
-            replaced.add(rows)
+        for file, cut in ((at, piece) for at, whole in cuts for piece in whole.pieces(most)):
+            has_stored = True
+            if new.sizes.any():
+                stored.add(self._rows(file, cut, self._matched, None))
+            for rows in self._replaced_rows([(file, cut)]):
+                replaced.add(rows)
 
         def merge(parts: range) -> None:
             own = Rows.union(pieces) if (pieces := new.rows(parts)) else None
             pieces.clear()
             own = own if own is None or are_settled else self._settled(own)
-            self._merge(own, (lambda _: stored.rows(parts)) if cuts else None, replaced.rows(parts))
+            self._merge(own, (lambda _: stored.rows(parts)) if has_stored else None, replaced.rows(parts))
 
         for parts in giants.groups([new, stored, replaced], self._most_rows):
             merge(parts)
-            self._spill(math.inf)
+            yield
 
     def _merge(
         self, new: Rows | None, rivals: Callable[[Array], list[Rows]] | None, replaced: Iterable[Rows]
@@ -468,7 +507,9 @@ class Rewriter:
         )
         for index, part in [(own, rows)] if isinstance(own, int) else rows.split(own):
             if (week := int(self._weeks[index])) not in self._writers:
-                self._writers[week] = FileWriter(self._plan.long_column, self._columns, self._lists)
+                self._writers[week] = FileWriter(
+                    self._plan.long_column, self._columns, self._lists, self._most_rows
+                )
             self._writers[week].add(part)
 
 

@@ -53,7 +53,9 @@ class Written(NamedTuple):
 
 
 class FileWriter:
-    def __init__(self, long_column: Column, columns: Sequence[Column], lists: Mapping[int, Labels]) -> None:
+    def __init__(
+        self, long_column: Column, columns: Sequence[Column], lists: Mapping[int, Labels], most_rows: int
+    ) -> None:
         """`lists` has the labels by code of each coded column. The file keeps only those that it uses."""
         self.size_bytes = self.held_bytes = 0
         """So far, and in memory."""
@@ -62,13 +64,15 @@ class FileWriter:
         self._used = np.zeros((len(columns), 1), np.int64)
         self._files: set[int] = set()
         self._waiting: list[Rows] = []
+        self._tile_rows = min(TILE_ROWS, most_rows)
         self._tiles: list[tuple[int, int, int, int]] = []
         self._sections = [_Section([], [], []) for _ in range(1 + len(columns))]
         self._pool = Pool()
 
     def add(self, rows: Rows) -> None:
         self._waiting.append(rows)
-        if sum(own.size for own in self._waiting) >= TILE_ROWS:
+        key_bytes = sum(long_keys.text_bytes(own.long_keys) for own in self._waiting)
+        if sum(own.size for own in self._waiting) >= self._tile_rows or key_bytes >= TILE_KEY_BYTES:
             self._make_tiles()
 
     def spill(self, pool: Pool, pages: Writer) -> None:

@@ -14,6 +14,8 @@ from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import HEAD, RowFormat
 from elastic_cp.tensor.tiles.tile import Tile
 
+LEAST_ROW_BYTES = 4
+"""Equal rows take no room in a lane, but they do in a tile that has any other row."""
 SLAB_BYTES = 16 << 20
 
 
@@ -50,7 +52,7 @@ class Lanes:
 
     def __init__(self, form: RowFormat) -> None:
         self.buckets = 1 << form.bucket_bits
-        self.held_bytes = 0
+        self.held_bytes = self._forgotten_rows = 0
         self.rows = 0
         """All that were ever added."""
         self._native = ctypes.c_void_p()
@@ -67,7 +69,8 @@ class Lanes:
         chunks, held = list(map(plain, chunks)), np.zeros(2, np.int64)
         bounds = np.array([(start := address(chunk), start + len(chunk)) for chunk in chunks], np.int64)
         call("lanes_add", self._native, bounds, len(chunks), held)
-        self.rows, self.held_bytes = held.tolist()
+        self.rows, size = held.tolist()
+        self.held_bytes = max(size, LEAST_ROW_BYTES * (self.rows - self._forgotten_rows))
 
     def tile(self, bucket: int) -> Tile | None:
         """Of the bucket's lane, if that has rows."""
@@ -96,7 +99,7 @@ class Lanes:
 
     def forget(self) -> None:
         call("lanes_empty", self._native)
-        self.held_bytes = 0
+        self.held_bytes, self._forgotten_rows = 0, self.rows
 
     def labels(self, field: int) -> Labels:
         """Those of a coded field of the body, in the order of their codes."""

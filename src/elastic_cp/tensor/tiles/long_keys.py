@@ -15,6 +15,8 @@ from elastic_cp.tensor.tiles.tile import Tile, unpack_fields
 
 _TABLE_BYTES = 40
 """For each key, beside its text."""
+_COPIES = 3
+"""The keys stay in the lanes until all tiles have been made and packed."""
 
 
 class LanesWithLongKeys(Lanes):
@@ -26,7 +28,7 @@ class LanesWithLongKeys(Lanes):
 
     def add(self, chunks: Sequence[Chunk]) -> None:
         super().add(chunks)
-        self.held_bytes += self._key_bytes()
+        self.held_bytes += _COPIES * self._key_bytes()
 
     def tile(self, bucket: int) -> Tile | None:
         if not ((tile := super().tile(bucket)) and self._key_bytes()):

@@ -28,6 +28,10 @@ class Tile(msgspec.Struct, frozen=True, eq=False):
     long_keys: Labels | None = None
     """In an add that has any: each row's, or an empty text. Their codes in the records mean nothing."""
 
+    @property
+    def key_bytes(self) -> int:
+        return int(self.long_keys.values[-1]) if self.long_keys else 0
+
 
 def unpack_fields(tiles: Sequence[Tile], places: Sequence[Array], columns: Mapping[int, Array]) -> None:
     """Puts each tile's rows at their places (uint32) in the columns (int64), which are by field."""

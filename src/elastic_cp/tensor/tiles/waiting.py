@@ -16,6 +16,8 @@ WRITERS = 8
 """Each takes a range of buckets, so that the disk is freed while the block grows."""
 BUDGET_BYTES_A_ROW, LEAST_OPENED_ROWS = 400, 10_000
 """A row takes up to 100 bytes while it is opened, for which there is a quarter of a node's memory."""
+KEY_BYTES_A_ROW = 32
+"""So many bytes of long keys, with their copies, take as much memory as a row."""
 _HEAD_BYTES = 64
 
 
@@ -23,11 +25,17 @@ def most_opened_rows(pool: Pool) -> float:
     return max(pool.budget / BUDGET_BYTES_A_ROW, LEAST_OPENED_ROWS)
 
 
+def fewer_for_keys(most: float, rows: int, key_bytes: int) -> int:
+    """How many of some rows with long keys take the memory of `most` rows."""
+    most = min(most, 1 << 62)
+    return int(min(most, max(1, most * KEY_BYTES_A_ROW * rows / key_bytes)) if key_bytes else most)
+
+
 class Bucket:
     """Its tiles, of which those on the disk are read one by one."""
 
     def __init__(self, pool: Pool) -> None:
-        self._pool, self.rows = pool, 0
+        self._pool, self.rows, self.key_bytes = pool, 0, 0
         self.held: list[Tile] = []
         self.pages: list[Page] = []
 
@@ -46,7 +54,18 @@ class Bucket:
     def hold(self, tile: Tile | None) -> None:
         if tile:
             self.held.append(tile)
-            self.rows += tile.rows
+            self.count(tile.rows, tile.key_bytes)
+
+    def write(self, tile: Tile, writer: Writer) -> None:
+        self.pages.append(writer.page(packed(tile)))
+        self.count(tile.rows, tile.key_bytes)
+
+    def count(self, rows: int, key_bytes: int) -> None:
+        self.rows += rows
+        self.key_bytes += key_bytes
+
+    def rows_like(self, most: float) -> int:
+        return fewer_for_keys(most, self.rows, self.key_bytes)
 
 
 class WaitingTiles:
@@ -67,19 +86,21 @@ class WaitingTiles:
             return
         for writer, buckets in self._writers:
             pages = {
-                bucket: (Page(packed(tile)), tile.rows) for bucket in buckets if (tile := lanes.tile(bucket))
+                bucket: (Page(packed(tile)), (tile.rows, tile.key_bytes))
+                for bucket in buckets
+                if (tile := lanes.tile(bucket))
             }
             writer.spill([page for page, _ in pages.values()])
-            for bucket, (page, rows) in pages.items():
+            for bucket, (page, sizes) in pages.items():
                 self._buckets[bucket].pages.append(page)
-                self._buckets[bucket].rows += rows
+                self._buckets[bucket].count(*sizes)
         lanes.forget()
 
     def take(self) -> Iterator[Bucket]:
         """Each is let go when the next is asked for. Only one that is too large still has pages."""
 
         def begin(bucket: Bucket) -> Callable[[], list[Tile]] | None:
-            return bucket.whole() if bucket.rows <= most_opened_rows(self._pool) else None
+            return bucket.whole() if bucket.rows <= bucket.rows_like(most_opened_rows(self._pool)) else None
 
         ahead = begin(self._buckets[0])
         for bucket, following in itertools.pairwise([*self._buckets, Bucket(self._pool)]):

@@ -129,7 +129,7 @@ class ParquetTable(Table):
         texts = [own for name, own in chunks.items() if is_text(self.types[name]) and name not in coded]
         if not small:
             halvings = int(_row_bytes(texts) * BATCH_ROWS / _BATCH_TEXT_BYTES).bit_length()
-            size = min(size, max(BATCH_ROWS >> halvings, _SMALL_BATCH_ROWS))
+            size = min(size, max(BATCH_ROWS >> halvings, 1))
         read = partial(self._by_pages, chunks) if is_native else self._by_arrow
         with (
             damage.reported(self.path, lambda: f"damaged at or after row {start + 1:,}"),
