@@ -81,6 +81,8 @@ class Rewriting:
         rewriter = await compute(
             lambda: Rewriter(plan, new, files, len(request.replaced), ends[0], held_bytes, self._session.pool)
         )
+        saved: list[TileFile] = []
+        saving: asyncio.Task[list[TileFile]]
 
         async def advance(low: int, high: int) -> None:
             needed = await compute(lambda: rewriter.files_needed(high))
@@ -117,7 +119,6 @@ class Rewriting:
             file.index.bytes_between(own, *ends) for file, own in zip(files, columns, strict=True)
         )
         rows = max(rows, PORTION_ROWS * read_bytes / held_bytes)
-        saved: list[TileFile] = []
         saving = asyncio.create_task(every(map(save, ())))
         try:
             for low, stop in steps(

@@ -104,12 +104,14 @@ class WaitingTiles:
 
         ahead = begin(self._buckets[0])
         for bucket, following in itertools.pairwise([*self._buckets, Bucket(self._pool)]):
-            self.claim.resize(max(0, self.claim.size - sum(map(_bytes, bucket.held))))
+            rest = max(0, self.claim.size - sum(map(_bytes, bucket.held)))
             if ahead:
+                self.claim.resize(rest)
                 bucket.held, bucket.pages = ahead(), []
             ahead = begin(following)
             yield bucket
             bucket.held, bucket.pages = [], []
+            self.claim.resize(rest)  # Any earlier, and the parts that it is dealt into would take its room.
 
 
 def _arrays(tile: Tile) -> list[Array | None]:
