@@ -46,10 +46,14 @@ def test_later_adds_are_checked_as_fits_are(release, tmp_path):
             assert dataset.add(file(1, "2.50")).rows == 336
 
 
-@pytest.mark.xfail(
+IS_OPEN = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/a-releases-adds-recorded-too-little.md"
 )
-@pytest.mark.parametrize(("clock", "value", "is_sound"), [("06", "1.200", False), ("6", "3,5", True)])
+
+
+@pytest.mark.parametrize(
+    ("clock", "value", "is_sound"), [pytest.param("06", "1.200", False, marks=IS_OPEN), ("6", "3,5", True)]
+)
 def test_a_later_file_is_compared_with_the_releases(release, tmp_path, clock, value, is_sound):
     def file(day, clock, value):
         lines = (

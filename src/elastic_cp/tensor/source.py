@@ -326,6 +326,8 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     """The labels are bytes that are not text."""
     keeps_zeros_apart: bool = False
     """Some file does, so such pairs are two labels."""
+    pads_hours: bool = False
+    """A dataset's key has times of day as text, all like `06:07:04`. So `6:07:04` is read as that."""
     evidence: Evidence | None = None
     """`merge_schemas` removes it."""
 

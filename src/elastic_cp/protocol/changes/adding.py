@@ -84,6 +84,7 @@ async def _write_plan(view: View, dataset: DatasetRecord, notes: Notes) -> Recog
         if not has_rows:
             return recognized
         schema = schemas.for_adding(schema, columns, read.long_mode)
+        schema = await spellings.with_stored_clocks(view, dataset, schema, notes.has_all_facts)
     else:
         schemas.refuse_unused_format(schema := merge_schemas(found, options), options)
     await listing.fix(view, wanted, schema, read, recognized)

@@ -4,29 +4,56 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 
+from msgspec.structs import replace
+
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import cut_times, lost_zeros
 from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.changes.speller import SearchSpellings, ShowSigns, Sought, merged
 from elastic_cp.protocol.changes.stored_ranges import ask_ranges
 from elastic_cp.protocol.core.datasets import DatasetRecord
-from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.handouts import hand_out
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.tensor.labelling.numerals import of_key
 from elastic_cp.tensor.labelling.pairs import PROBES_AT_HAND, Probes, Search, searches
 from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS
+from elastic_cp.tensor.labelling.styles import FULL_CLOCK
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.source import Seen
+from elastic_cp.tensor.source import Mode, Schema, Seen
+from elastic_cp.tensor.stored.columns import stored_form
 from elastic_cp.tensor.stored.rewriting import Plan
 
 FEWEST_PROBES = 64
 
 
-async def stored_signs(view: View, dataset: DatasetRecord, form: RowFormat) -> Seen:
+async def stored_signs(
+    view: View, dataset: DatasetRecord, form: RowFormat, nodes: Sequence[Member] = ()
+) -> Seen:
     """For a dataset whose readers did not report them all."""
-    found = await ask_ranges(view, dataset.tile_files, form, ShowSigns)
+    found = await ask_ranges(view, dataset.tile_files, form, ShowSigns, nodes)
     return Seen(numerals=frozenset().union(*found))
+
+
+async def with_stored_clocks(view: View, dataset: DatasetRecord, schema: Schema, has_signs: bool) -> Schema:
+    """Before the seventh edition, a key's times of day were stored as they were written."""
+    options, seen = view.spec.options, dataset.seen
+    clocks = {mode.sources[-1].lower() for mode in schema.modes if mode.clock_column or mode.undated}
+    due = [own for own in schema.key if own.kind == "text" and own.source.lower() in clocks]
+    if not (due and dataset.schema) or options.spelling_edition >= 7 or options.exact_labels:
+        return schema
+    if not has_signs:
+        form = stored_form(dataset.schema, dataset.long_mode, len(nodes := view.workers), 0, 0)
+        seen |= await stored_signs(view, dataset, form, nodes)
+
+    def are_full(column: Mode) -> bool:
+        return {own.style for own in seen.numerals if own.mode == of_key(column) and own.style} == {
+            FULL_CLOCK
+        }
+
+    key = (replace(own, pads_hours=True) if own in due and are_full(own) else own for own in schema.key)
+    return replace(schema, key=tuple(key))
 
 
 async def refuse_two_spellings(

@@ -480,6 +480,8 @@ class _Rows:
                 texts = cells.one_spelling(texts, wary=self._wary, elsewhere=elsewhere)
             if self._options.reader_edition >= 7 and not (self._options.exact_labels or mode.as_hex):
                 cells.refuse_cut_ids(texts)
+            if mode.pads_hours:
+                texts = pc.replace_substring_regex(texts.cast(pa.string()), r"^(\d:\d\d:\d\d)$", r"0\1")
             return without_idle_zeros(texts) if self._options.strip_zeros and not mode.as_hex else texts
 
     def _values(self, name: str | None, first_bad: FirstBad) -> np.ndarray:
