@@ -1,6 +1,6 @@
 # One giant card took a fit over `--memory`
 
-Status: open. It is fixed for files and for a dataset's unpacked rows. A card's packed rows and one cell's rows are still held whole.
+Status: open. It is fixed for files, for cells and for a dataset's cards. An add still unpacks all copies of one row together.
 
 Found by independent testing (model-run). Two fifths of the cards of 100 million taps were renamed `CASH`. With `--memory 2GB` the four nodes' peak was 2,695 MB, against 1,322 without that card. The result was right.
 
@@ -35,11 +35,28 @@ With two fifths of the taps on one card, a key, two nodes and `--memory 1100MB`,
 | Then one of 3 million | 1,729 MB, 4.4 s | 553 MB, 5.6 s |
 | A fit | 561 MB | 582 MB |
 
+**One cell.** A cell that the sample shows to be common gets a part to itself, and a part that is still too large is dealt again. `giant_cells.py` counts its equal rows and adds its values, and the native code gets one row with the sum.
+Merging the sums of parts would have changed the last bits of floats. So the values are dealt by their bits, and added one by one in the native order.
+A second cause showed: equal rows take no room in a lane, so 4 million became one tile. A row now counts as 4 bytes at least.
+
+**A card's packed rows.** No range within a hash was needed, since a week's files may overlap. A file now ends between two parts of a giant, and the next begins at the same hash. Merging passes over full files of one hash, or every add would rewrite them.
+Portions of over 15% of a node's memory are read 4 MB at a time and spilled. No format changed.
+With nine tenths of the taps on one card, a key of 62 bits, two nodes and `--memory 1100MB`, the sum of the nodes' peaks in MB:
+
+| | Before | After, in two runs |
+|---|---|---|
+| An add of 40 million | 1,359 | 860 and 969 |
+| Then one of 4 million | 897 | 591 and 584 |
+| A fit | Not measured | 535 |
+
+The card's node took 603 and 693 MB in the first add, which is more than its half. That was not traced.
+
 **What is left.**
 
-- Files and portions are ranges of hashes, so a card's packed rows are held whole while they are written or read, with a key those of all weeks. Cutting them needs ranges within one hash in the ledger, which was not built. The search for a key in two spellings still unpacks a card's keys together.
-- The rows of one cell are not split: 4 million took 52 MB. Parts would have to merge their last and first entries, which was not built.
+- An add deals a card's rows by the columns in which they are compared, so millions of copies of one row or key fall in one part. And there are always 128 parts. No fix was built.
+- The searches for a key in two spellings and for lost zeros still unpack a card's rows together.
+- A file of an earlier release has a card's week in one tile, which is read whole.
 - The kernel sees one slice's nonzeros whole, at about 7 bytes each. The other modes' sizes bound their number.
 - A list with more cells than the long mode has labels still takes the five copies, for which [room is left](long-lists-of-outages-were-not-estimated.md).
 
-**Tests.** `tests/tensor/test_giant_slices.py`, `tests/tensor/test_stored_giants.py` and `tests/model/test_paged_special_cases.py`. `tests/tensor/test_open_memory.py` has two expected failures.
+**Tests.** `tests/tensor/test_giant_slices.py`, `tests/tensor/test_stored_giants.py` and `tests/model/test_paged_special_cases.py`. `tests/tensor/test_open_memory.py` has an expected failure.

@@ -25,6 +25,8 @@ The Bay Area's bike trips were read in 52 of 54 cuts and choices of columns.
 ## What remains
 
 - The two refused cuts dealt the rows out in turn, without the bike's number, so that companions always fell in neighbouring files. `--allow-overlap` reads them.
+  A trial excused two files whose times alternate row by row. It read the 326,339 dealt trips. But it also read a log without companions in which every twentieth row was written twice, dealt alike: 316,600 rows for 301,523. So it was dropped.
+  No rule can part the two: without the bike's number, a companion has the bytes of a row written twice.
 - Without an id, repeats within a file excuse those between files: 2% within and 1% between passed. No rule can mend that: pairs of companions that are dealt to two files at random give such files, and all their rows count. `tests/tensor/test_unseen_changes.py` has the expected failure.
 
 ## Crowded cells
