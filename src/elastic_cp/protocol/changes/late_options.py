@@ -73,6 +73,6 @@ async def find_markers(session: Session, parts: Parts, request: FindMarkers) -> 
                 if len(cells) and missing_cells(cells, request.options, nan_is_empty=False) is not None:
                     found.add(name)
 
-    async for step in stored_steps(parts, request, files, [VALUE, VOID, *listed]):
+    async for step in stored_steps(session, parts, request, files, [VALUE, VOID, *listed]):
         await session.threads.compute(partial(look, *step))
     return sorted(found)
