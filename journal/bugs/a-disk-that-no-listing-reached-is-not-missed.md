@@ -11,6 +11,9 @@ On real processes, with a tmpfs that was mounted for 4 s between two jobs, the f
 **Fix.** A node reads its table every 2 s (`mount_watch.py`), and every listing reports all mounts below the data folders.
 The first form only repeated the look at the start, and its test failed: that look had never followed a data folder that is a link. Each folder's links are now followed in a thread of its own, since that can hang.
 
+Independent testing of the fix (model-run) found two gaps, which are mended. A file that the feed wrote into the bare point of a disk that no job had read got that point stamped, so a part was fitted, and the true disk was refused later. A point is now stamped only while it is mounted.
+And a point was never forgotten, so a later plain folder of its name stalled jobs. A listing that finds it removed now forgets it.
+
 **Cost.** A disk that was mounted there for a while is waited for until its mount point is removed, as the manual says. One that comes and goes within 2 s is still unseen.
 
 **Test.** `test_a_disk_that_came_after_the_start_is_missed_though_only_other_input_was_listed` and `test_a_disk_that_came_and_went_between_two_jobs_is_missed` in `tests/listing/test_missing_disks.py`.

@@ -69,7 +69,10 @@ def test_a_restore_has_a_whole_confirmed_version(tmp_path, ledgers):
             summary = cluster.submit(dataset, 1, modes=["rider", "station"]).finish(tmp_path / "out").summary
             state = dataset.show()
     assert state.restored_in == state.version >= 1
-    assert summary.total == sum(row.count for *_, row in versions[state.version].rows)
+    due = versions[state.version]
+    if not due.erased:  # The later backups know of the erasure, so the last change has repeated it.
+        due = versions[state.version - 1].after(feed, (), None, riders)
+    assert summary.total == sum(row.count for *_, row in due.rows)
 
 
 @pytest.mark.parametrize("when", ["never", "undone", "throughout"])

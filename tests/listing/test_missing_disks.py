@@ -58,6 +58,26 @@ def test_a_disk_that_came_and_went_between_two_jobs_is_missed(estate, monkeypatc
     assert estate.waits() == ["m1"]
 
 
+def test_a_file_in_the_bare_point_of_a_disk_that_no_job_has_read_is_not_that_disk(estate):
+    point = with_a_second_disk(estate)
+    estate.find(DATA / "first")
+    mend = estate.unmount(point)
+    write(point / "stray.csv")
+    assert estate.waits() == ["m1"]
+    mend()
+    assert "stray" not in estate.names()
+
+
+def test_a_mount_that_was_given_up_is_forgotten(estate):
+    point = with_a_second_disk(estate)
+    estate.find()
+    estate.unmount(point)
+    point.rmdir()
+    assert estate.names() == list(MACHINES)
+    point.mkdir()
+    assert estate.names() == list(MACHINES)
+
+
 def with_a_link_into_the_disk(estate):
     point = with_a_second_disk(estate)
     write(point / "week" / "monday.csv")

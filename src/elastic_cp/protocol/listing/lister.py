@@ -65,7 +65,15 @@ class Lister:
             return m.Listing(trouble=trouble or self._trouble(fault), outside=outside)
         if routes.have_mounts_changed():  # The files may be from under a stamp that came later.
             return self._listing(request, on_step)
-        return m.Listing(tuple(found), folders, trouble, outside, tuple(manifests), routes.points())
+        return m.Listing(
+            tuple(found),
+            folders,
+            trouble,
+            outside,
+            tuple(manifests),
+            routes.points(),
+            routes.removed_points(),
+        )
 
     def _trouble(self, cause: access.Unreadable) -> m.Trouble:
         text = fault_text(cause, self._host.me.machine) if cause.is_fault else str(cause)

@@ -15,7 +15,7 @@ from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing import union
 from elastic_cp.protocol.listing.messages import Briefing, Listing, ListInputs
-from elastic_cp.protocol.listing.mount_watch import note_mounts
+from elastic_cp.protocol.listing.mount_watch import forget_mounts, note_mounts
 
 
 @dataclass(frozen=True)
@@ -64,6 +64,11 @@ class Memory:
             for machine, answer in answers.items()
         }
         await every(note_mounts(registry, machine, new) for machine, new in points.items() if new)
+        await every(
+            forget_mounts(registry, machine, answer.removed_points)
+            for machine, answer in answers.items()
+            if answer.removed_points and machine not in found.verdict.troubles  # Or they are on a lost disk.
+        )
         return found
 
 

@@ -48,6 +48,7 @@ class Listing(msgspec.Struct, frozen=True):
     manifests: tuple[Manifest, ...] = ()
     points: tuple[str, ...] = ()
     """Its mounts below the data folders, wherever the patterns lead."""
+    removed_points: tuple[str, ...] = ()
 
 
 class Briefing(msgspec.Struct, frozen=True):

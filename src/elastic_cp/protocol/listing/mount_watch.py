@@ -37,6 +37,13 @@ def points_below(folders: Collection[str], points: Iterable[str]) -> set[str]:
     return set(filter(str.isprintable, below)).difference(folders)
 
 
+async def forget_mounts(registry: Registry, machine: str, points: Collection[str]) -> None:
+    def without(note: Mounts) -> Mounts:
+        return Mounts(sources={point: own for point, own in note.sources.items() if point not in points})
+
+    await registry.change_mounts(machine, without)
+
+
 async def note_mounts(registry: Registry, machine: str, points: Iterable[str]) -> None:
     """From now on they are missed if they are bare."""
     new = dict.fromkeys(sorted(points), "")

@@ -93,6 +93,19 @@ class Routes:
         folders = tops.union(each.path for each in self._declared.folders)
         return tuple(sorted(reached | points_below(folders, self._mounts)))
 
+    def removed_points(self) -> tuple[str, ...]:
+        """Of those that were noted, on the disks that the search has read anyway."""
+        disks = [(home.real, mounts.holding(home.real, self._mounts)) for home in self._reached]
+        return tuple(
+            point
+            for point in self._briefing.own_points
+            if any(
+                is_within(point, real) and mounts.holding(point, self._mounts) == own for real, own in disks
+            )
+            and point not in self._mounts
+            and not os.path.lexists(point)
+        )
+
     def have_mounts_changed(self) -> bool:
         return any(self._has_moved(home.real, self._mounts) for home in self._reached)
 
@@ -164,7 +177,8 @@ class Routes:
         within = (each for each in self._declared.markers if is_within(each, folder.path))
         markers = [each for each in within if _is_directly_in(home, each, apart)]
         marker = max(markers, key=os.path.exists, default="")  # Machines may have no file in common.
-        is_due = me in folder.on if folder.on else not folder.id
+        is_mounted = home.is_a_mount and home.real in self._mounts
+        is_due = (me in folder.on if folder.on else not folder.id) and is_mounted == home.is_a_mount
         may_stamp = is_due and (folder.path, me if folder.on else ALL) not in self._briefing.stamped
         # The machines' own copies of a folder of links or mount points serve as well as a shared one.
         leads_on = bool(reached.links) or any(
@@ -179,7 +193,7 @@ class Routes:
             xxhash.xxh3_64_hexdigest(ascii(sorted(reached.links)).encode()) if reached.links else "",
             marker,
             home.real if home.is_a_mount else "",
-            home.is_a_mount and home.real in self._mounts,
+            is_mounted,
         )
 
 

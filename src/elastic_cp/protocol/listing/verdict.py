@@ -89,8 +89,8 @@ class Verdict:
                 self._await_mount(machine, self._lacks[machine])
         for machine, (first, *others) in self._disks.items():
             if others and self.troubles[machine].text == (text := advice.lacks(*first, [machine])):
-                paths = ", ".join(each.folder.path for each, _ in others)
-                self.troubles[machine] = Trouble(f"like {paths}, {text}")
+                paths = ", ".join(each.folder.path for each, _ in (first, *others))
+                self.troubles[machine] = Trouble(f"{machine} lacks {paths}. {text}")
 
     def without(self, file: str) -> set[str]:
         """The machines that cannot tell, or lack the shared folder in which the file lies."""
@@ -116,7 +116,7 @@ class Verdict:
             if wanted := folder_stamps.MARKED if each.marker else ids.get(machine):
                 if each.stamp.id != wanted:
                     self._await_disk(machine, each, wanted)
-            elif each.stamp.is_empty:
+            elif each.stamp.is_empty or (each.point and not each.is_mounted):
                 if not each.is_mounted:
                     self._await_disk(machine, each, "")
             elif machine in self._listed:
@@ -173,7 +173,10 @@ class Verdict:
     def _require_seen(self, path: str, share: _Share, shown: Mapping[str, Shown], *, had_input: bool) -> None:
         """Passes over the machines that lack a shared folder, if another has it."""
         is_seen = bool(share.sharers)
-        if not share.id and len(share.having) == 1 < len(self._machines):  # No second machine vouches for it.
+        is_bare = share.told.point and not (share.id or any(each.is_mounted for each in shown.values()))
+        if is_bare:
+            is_seen = False
+        elif not share.id and len(share.having) == 1 < len(self._machines):  # Nobody else vouches for it.
             is_seen = False
             self.advice.append(advice.unstamped(path, share.having))
         is_new = not (share.id or share.sharers or had_input) and bool(share.empty)
@@ -183,7 +186,7 @@ class Verdict:
             return  # It is rightly empty, or else the patterns are refused for having no files.
         if not is_seen:
             self.unseen[path] = replace(share.told, stamp=folder_stamps.Stamp(share.id))
-        lacking = {name for name, each in shown.items() if not _has(each, share.id)}
+        lacking = {name for name, each in shown.items() if is_bare or not _has(each, share.id)}
         lacking -= share.having if is_seen else set()
         text = advice.lacks(share.told, share.id, sorted(lacking))
         if share.sharers:  # A second stamp would only make another folder pass for theirs.
