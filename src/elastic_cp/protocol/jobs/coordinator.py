@@ -11,6 +11,8 @@ import functools
 import logging
 import math
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from msgspec.structs import replace
 
@@ -128,6 +130,16 @@ class Coordinator:
             failure=self._watch.holdup(attempt),
         )
 
+    @contextmanager
+    def keeping_its_turn(self) -> Iterator[None]:
+        """Around `run`, and any wait before it."""
+        try:
+            if self._claim.is_under_way:
+                self._cluster.allocation.join(self._claim)
+            yield
+        finally:
+            self._cluster.allocation.end(self._claim)
+
     async def run(self) -> None:
         """Returns when the job has ended or is no longer this coordinator's."""
         try:
@@ -136,8 +148,6 @@ class Coordinator:
             if record := await self._cluster.registry.job(self._writer.record.id):
                 self._cluster.learn(record)
             await asyncio.sleep(TICK_S)
-        finally:
-            self._cluster.allocation.end(self._claim)
 
     async def _until_superseded(self) -> None:
         run = self._writer.record.run
