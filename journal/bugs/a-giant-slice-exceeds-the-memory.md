@@ -1,6 +1,6 @@
 # One giant card took a fit over `--memory`
 
-Status: open. It is fixed for files, for cells and for a dataset's cards. An add still unpacks all copies of one row together.
+Status: open. Cells and a dataset's cards are no longer opened whole. Millions of copies of one row still exceed it, in an add and in a fit's check for repeats.
 
 Found by independent testing (model-run). Two fifths of the cards of 100 million taps were renamed `CASH`. With `--memory 2GB` the four nodes' peak was 2,695 MB, against 1,322 without that card. The result was right.
 
@@ -53,6 +53,8 @@ The card's node took 603 and 693 MB in the first add, which is more than its hal
 
 **What is left.**
 
+- The check for repeats. A fit of 40 million rows, nine tenths of them in one cell, took 3,619 MB of its 1,100 before, and takes 1,715 now. With `--allow-overlap` it takes 1,026.
+  Tallying the equal rows of an oversized sample did not help (1,944 MB), and was taken out. By reading, the batches count as crowded, so a large share is sampled and gathered on one node. It has no test yet.
 - An add deals a card's rows by the columns in which they are compared, so millions of copies of one row or key fall in one part. And there are always 128 parts. No fix was built.
 - The searches for a key in two spellings and for lost zeros still unpack a card's rows together.
 - A file of an earlier release has a card's week in one tile, which is read whole.
