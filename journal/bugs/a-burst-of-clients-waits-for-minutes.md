@@ -16,7 +16,7 @@ The first was kept. In `tests/simulation/test_long_queue.py` it makes 1,810 call
 
 So neither suspect explains much. Here the cores were full, and the burst took as long as its jobs would in a row. The first measurement's quotas of 0.4 of a core, under which the leader was the limit, were not repeated.
 
-**A further attempt, which was kept.** A queued client read the ledger about six times a second. It now reads nothing while the leader says that it reaches the ledger, and that the record is unchanged.
+**A further attempt, which was withdrawn** (`experiments/queued_clients_off_the_ledger.patch`). A queued client read the ledger about six times a second. It was made to read nothing while the leader said that it reached the ledger, and that the record was unchanged.
 Fifty `fit` commands of 21,800 nonzeros ran on the same kind of cluster. The rows are in the order of the runs, and other work on the host varied much.
 
 | | A job alone, s | The slowest, s | Core-seconds: leader | Clients | etcd |
@@ -29,5 +29,6 @@ Fifty `fit` commands of 21,800 nonzeros ran on the same kind of cluster. The row
 
 So etcd has less to do, but the burst still takes minutes, and no gain in time is shown. The first form could show a lost ledger after 6 s, and was dropped for that.
 In the third run 17 clients showed a stall, and in the fourth one did. Their reasons were not kept.
+Independent testing (model-run) then paused the ledger for 8 s, and later killed it. The leader had learned to be patient, so a queued client went on saying `queued`. A hidden stall is worse than a busy ledger.
 
 **Test.** `tests/simulation/test_long_queue.py` has the expected failure: waiting clients keep asking the leader, so a job costs it twice the looks in a burst of 18 as in one of 3.

@@ -216,7 +216,12 @@ def test_on_a_sound_path_only_a_second_failure_is_reported_as_a_cut(peer, monkey
             return await peer.call(request)
 
         peer.network.silence_s, network, reported = SILENCE_S, SimpleNamespace(call=call_while_starved), []
-        peers = Peers(SimpleNamespace(me=SimpleNamespace(address="here:0"), network=network, ping=None), None)
+        peers = Peers(
+            SimpleNamespace(
+                me=SimpleNamespace(address="here:0"), network=network, ping=None, ask_kernel=None
+            ),
+            None,
+        )
         await peers.insist(peer.address, Echo(np.arange(10_000)))
         assert reported == reports
 

@@ -7,8 +7,7 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.allocation import Allocation
 from tests.simulation import users
-from tests.simulation.ledger import Store
-from tests.simulation.scenarios import finished, play, request, training
+from tests.simulation.scenarios import finished, request, training
 from tests.simulation.test_full_disks import small_jobs
 from tests.simulation.world import World
 
@@ -45,27 +44,8 @@ async def watched_in_the_queue(world):
     return ahead, job
 
 
-def test_a_client_in_the_queue_leaves_the_ledger_alone_until_its_job_begins(plant):
-    asked = []
-
-    @plant(Store, "request")
-    def counted(send, store, place, *more):
-        asked.append(place)
-        return send(store, place, *more)
-
-    async def story(world):
-        (ahead, job), began = await watched_in_the_queue(world), world.now
-        asked.clear()
-        await watch(world.control, job, lambda _: world.now > began + 5)
-        assert world.client not in asked
-        await world.control.cancel(ahead)
-        assert (await watch(world.control, job, lambda status: status.ended)).state == "converged"
-
-    play(story, World(0))
-
-
 @pytest.mark.parametrize("fault", ["ledger", "leader", "all nodes", "cancel"])
-def test_it_still_learns_in_time_of(fault):
+def test_a_client_in_the_queue_learns_in_time_of(fault):
     async def story(world):
         await users.assembled(world)
         (_, job), began = await watched_in_the_queue(world), world.now

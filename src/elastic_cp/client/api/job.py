@@ -261,7 +261,7 @@ async def look_at(
     It also covers a `lookup` that has only just ended.
     """
     due_at = (lookup[0] if lookup and now() - lookup[1] < _POLL_S else now()) + PROGRESS_TIMEOUT_S
-    record = await (control.watched_job(job) if patient else control.job(job))
+    record = await control.job(job)
     return record, await status_of(control, record, insists=True, patient=patient, timeout_s=due_at - now())
 
 

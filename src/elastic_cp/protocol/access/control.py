@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import copy
-import math
 import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import Never, TypeVar
@@ -57,7 +56,6 @@ LEAST_TIMEOUT_S = 0.75
 SILENCE_KEPT_S = 2.0
 LEASE_KEPT_S = 0.5
 """Each reading of the ledger is a commit, on machines that may be training."""
-VOUCHED_FOR_S = 1.0
 FEW_PROBES, PROBES_AT_ONCE = 3, 64
 """Hundreds of TLS handshakes at once would all time out, as if no node were running."""
 SILENT_TURN_S, ALL_SILENT_S = 0.25, 2.5
@@ -85,9 +83,6 @@ class Control:
         self._silence = 0, 0.0
         """The lease's revision when its leader last gave no answer, and until when that counts."""
         self._excuses = Excuses(ask_kernel)
-        self._watched: JobRecord | None = None
-        self._vouched_until = -math.inf
-        """The leader has just said that it reaches the ledger, and that this record waits in its queue."""
 
     def with_stall_timeout(self, timeout_s: float) -> "Control":
         """For one submission. It raises Stalled after so long without the ledger, or a second machine."""
@@ -152,12 +147,6 @@ class Control:
     async def job(self, job: str) -> JobRecord:
         return _existing(job, await self.registry.job(job))
 
-    async def watched_job(self, job: str) -> JobRecord:
-        """For one who keeps looking. The clients of a long queue would otherwise keep the ledger busy."""
-        if not (self._watched and self._watched.id == job and now() < self._vouched_until):
-            self._watched, self._vouched_until = await self.job(job), -math.inf
-        return self._watched
-
     async def jobs(self) -> list[JobRecord]:
         return [record for record in await self.registry.jobs() if not record.deleted]
 
@@ -211,11 +200,7 @@ class Control:
         return record
 
     async def progress(self, job: str, timeout_s: float = PROGRESS_TIMEOUT_S) -> Progress | None:
-        progress = await self.ask_leader(GetProgress(job), timeout_s)
-        if (watched := self._watched) and watched.id == job:
-            serial = progress.serial if progress and progress.queue_place and not progress.failure else None
-            self._vouched_until = now() + VOUCHED_FOR_S if serial == watched.serial else -math.inf
-        return progress
+        return await self.ask_leader(GetProgress(job), timeout_s)
 
     async def await_change(self, record: JobRecord, at_most_s: float) -> None:
         """A pause that ends early when the job's record is written again."""
@@ -269,7 +254,7 @@ class Control:
 
     async def any_node_runs(self) -> bool:
         """Asks a few first, since a handshake with every node would slow a takeover."""
-        if now() < self._vouched_until or await self.ask_leader(Probe()) is not None:
+        if await self.ask_leader(Probe()) is not None:
             return True
         members = placement.spread(list((await self.registry.roster()).members.values()))
         few = (ask(self.network, member.address, Probe(), ASK_TIMEOUT_S) for member in members[:FEW_PROBES])
@@ -376,7 +361,7 @@ class Control:
     async def ask_leader(self, request: Request[T], timeout_s: float = ASK_TIMEOUT_S) -> T | None:
         """One that has just been silent, and has not renewed its lease since, is not waited for again."""
         (lease, revision, read_at), due_at = self._lease, now() + timeout_s
-        if lease is None or now() > max(read_at + LEASE_KEPT_S, self._vouched_until):
+        if lease is None or now() - read_at > LEASE_KEPT_S:
             lease, revision = await self.registry.lease()
             self._lease = lease, revision, now()
         if lease is None or (revision == self._silence[0] and now() < self._silence[1]):

@@ -72,8 +72,6 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     queue_place: int | None = None
     why_waiting: str | None = None
     """In the queue, or for its nodes' cores."""
-    serial: int | None = None
-    """Of the latest record that the leader knows."""
 
 
 class AwaitChange(Request[bool], frozen=True):
