@@ -50,7 +50,7 @@ def test_a_client_in_the_queue_learns_in_time_of(fault):
         await users.assembled(world)
         (_, job), began = await watched_in_the_queue(world), world.now
         if fault == "ledger":
-            world.ledger.stranded += [*world.places, world.client]
+            world.ledger.stranded += world.places
         elif fault == "cancel":
             await Control(*world.ports(world.client), world.client.wall_clock).cancel(job)
         elif fault == "leader":
