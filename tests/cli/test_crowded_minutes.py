@@ -42,3 +42,42 @@ def test_late_rows_pass_where_most_minutes_of_a_station_are_empty(cluster, tmp_p
     random.Random(0).shuffle(rows)
     dataset.add(write(tmp_path / "a.csv", rows[1000:]), modes=["station", "time"])
     assert dataset.add(write(tmp_path / "b.csv", rows[:1000] + taps(1, 200))).rows == 60_000
+
+
+@pytest.mark.parametrize("stored", [0, 60])
+def test_late_rows_of_a_quiet_station_hide_no_repeats(cluster, tmp_path, stored):
+    dataset, old = cluster.dataset(tmp_path.name), taps(0)
+    quiet = [row | {"station": "quiet"} for row in random.Random(0).sample(old, 150 + stored)]
+    dataset.add(write(tmp_path / "a.csv", old + quiet[150:]), modes=["station", "time"])
+    with pytest.raises(InputError, match="would count twice"):
+        dataset.add(write(tmp_path / "b.csv", old[-100:] + quiet[:150] + taps(1)))
+
+
+def test_late_rows_pass_if_columns_that_are_not_kept_tell_them_from_repeats(cluster, tmp_path):
+    dataset, draw = cluster.dataset(tmp_path.name), random.Random(0)
+    old, new = ([row | {"card": f"C{draw.randrange(10**6)}"} for row in taps(number)] for number in (0, 1))
+    late = old[::300]
+    del old[::300]
+    first = write(tmp_path / "a.csv", old)
+    dataset.add(first, modes=["station", "time"])
+    with pytest.raises(InputError, match="would count twice"):
+        dataset.add(write(tmp_path / "b.csv", late + old[-40:] + new))
+    hidden = first.rename(tmp_path / "hidden")
+    with pytest.raises(InputError, match="would count twice"):
+        dataset.add(write(tmp_path / "b.csv", late + new))
+    hidden.rename(first)
+    assert dataset.add(tmp_path).rows == 60_000
+
+
+@pytest.mark.parametrize("column", ["fare", "line", "serial", "export"])
+def test_columns_that_tell_no_rows_apart_excuse_no_repeats(cluster, tmp_path, column):
+    def written(name, rows, start):
+        def cell(at, row):
+            return {"fare": row["station"] + "f", "line": at, "serial": start + at, "export": name}[column]
+
+        return write(tmp_path / name, [row | {column: cell(at, row)} for at, row in enumerate(rows)])
+
+    dataset = cluster.dataset(tmp_path.name)
+    dataset.add(written("a.csv", taps(0), 0), modes=["station", "time"])
+    with pytest.raises(InputError, match="would count twice"):
+        dataset.add(written("b.csv", taps(0)[-100:] + taps(1), 30_000))

@@ -6,6 +6,7 @@ takes. Set DATASET_HISTORIES for more seeds.
 
 import os
 import random
+import re
 import shutil
 from datetime import datetime, time
 
@@ -49,6 +50,7 @@ class History:
         self.form, self.is_numbered = [ISO, DAY_FIRST][seed // 2 % 2], seed // 4 % 2
         self.options = {"key": KEY if seed % 2 else None, "where": self.rng.choice([None, "fare!=child"])}
         self.rows, self.tables, self.days, self.outages = {}, {}, 0, []
+        self.former_names = {}
 
     def next_day(self):
         return self._saved(self._new_taps())
@@ -98,6 +100,7 @@ class History:
             old.replace("taps", "taps-new") if self.tables else self.rng.choice("0z") + old.replace("/", "-")
         )
         self.rows[new] = self.rows.pop(old)
+        self.former_names[new] = [*self.former_names.pop(old, ()), old]
         (self.folder / old).rename(self.folder / new)
         return self.folder
 
@@ -124,6 +127,13 @@ class History:
         for name, rows in self.tables.items():
             write(copy / name, rows)
         return copy
+
+    def are_reversed(self, won, lost):
+        """Whether two files share a key, and sorted the other way round before one was renamed."""
+        ours, theirs = ({row["transaction"] for row in self.rows[name]} for name in (won, lost))
+        has_risen = any(name < lost for name in self.former_names.get(won, ()))
+        has_sunk = any(name > won for name in self.former_names.get(lost, ()))
+        return won > lost and (has_risen or has_sunk) and not ours.isdisjoint(theirs)
 
     def true_rows(self):
         rows = [
@@ -184,11 +194,9 @@ def test_a_dataset_has_the_tensor_of_its_files_or_both_refuse(cluster, tmp_path,
         options = history.options | {"unknown": history.outages or None}
         data = new if step == "table" else rng.choice([new, history.folder])
         added = outcome(dataset.add, data, modes=STORED, upload=rng.random() < 0.2, **options)
-        if (
-            "renamed_file" in steps[:number]
-            and isinstance(added, InputError)
-            and "has moved from" in str(added)
-        ):
+        if asked := re.match(r"(\S+) would supersede rows of (\S+), only because", str(added)):
+            won, lost = (os.path.relpath(path, history.folder) for path in asked.groups())
+            assert history.are_reversed(won, lost) and not {won, lost} <= earlier, (steps[:number], added)
             added = outcome(dataset.add, data, allow_overlap=True, **options)
         of_files = outcome(fit, history.all_files(), 1, cluster=cluster, modes=FITTED, **options)
         story = steps[:number], added, of_files

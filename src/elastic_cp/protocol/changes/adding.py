@@ -60,8 +60,11 @@ async def _write_plan(view: View, dataset: DatasetRecord, notes: Notes) -> Recog
     sources, claimed = await listing.listed(view)
     # The listing knows no options, so it takes a lone line for a header.
     empty = {own.file.path for own in sources if not (own.file.rows or (options.columns and own.file.size))}
+    emptied = await identity.trimmed_to_nothing(
+        view, dataset, notes, [s for s in sources if s.file.path in empty]
+    )
     wanted, recognized = await _to_read(
-        view, dataset, notes, [s for s in sources if s.file.path not in empty]
+        view, dataset, notes, [s for s in sources if s.file.path not in empty], emptied
     )
     looked_at = empty | {source.file.path for source in wanted}
     found = await listing.described(
@@ -92,9 +95,9 @@ async def _write_plan(view: View, dataset: DatasetRecord, notes: Notes) -> Recog
 
 
 async def _to_read(
-    view: View, dataset: DatasetRecord, notes: Notes, sources: Sequence[Source]
+    view: View, dataset: DatasetRecord, notes: Notes, sources: Sequence[Source], emptied: set[int]
 ) -> tuple[list[Source], Recognized]:
-    """The new files, and those that are read again."""
+    """The new files, and those that are read again. The `emptied` are named, but have nothing to read."""
     options, is_table = view.spec.options, "from_memory" in view.spec.notes
     if is_table:
         named, recognized = await identity.of_table(view, dataset, notes.added, sources), Recognized()
@@ -119,11 +122,11 @@ async def _to_read(
             dataset,
             replace(notes, added=added),
             paths,
-            named,
+            emptied.union(named),
             allow_overlap=options.allow_overlap,
             listed=view.spec.inputs,
         )
-        numbers = {named[at].file.path: at for at in (*again, *risen)}
+        numbers = {named[at].file.path: at for at in (*again, *risen) if at in named}
         former = tuple(sorted(numbers.values(), key=lambda at: notes.added[at].sorted_as))
         plan = replace(recognized.naming(named), again=numbers, risen=tuple(risen), former_order=former)
         return [*(named[at] for at in numbers.values()), *new], plan

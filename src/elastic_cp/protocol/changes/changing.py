@@ -40,6 +40,7 @@ from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import as_said, complete_options, current, existing
 from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.input.formats.lines import codec_of
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.repeats.counts import Equals
@@ -199,6 +200,7 @@ class Changing:
             await self._judge(inputs, new, plan, replies)
             added = await overlaps.sketched(view, inputs, added)
             if columns.key and not view.spec.options.allow_overlap:
+                added = await moves.with_origins(view, inputs, notes.added, added, contests)
                 await moves.refuse_doubts(view, inputs, [*notes.added, *added], len(notes.added), contests)
             new, notes = rereading.without_refilled(new), replace(notes, has_all_facts=True)
 
@@ -272,13 +274,17 @@ class Changing:
         grid, vocabularies = (resumed, {}) if resumed else await adding.place(view, self._dataset, inputs)
         view.writer.enter("shuffle")
         earlier, sources = judging.earlier_receipts(view, grid), shuffling.in_order(inputs)
-        _, digests = await both(
+        packed = [own for own in sources if inputs.schema.key and codec_of(own.file.path)]
+        _, (digests, plain) = await both(
             shuffling.shuffle(view, inputs, grid, range(grid.blocks), vocabularies),
-            looking.digests(view, sources),
+            both(looking.digests(view, sources), looking.unpacked_digests(view, packed)),
         )
         await judging.require_one_state(view, inputs, earlier)
         after = "" if "from_memory" in view.spec.notes else None
-        return grid, [Added(own.file, digests[own.file.path], after, lost_to=(), weeks=()) for own in sources]
+        return grid, [
+            Added(file, digests[file.path], after, lost_to=(), weeks=(), plain_digest=plain.get(file.path))
+            for file in (own.file for own in sources)
+        ]
 
 
 async def _await_third_copies(view: View, folder: str) -> None:

@@ -96,14 +96,34 @@ async def of_table(
     return {}
 
 
+async def trimmed_to_nothing(
+    view: View, dataset: DatasetRecord, notes: Notes, empty: Sequence[Source]
+) -> set[int]:
+    """The stored files that are among the `empty` after an erasure, and of which no row is left."""
+    if not (empty and notes.erased and view.spec.options.key):
+        return set()
+    by_path, lacking = {own.file.path: own for own in empty}, dataset.lacking
+    known = ((at, own.path) for at, own in enumerate(notes.added) if at not in lacking)
+    changed = await view.cluster.host.threads.compute(
+        lambda: {at: by_path[path] for at, path in known if path in by_path}
+    )
+    return await _only_trimmed(view, dataset, notes, changed)
+
+
+async def _only_trimmed(
+    view: View, dataset: DatasetRecord, notes: Notes, changed: dict[int, Source]
+) -> set[int]:
+    if not (changed and notes.erased):
+        return set()
+    return await looking.by_able_readers(
+        view, list(changed.values()), lambda *_: trimming.with_their_rows(view, dataset, notes, changed)
+    )
+
+
 async def _refuse_changed(
     view: View, dataset: DatasetRecord, notes: Notes, changed: dict[int, Source]
 ) -> None:
-    same = set[int]()
-    if changed and notes.erased:
-        same = await looking.by_able_readers(
-            view, list(changed.values()), lambda *_: trimming.with_their_rows(view, dataset, notes, changed)
-        )
+    same = await _only_trimmed(view, dataset, notes, changed)
     for source in (source for at, source in changed.items() if at not in same):
         raise InputError(
             f"{source.file.path} has changed since it was added to dataset {dataset.name}, and nothing "

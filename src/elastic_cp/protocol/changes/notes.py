@@ -29,11 +29,11 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     weeks: tuple[int, ...] | None = None
     """Those in which its rows were stored. None in format 3."""
     plain_digest: str | None = None
-    """That of the bytes that were added, if it has been compressed since."""
+    """That of its plain bytes, if it has been compressed since its add, or came so and has a key."""
     sketch: Sketch | None = None
     """Only in a dataset without a key and without dates."""
     first_path: str | None = None
-    """Where it was added, if it has moved since."""
+    """Where it was added, if it has moved since; or where the file lay that it was made from."""
     later_paths: tuple[str, ...] = ()
     """The last few others that it has left."""
 

@@ -20,7 +20,7 @@ from elastic_cp.protocol.listing.inputs import describe
 from elastic_cp.protocol.load import judging, shuffling
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.repeats.sketches import Sketch, level_for, sketch_of
-from elastic_cp.tensor.repeats.verdict import DEVIATIONS, SUSPECT_SHARE
+from elastic_cp.tensor.repeats.verdict import DEVIATIONS, SUSPECT_SHARE, told_apart
 from elastic_cp.tensor.repeats.whole_rows import Order, RowSample
 from elastic_cp.tensor.stored.overlaps import Overlap, largest
 from elastic_cp.tensor.stored.rewriting import Counts
@@ -34,10 +34,11 @@ _ADVICE = "Say --allow-overlap if all count; or begin a dataset with --key, wher
 async def refuse_stored_rows(
     view: View, name: str, inputs: Inputs, added: Sequence[Added], counts: Sequence[Counts]
 ) -> None:
-    pieces, shared, chance, amid = shuffling.pieces_of(inputs), Counter[int](), Counter[int](), Counter[int]()
+    pieces, (shared, chance, either, amid) = shuffling.pieces_of(inputs), (Counter[int]() for _ in range(4))
     for own in counts if inputs.schema.dated_mode else ():
         shared.update(own.equal_to_stored)
         chance.update(own.equal_by_chance)
+        either.update(own.equal_either_way)
         amid.update(own.amid_stored)
 
     def refuse_but_for(excused: Collection[int]) -> None:
@@ -53,14 +54,18 @@ async def refuse_stored_rows(
 
     # Without a column of cards, rows are equal by chance. Only whole rows tell then.
     crowded = {at for at, rows in chance.items() if shared[at] <= BURSTS * rows + DEVIATIONS * rows**0.5}
-    # Where chance would explain that every row is equal, repeats cannot be told from it.
-    crowded = {at for at in crowded if BURSTS * shared[at] <= amid[at]}
     refuse_but_for(crowded)
     overlaps = await view.cluster.host.threads.compute(
         lambda: largest((overlap for own in counts for overlap in own.overlaps), MOST_PAIRS)
     )
     pairs = {overlap: (pieces[overlap.piece][0], added[overlap.file]) for overlap in overlaps}
-    judged = await _refuse_as_a_fit_would(view, inputs, pairs)
+    judged, distinct = await _refuse_as_a_fit_would(view, inputs, pairs)
+    alike = {own.piece for own, (new, old) in pairs.items() if not {new.file.path, old.path} <= distinct}
+    proven = {own.piece for own in pairs} - alike
+    # Where chance would explain that every row is equal, repeats cannot be told from it.
+    # The rows that chance does meet are also judged alone, since those of quiet places would thin them out.
+    sparse = {at for at in crowded if BURSTS * shared[at] <= amid[at] and BURSTS * either[at] <= chance[at]}
+    crowded &= sparse | proven
     unjudged = {overlap.piece for overlap, (_, earlier) in pairs.items() if earlier.path not in judged}
     refuse_but_for(crowded - unjudged if len(pairs) < MOST_PAIRS else ())
     for overlap, (source, earlier) in pairs.items():
@@ -105,8 +110,8 @@ async def _sketches(view: View, inputs: Inputs, sources: Sequence[Source]) -> di
 
 async def _refuse_as_a_fit_would(
     view: View, inputs: Inputs, pairs: dict[Overlap, tuple[Source, Added]]
-) -> set[str]:
-    """Returns the paths of the earlier files that could be read."""
+) -> tuple[set[str], set[str]]:
+    """Returns the paths of the files that could be read, and of those whose whole rows prove to differ."""
     found = await looking.find(view, [(new, [old.path]) for new, old in pairs.values() if not old.is_table])
     sources, shared = dict[str, Source](), Counter[str]()
     for overlap, (new, old) in pairs.items():
@@ -115,7 +120,7 @@ async def _refuse_as_a_fit_would(
             sources |= {new.file.path: new, old.path: there}
             shared.update({own.file.path: overlap.shared_of(own.file.rows) for own in (new, there)})
     if not any(rows > SUSPECT_SHARE * sources[path].file.rows for path, rows in shared.items()):
-        return set(sources)
+        return set(sources), set()
     both = replace(inputs, sources=tuple(sources.values()))
     rows = np.array([0 if piece else shared[own.file.path] for own, piece in shuffling.pieces_of(both)])
     try:
@@ -126,11 +131,12 @@ async def _refuse_as_a_fit_would(
     except Refused as refusal:  # It has gone just now, or was written before an option was given.
         if refusal.code not in ("unseen", "input"):
             raise
-        return set()
+        return set(), set()
     try:
-        await judging.refuse_repeats(view, both, Equals.by_piece(int(rows.sum()) // 2, rows, rows > 0))
+        last = await judging.refuse_repeats(view, both, Equals.by_piece(int(rows.sum()) // 2, rows, rows > 0))
     except Refused as refusal:
         if refusal.code != "unseen":
             raise
-        return set()
-    return set(sources)
+        return set(), set()
+    numbers = await view.cluster.host.threads.compute(lambda: told_apart(last))
+    return set(sources), {shuffling.in_order(both)[at].file.path for at in numbers}

@@ -1,9 +1,10 @@
-"""Refuses an add in which a stored file would win a key only because files have moved or were renamed.
+"""Refuses an add in which a file would win a key only because files have moved or were renamed.
 
 Rules:
 - Two stored files that share a key never change places unasked, whatever their paths look like.
 - Nor does a stored file supersede a new one that would have superseded it at a former path. That path no
   longer counts if the new file lies nearer to the present one, since the feed itself has moved then.
+- Nor does a new file supersede a stored one that has left a later path nearer to it than the present one.
 """
 
 import posixpath
@@ -30,12 +31,16 @@ def refuse(
 
     for lost, won in sorted({*contests, *noted}):
         loser, winner = files[lost], files[won]
-        if won >= stored or loser.is_table or winner.is_table or winner.path < loser.path:
+        if loser.is_table or winner.is_table or winner.path < loser.path:
             continue
         left = [own for own in winner.former_paths if own <= loser.path]
-        if lost >= stored:
+        if won >= stored:
+            left = [own for own in left if own != loser.path]  # It replaces that file.
+            if _nearest_path(loser, winner.path) > winner.path:
+                raise _question(winner, loser, ())
+        if has_new := max(won, lost) >= stored:
             left = [own for own in left if _nearness(loser.path, own) >= _nearness(loser.path, winner.path)]
-        if had_lost(won, lost) if lost < stored else left:
+        if left if has_new else had_lost(won, lost):
             raise _question(winner, loser, left)
 
 
@@ -53,6 +58,12 @@ def _question(winner: Added, loser: Added, left: Sequence[str]) -> InputError:
         f"{winner.path} would supersede rows of {loser.path}, only because {cause}. {way}; "
         f"or say --allow-overlap once if the rows of {winner.path} count"
     )
+
+
+def _nearest_path(file: Added, to: str) -> str:
+    """Of those that it has had. In a tie, the present one."""
+    paths = (file.path, *reversed(file.former_paths))
+    return max(paths, key=lambda own: (_nearness(to, own), len(posixpath.commonprefix([to, own]))))
 
 
 def _nearness(one: str, other: str) -> tuple[int, bool]:

@@ -46,8 +46,10 @@ async def require_one_state(view: View, inputs: Inputs, earlier: Sequence[Receip
         raise Recover
 
 
-async def refuse_repeats(view: View, inputs: Inputs, equals: Equals, unsent: Unsent | None = None) -> None:
-    """`unsent` is of all the files. With it, a key in two spellings is refused too."""
+async def refuse_repeats(
+    view: View, inputs: Inputs, equals: Equals, unsent: Unsent | None = None
+) -> verdict.Found:
+    """Returns the last samples. With `unsent`, of all the files, a key in two spellings is refused too."""
     if unsent and view.spec.options.reader_edition >= 5:
         await refuse_respelled_keys(view, inputs, unsent.seen)
     equals = replace(equals, dropped=unsent.dropped) if unsent else equals
@@ -55,11 +57,13 @@ async def refuse_repeats(view: View, inputs: Inputs, equals: Equals, unsent: Uns
     files = [source.file for source in sources]
     # A job is asked only what the release that accepted it would have asked.
     orders = verdict.orders(files, equals, schema, options) if options.reader_edition >= 5 else []
+    found: verdict.Found = []
     while orders:
         found = await sampled(view, sources, orders, schema)
         orders = await view.cluster.host.threads.compute(
             partial(verdict.refuse_repeats, files, found, schema)
         )
+    return found
 
 
 async def sampled(

@@ -28,7 +28,7 @@ from elastic_cp.tensor.repeats.sharing import DEVIATIONS, SUSPECT_SHARE
 from elastic_cp.tensor.repeats.whole_rows import Census, Order, Roles, RowSample, Spread, likely_date_order
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 
-__all__ = ["DEVIATIONS", "SUSPECT_SHARE", "is_needed", "orders", "refuse_repeats"]
+__all__ = ["DEVIATIONS", "SUSPECT_SHARE", "is_needed", "orders", "refuse_repeats", "told_apart"]
 
 Found = Sequence[tuple[Order, RowSample]]
 _Excesses = dict[tuple[int, int], float]
@@ -117,6 +117,25 @@ def refuse_repeats(files: Sequence[InputFile], found: Found, schema: Schema) -> 
         roles = Roles((), (*roles.row_numbers, *sorted(spoilt)), roles.counters, ())
         return [order._replace(roles=roles) for order in again]
     return _closer_look(excesses, found, roles)
+
+
+def told_apart(found: Found) -> set[int]:
+    """The sampled files, if their whole rows are so varied that repeats would show, and none do."""
+    pieces = defaultdict(list)
+    for order, sample in found:
+        pieces[order.file].append(sample)
+    samples = [RowSample.union(own) for own in pieces.values()]
+    if len(samples) < 2 or any(sample.wanted for _, sample in found):
+        return set()
+    constant = set.intersection(*(set(own.constants) for own in samples))
+    if len({frozenset(own.terms) for own in samples}) > 1:  # A counter cannot be left out of all.
+        return set()
+    distinct = [np.unique(own.without(constant, own.terms).rows) for own in samples]
+    shared = sum(map(len, distinct)) - count_distinct(np.concatenate(distinct))
+    are_varied = all(
+        len(rows) > ids.NEARLY_UNIQUE * own.size for rows, own in zip(distinct, samples, strict=True)
+    )
+    return set(pieces) if are_varied and shared <= SUSPECT_SHARE * min(map(len, distinct)) else set()
 
 
 def _kept(found: Found) -> dict[int, int]:

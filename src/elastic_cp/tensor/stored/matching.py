@@ -56,6 +56,8 @@ class Matcher:
         """By each file's first piece."""
         self.equal_by_chance = np.zeros(len(file_of_piece), np.int64)
         """The same, had the new rows come at another time of their quarter of an hour."""
+        self.equal_either_way = np.zeros(len(file_of_piece), np.int64)
+        """Those that are equal both at their own time and at the other."""
         self.amid_stored = np.zeros(len(file_of_piece), np.int64)
         """Those whose times lie among the stored rows', whether they equal one or not."""
         self.contests: set[tuple[int, int]] = set()
@@ -133,7 +135,9 @@ class Matcher:
             for index in (index for index, own in enumerate(self._columns) if own.role == "second"):
                 columns[index] = (columns[index] + shifts) % QUARTER_S
             by_chance = self._shared(met._replace(columns=columns), origins)[0]
-            np.add.at(self.equal_by_chance, owners[by_chance[is_amid[by_chance]]], 1)
+            by_chance = by_chance[is_amid[by_chance]]
+            np.add.at(self.equal_by_chance, owners[by_chance], 1)
+            np.add.at(self.equal_either_way, owners[by_chance[np.isin(by_chance, shared)]], 1)
 
     def _are_amid(self, met: Rows, is_stored: Array) -> Array:
         """The new rows that lie between the first and the last stored row of their quarter of an hour."""

@@ -127,8 +127,9 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     equal_to_stored: dict[int, int]
     """Without a key: the new rows that equal a stored one, by their file's first piece."""
     equal_by_chance: dict[int, int]
+    equal_either_way: dict[int, int]
     amid_stored: dict[int, int]
-    """Both as in the matcher."""
+    """All three as in the matcher."""
     timed: list[str]
     """The columns of times in which it has met a time of day."""
     overlaps: list[Overlap]
@@ -292,6 +293,7 @@ class Rewriter:
             matcher.equals(),
             shared,
             {piece: int(matcher.equal_by_chance[piece]) for piece in shared},
+            {piece: int(matcher.equal_either_way[piece]) for piece in shared},
             {piece: count for piece, count in enumerate(matcher.amid_stored.tolist()) if count},
             timed,
             matcher.overlaps,

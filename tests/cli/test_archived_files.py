@@ -1,0 +1,113 @@
+"""Files that are put away after their add, as they are or in another form."""
+
+import bz2
+import contextlib
+import gzip
+import os
+
+import pytest
+
+from elastic_cp import InputError
+from tests.cli.dataset_support import day, taps, voided, write
+from tests.cli.test_dataset_order import CORRECTIONS, add, dataset  # noqa: F401
+from tests.cli.test_ordinary_adds import compressed
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize(
+    ("name", "archive"), [("taps-{}.csv", "archive/"), ("taps-{}.csv", "done-"), ("d{}/taps.csv", "0-done/")]
+)
+def test_a_late_file_beats_no_archived_correction_unasked(add, tmp_path, name, archive):
+    add(first := write(tmp_path / name.format(5), CORRECTIONS + taps(1)))
+    os.renames(first, tmp_path / (archive + name.format(5)))
+    late = write(tmp_path / name.format(3), taps(0))
+    with pytest.raises(InputError, match=f"that has moved from {first}"):
+        add(tmp_path)
+    os.renames(late, tmp_path / (archive + name.format(3)))
+    assert add(tmp_path) == 50
+    assert add(write(tmp_path / name.format(6), voided(taps(0)[:70]))) == 70
+
+
+def test_files_that_arrive_under_one_name_correct_their_archived_forerunners(add, tmp_path):
+    voids = []
+    for number, rows in enumerate([taps(0), CORRECTIONS, voided(taps(0)[:70])]):
+        voids.append(add(latest := write(tmp_path / "latest.csv", rows)))
+        os.renames(latest, tmp_path / f"archive/{number}.csv")
+        add(tmp_path)
+    assert voids == [0, 50, 70]
+
+
+@pytest.mark.parametrize(("name", "pack"), [("one.csv", bytes), ("1.csv.bz2", bz2.compress)])
+def test_a_file_that_came_compressed_is_known_in_another_packing(add, dataset, tmp_path, name, pack):
+    first = compressed(plain := write(tmp_path / "1.csv", taps(0)))
+    add([first, write(tmp_path / "2.csv", CORRECTIONS)])
+    os.renames(plain, moved := tmp_path / "processed" / name)
+    moved.write_bytes(pack(gzip.decompress(first.read_bytes())))
+    first.unlink()
+    with pytest.raises(InputError, match=f"has moved from {first}"):
+        add(tmp_path)
+    moved.parent.rename(tmp_path / "0-processed")
+    assert dataset.add(tmp_path).files_passed_over == 2
+    assert add(tmp_path) == 50
+
+
+@pytest.mark.parametrize("name", ["1.csv", "1.parquet"])
+@pytest.mark.parametrize("is_corrected_first", [False, True])
+def test_a_file_that_is_rewritten_as_it_moves_takes_back_no_correction_unasked(
+    add, tmp_path, name, is_corrected_first
+):
+    add(first := write(tmp_path / "1.csv", taps(0)))
+    assert not is_corrected_first or add(write(tmp_path / "2.csv", CORRECTIONS)) == 50
+    moved = write(tmp_path / "processed" / name, taps(0)[:-1])
+    first.unlink()
+    if not is_corrected_first:
+        add(tmp_path)
+        write(tmp_path / "2.csv", CORRECTIONS)
+    with pytest.raises(InputError, match=f"has moved from {first}"):
+        add(tmp_path)
+    moved.parent.rename(tmp_path / "0-processed")
+    with pytest.raises(InputError, match="--allow-overlap"):  # Now it loses to its former self.
+        add(tmp_path)
+    assert add(tmp_path, allow_overlap=True) == 50
+
+
+def test_a_new_export_beside_its_namesake_needs_no_word(add, tmp_path):
+    add([write(tmp_path / "1.csv", taps(0)), write(tmp_path / "2.csv", CORRECTIONS)])
+    assert add(write(tmp_path / "again/1.csv", taps(0)[:-1])) == 0
+
+
+@pytest.mark.parametrize("others", [0, 1])
+def test_a_file_that_was_trimmed_to_its_header_holds_up_no_late_one(add, dataset, tmp_path, others):
+    rows = [taps(7)[0] | {"card": "gone"}, *taps(8)[:others]]
+    path = write(tmp_path / "3.csv", rows)
+    write(tmp_path / "4.csv", taps(0) + taps(9))
+    add(tmp_path, drop_before=day(7))
+    dataset.erase({"card": ["gone"]})
+    path.write_text(path.read_text().splitlines(keepends=True)[0])
+    add(tmp_path)
+    write(tmp_path / "2.csv", taps(7))
+    with pytest.raises(InputError, match="comes before") if others else contextlib.nullcontext():
+        assert dataset.add(tmp_path).rows == len(taps(7) + taps(9))
+
+
+UNASKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the corrections are taken back")
+
+
+@UNASKED
+def test_a_file_that_is_rewritten_and_renamed_takes_back_no_correction_unasked(add, tmp_path):
+    add([first := write(tmp_path / "1.csv", taps(0)), write(tmp_path / "2.csv", CORRECTIONS)])
+    first.unlink()
+    write(tmp_path / "processed/one.parquet", taps(0))
+    with contextlib.suppress(InputError):
+        assert add(tmp_path) == 50
+
+
+@UNASKED
+def test_a_late_file_beats_no_archived_correction_that_was_dropped(add, dataset, tmp_path):
+    dropped = [row | {"time": taps(0)[0]["time"]} for row in taps(7)[:50]]
+    add(first := write(tmp_path / "taps-5.csv", dropped + taps(8)), drop_before=day(7))
+    os.renames(first, tmp_path / "archive/taps-5.csv")
+    write(tmp_path / "taps-3.csv", taps(7))
+    with contextlib.suppress(InputError):
+        assert dataset.add(tmp_path).rows == len(taps(7) + taps(8)) - 50
