@@ -1,5 +1,7 @@
 """The rows of a date that counts as no day are not another date's, and the day's absence is no fall."""
 
+import json
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -98,3 +100,62 @@ def test_track_shows_no_fall_for_a_dark_label_of_an_omitted_mode(cluster, tmp_pa
     for series in (copies, [copies[0], dark], [first, copies[1]]):
         with pytest.warns(UserWarning, match="did not observe"):
             assert track(series).to_pandas().weight.isna().tolist() == [False, True] * 3
+
+
+@pytest.mark.parametrize("strays", [0, 2])
+def test_score_allows_for_the_results_own_closed_dates(cluster, strays):
+    taps, asked = TAPS[IS_OPEN | (TAPS.index % 5 < strays)], {"cluster": cluster, "mode": "station"}
+    result = fit(taps, 3, cluster=cluster, modes=MODES[1:], **CLOSED)
+    assert score(result, taps, **CLOSED | asked).fit == pytest.approx(result.fit, abs=0.001)
+    ordinary = fit(TAPS, 3, cluster=cluster, modes=MODES[1:], **period(14, 14))
+    found, due = (score(each, TAPS, **period(28, 14) | asked).fit for each in (result, ordinary))
+    assert found == pytest.approx(due, abs=0.004)
+
+
+def test_score_allows_for_a_datasets_closed_dates(cluster, tmp_path):
+    result = fit(TAPS, 3, cluster=cluster, modes=MODES[1:], **period(0))
+    TAPS[IS_OPEN].to_parquet(file := tmp_path / "taps.parquet")
+    (dataset := cluster.dataset("closed-for-score")).add(file, modes=MODES, closed=CLOSED["closed"])
+    found, due = (
+        score(result, own, cluster=cluster, mode="station", **period(14)) for own in (dataset, TAPS)
+    )
+    assert found.fit == pytest.approx(due.fit, abs=0.01)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/score-under-a-log-link-expects-closed-dates.md"
+)
+def test_score_allows_for_a_closed_date_under_a_log_link(cluster):
+    modes = ["station", "time:weekday", "fare"]
+    result = fit(TAPS, 4, cluster=cluster, modes=modes, loss="poisson-log", **period(0))
+    asked = {"cluster": cluster, "mode": "station", **period(14)}
+    assert score(result, TAPS[IS_OPEN], **CLOSED | asked).fit > score(result, TAPS, **asked).fit - 0.05
+
+
+def test_score_counts_the_rows_after_an_outage_without_an_end_in_a_note(cluster):
+    outage, later = Outage("Stop 00", at(6), at(7)), week(1)
+    endless = [outage.listed[0] | {"end": None}]
+    result = fit(outage.taken_from(week(0)), 3, cluster=cluster, modes=MODES, unknown=endless)
+    with pytest.warns(UserWarning, match=f"--unknown: {(later.station == 'Stop 00').sum():,} of the input's"):
+        score(result, later, cluster=cluster)
+
+
+def test_track_keeps_its_weights_beside_a_tiny_dark_label_of_an_omitted_mode(cluster, tmp_path):
+    first = fit(pd.concat([week(0), week(0, 1)[:30].assign(station="Halt")]), 3, cluster=cluster, modes=MODES)
+    dark = fit(week(1), cluster=cluster, warm_start=first, unknown=Outage("Halt", at(7), at(14)).listed)
+    copies = [own.strip(tmp_path / str(number), omit=["station"]) for number, own in enumerate((first, dark))]
+    for series in (copies, [copies[0], dark], [first, copies[1]]):
+        assert track(series).to_pandas().weight.notna().all()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/an-old-result-counts-a-closed-date-with-rows.md"
+)
+def test_an_earlier_releases_closed_date_with_rows_is_no_whole_day(cluster):
+    """That release wrote what a fit without the option writes, and the option."""
+    result = fit(TAPS[IS_OPEN | (TAPS.index % 5 < 2)], 1, cluster=cluster, modes=MODES, **period(14, 14))
+    summary = json.loads((file := result.path / "result.json").read_text())
+    summary["options"]["closed"] = [str(at(18).date())]
+    file.write_text(json.dumps(summary))
+    days = expected(result.path, ["weekday"], per_week=True)["expected"].to_pylist()
+    assert days[4] is None or days[4] > 0.9 * days[3]

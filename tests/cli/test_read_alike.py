@@ -94,3 +94,32 @@ def test_nor_are_more_incomplete_rows_than_before(fitted):
     taps = week(1)
     taps.loc[taps.index % 8 == 0, "fare"] = None
     assert not listed_changes(fitted(1, taps, warm_start=fitted(0, drop_incomplete=True)))
+
+
+def test_a_stripped_filter_is_not_taken_for_another_of_its_size(fitted, tmp_path):
+    before, later = (week(n).assign(op=lambda own: own.index.map(lambda at: "ABBB"[at % 4])) for n in (0, 1))
+    copy = (whole := fitted(0, before, where="op=B")).strip(tmp_path / "copy")
+    with pytest.raises(InputError, match=r"--where op.*say --read-alike"):
+        anomalies(copy, later, ["station"], where="op=A")
+    assert not anomalies(copy, later, ["station"], where="op=B", read_alike=True)
+    with pytest.warns(UserWarning, match="--where op, whose labels were stripped"):
+        assert not anomalies(whole, later, ["station"], baselines=[copy])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/readings-that-still-pass-as-alike.md"
+)
+def test_nor_by_a_warm_start(fitted, tmp_path):
+    before, later = (week(n).assign(op=lambda own: own.index.map(lambda at: "ABBB"[at % 4])) for n in (0, 1))
+    copy = fitted(0, before, where="op=B").strip(tmp_path / "copy")
+    assert not listed_changes(fitted(1, later, warm_start=copy, where="op=A"))
+
+
+def test_a_later_datasets_filter_is_refused_once_the_earlier_input_is_gone(fitted, cluster, tmp_path):
+    alike, result = fitted(0, where="fare=student"), fitted(0)
+    (tmp_path / "0.parquet").unlink()
+    week(1).to_parquet(file := tmp_path / "later.parquet")
+    (dataset := cluster.dataset("only-students")).add(file, modes=MODES, where="fare=student")
+    with pytest.raises(InputError, match=r"without --where fare=student.*say --read-alike"):
+        anomalies(result, dataset, BY, cluster=cluster)
+    assert not anomalies(alike, dataset, BY, cluster=cluster)

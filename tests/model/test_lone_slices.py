@@ -1,6 +1,7 @@
 """Slices that are solved by themselves get the rows that the fit gave them."""
 
 import numpy as np
+import pytest
 from numpy.linalg import norm
 
 from elastic_cp.model.problem import Settings
@@ -54,3 +55,17 @@ def test_where_the_samples_are_not_the_longest_mode():
 def test_an_empty_one_of_those_holds_less_than_an_event():
     _, others, transform = fitted(trips := trips_of(24, 210, 120, 0.25), 3)
     assert np.exp(full([transform(0 * trips[:1]), *others])).sum() < 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/an-empty-sample-of-a-wide-matrix-holds-events.md"
+)
+def test_so_does_an_empty_one_of_a_wide_matrix():
+    random, settings = np.random.default_rng(1), Settings(rank=4, loss="poisson-log")
+    sizes = 200 * random.lognormal(0, 0.7, (20, 1))
+    counts = random.poisson(sizes * random.dirichlet([0.5] * 300, 3)[np.arange(20) % 3])
+    job = Job(Partitioned(*entries(counts.T), counts.T.shape, (1, 1)), settings, searchers=1)
+    columns, rows = job.run().factors()
+    factors = [rows * norm(columns, axis=0), columns / norm(columns, axis=0)]
+    empty = lone_slices.LoneSlices(settings, *entries(counts), factors, 1).rows(1, *entries(0 * counts[:1]))
+    assert np.exp(empty @ factors[1].T).sum() < 1

@@ -76,7 +76,7 @@ def score(
 
     options = flags.options()
     options["time_limit"] = time_limit
-    with watching(cluster) as on_status:
+    with warnings.catch_warnings(record=True) as notes, watching(cluster) as on_status:
         found = scoring.score(
             result_dir,
             inputs,
@@ -88,6 +88,8 @@ def score(
             on_status=on_status,
             **options,
         )
+    for note in notes:
+        say(str(note.message))
     if as_json:
         answer_json(found)
     else:

@@ -4,6 +4,7 @@ Rules:
 - A list that only one period was read with is tried on the other's rows, and must leave them as they are.
 - Where the earlier rows cannot tell, the list must make no difference to the later ones.
 - An input that lacks the column of an earlier period's list has been cleaned already.
+- Only the user can tell that a `--where` is the one that was stripped from the result.
 """
 
 import warnings
@@ -78,6 +79,15 @@ def require_read_alike(
     fitted, chosen = choices_of(summary), choices_of(first.summary, options)
     if summary.dataset and DATASET + summary.dataset.name in later.paths:
         fitted, chosen = ([own for own in each if not own.filter.is_of_dataset] for each in (fitted, chosen))
+    for own in only_of(fitted, only_of(fitted, chosen)):
+        if own.filter.listed is None and own.option == readings.WHERE:
+            doubt = (
+                f"{where} was fitted with --where {own.filter.name}, whose labels were stripped "
+                "and may be others than the input's"
+            )
+            if result is first:
+                raise InputError(f"{doubt}; use the whole result, or {_CONSENT}")
+            warnings.warn(doubt, stacklevel=3)
     for own in only_of(fitted, chosen):
         if own.filter.listed is None and own.option == readings.LEAVE_OUT:
             untried.append(own.option)
@@ -101,6 +111,13 @@ def require_read_alike(
                     f"{own} keeps {loss} what {where} was fitted to, so the rest would "
                     "seem to be missing; compare with a fit that has this filter, or omit it"
                 )
+        elif not earlier and own.filter in (applied or ()):  # The dataset lacks the rows that it took.
+            if own.filter.keeps or own.filter.labels:
+                raise InputError(
+                    f"{where} was fitted without {own}, which the dataset has and which cannot be tried on "
+                    f"that result's input; compare with a fit that has this filter, or {_CONSENT}"
+                )
+            untried.append(f"the dataset's list of {own.filter.name}")
         elif loss := _loss(later.without(own.filter), later.margin, by):
             raise InputError(
                 f"{where} was fitted without {own}, which keeps {loss} the input and cannot be tried on that "

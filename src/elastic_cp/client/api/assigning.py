@@ -23,7 +23,6 @@ from elastic_cp.client.results.staging import staged
 from elastic_cp.client.status import OnStatus
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError
 from elastic_cp.model.losses import loss_named
-from elastic_cp.tensor.input.unknown.declared import DARK_ROWS
 
 
 def assign(
@@ -104,7 +103,7 @@ def assign(
                 on_status=watch,
             )
         at_last.callback(passing.delete, cluster, fitted.summary.job)
-        for note in (note for note in fitted.summary.notes_on_unknown_cells if DARK_ROWS in note):
+        for note in fitted.summary.notes_on_dark_rows:
             warnings.warn(note, stacklevel=2)
         write_assignment(fitted, fixed.assigned, staging / "result", mapped)
     return folder

@@ -1,5 +1,6 @@
 """`score`: how well a result's patterns explain other data. It is a job with every mode fixed but one."""
 
+import warnings
 from collections.abc import Iterator, Sequence
 from datetime import date
 from typing import Any, Unpack
@@ -15,6 +16,7 @@ from elastic_cp.client.api.fitting import fit
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.input_names import cluster_of_dataset
 from elastic_cp.client.options import Location, Options, checked
+from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import mode_of_days
 from elastic_cp.client.results.observed import weekdays_at
@@ -48,17 +50,16 @@ class Score(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class _OnOpenDates(Result):
-    """A warm start whose rows of each weekday are scaled to the part of its dates that was open."""
+    """A warm start whose rows of days are scaled from its own open dates to those of the input."""
 
-    def __init__(self, whole: Result, open_parts: Array) -> None:
+    def __init__(self, whole: Result, scales: Array) -> None:
         vars(self).update(vars(whole))
-        self._whole, self._open_parts = whole, open_parts
+        self._whole, self._scales = whole, scales
 
     def groups(self, mode: str) -> list[Iterator[tuple[pa.Array, Array]]]:
         if mode != mode_of_days(whole := self._whole):
             return whole.groups(mode)
-        days = weekdays_at(whole, mode, labels := whole.labels(mode))
-        return [iter([(labels, whole.matrix(mode) * (1 if days is None else self._open_parts[days, None]))])]
+        return [iter([(whole.labels(mode), whole.matrix(mode) * self._scales[:, None])])]
 
 
 def score(
@@ -87,11 +88,14 @@ def score(
         fixed = _modes_to_hold(result, free)
         options = Options(ridge=result.summary.options.get("ridge", 0.0), fix=fixed) | options
 
+        own = _found_parts(result, result)
+
         def fitted_on(open_parts: Array) -> Result:
+            scales = np.divide(open_parts, own, out=np.ones_like(own), where=own > 0)
             with passing.deleted_if_failed(cluster, on_status) as watch:
                 fitted = fit(
                     data,
-                    warm_start=_OnOpenDates(result, open_parts) if open_parts.min() < 1 else result,
+                    warm_start=_OnOpenDates(result, scales) if (scales != 1).any() else result,
                     omit=[free],
                     cluster=cluster,
                     nodes=nodes,
@@ -107,12 +111,14 @@ def score(
         said = InputOptions.for_new_job(checked(result.rank, period))
         fitted = fitted_on(foreseen := _open_parts(result, said, ()))
         # Only the rows tell the ends that were not named, and which closed dates had service after all.
-        if ((found := _open_parts(result, said, fitted.summary.dates)) != foreseen).any():
+        if ((found := _found_parts(result, fitted)) != foreseen).any():
             if isinstance(data, Iterator):
                 raise InputError("these closed dates need a second pass, so give a table and not a stream")
             fitted = fitted_on(found)
         new = {each: rows_among(fitted.labels(each), result.labels(each)) == ABSENT for each in fixed}
     summary = fitted.summary
+    for note in summary.notes_on_dark_rows:
+        warnings.warn(note, stacklevel=2)
     return Score(
         fit=summary.fit,
         own_fit=result.fit,
@@ -130,16 +136,29 @@ def score(
 
 
 def _open_parts(result: Result, said: InputOptions, dates: Sequence[date]) -> Array:
-    """By weekday. All 1 unless the model is in proportion to a mode that folds the weeks together."""
+    """By label of the result's days. All 1 unless the model is in proportion to them, and they fold weeks."""
     mode, loss = mode_of_days(result), loss_named(result.summary.loss_name)
     is_folded = mode and result.summary.made_from(mode)[1] in ("weekday", "hour-of-week")
+    days = weekdays_at(result, mode, result.labels(mode)) if mode and is_folded else None
+    if days is None or loss.log_link or result.summary.only_given:
+        return np.ones(1)
     first, last = said.since or min(dates, default=None), said.until or max(dates, default=None)
-    if not (said.closed and first and last and is_folded) or loss.log_link or result.summary.only_given:
-        return np.ones(DAYS_A_WEEK)
+    if not (said.closed and first and last):
+        return np.ones(len(days))
     span = np.arange(day_of(first), day_of(last) + 1)
     closed = np.intersect1d(span, [day_of(each) for each in {*said.closed} - {*dates}]).astype(int)
     lost, due = (np.bincount(weekdays_of(each), minlength=DAYS_A_WEEK) for each in (closed, span))
-    return np.asarray(1 - lost / due.clip(1))
+    return np.asarray((1 - lost / due.clip(1))[days])
+
+
+def _found_parts(result: Result, fitted: Result) -> Array:
+    """The same for the period of `fitted`, with what the strays of its closed dates add."""
+    summary = fitted.summary
+    parts = _open_parts(result, msgspec.convert(summary.options, InputOptions), summary.dates)
+    if (mode := mode_of_days(result)) and parts.min() < 1:
+        strays = label_tables.looked_up(result.labels(mode), label_tables.unpacked(summary.strays).get(mode))
+        return np.asarray(parts / (1 - strays / label_tables.WHOLE).clip(0.01)).clip(max=1)
+    return parts
 
 
 def _modes_to_hold(result: Result, free: str) -> list[str]:

@@ -14,6 +14,7 @@ from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.changes import with_own_calendar
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
+from elastic_cp.client.results.gaps import may_lack_much
 from elastic_cp.client.results.hidden import are_shown, hidden_modes
 from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.observed import UNOBSERVED
@@ -66,6 +67,9 @@ def _shared(
         )
     spread = {mode: found for mode in result.modes if (found := spread_of(result, mode))}
     summary = for_sharing(replace(result.summary, spread=spread), hidden)
+    known = result.summary.omitted_gaps
+    dark = [mode for mode in summary.omitted_gaps if mode in known or may_lack_much(result, mode)]
+    summary = replace(summary, omitted_gaps=dark)
     partly = [mode for mode in summary.common_labels if mode not in hidden]
     sizes = {mode: int(are_shown(result, mode, result.labels(mode)).sum()) for mode in partly}
     summary = replace(summary, shape=list(map(sizes.get, result.modes, result.shape)))

@@ -21,6 +21,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
 from elastic_cp.tensor.days.calendar import EPOCH, Time, WeekdayBounds, WeekdayHours, are_months
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
+from elastic_cp.tensor.input.unknown.declared import DARK_ROWS
 from elastic_cp.tensor.source import Filter, InputOptions, Schema
 
 T = TypeVar("T")
@@ -291,6 +292,10 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def may_be_cut(self) -> bool:
         """Whether the input may have only a part of some day, so that `weekdays` is not certain."""
         return self.has_partial_days or (self.total is None and may_end_within_a_day(self.dates))
+
+    @property
+    def notes_on_dark_rows(self) -> list[str]:
+        return [note for note in self.notes_on_unknown_cells if DARK_ROWS in note]
 
     def reading(self) -> InputOptions:
         """How another week's input is read: as this one's was, but for its dates."""

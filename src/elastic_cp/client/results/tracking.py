@@ -21,12 +21,12 @@ from elastic_cp.client.results.comparison import LEAST_KEPT, LEAST_SIMILARITY
 from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.first_selves import of_length_one
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.gaps import gaps
+from elastic_cp.client.results.gaps import gaps, may_lack_much
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days, plural
 from elastic_cp.client.results.names import is_among
-from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, doubts_of, own_doubts_at, weekdays_at
+from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at, weekdays_at
 from elastic_cp.client.results.overlap import LEAST_CHANGE
 from elastic_cp.client.results.people import riders_of
 from elastic_cp.client.results.periods import dates_tell_length
@@ -94,7 +94,7 @@ def followed(results: Sequence[ResultFolder]) -> list[Stage]:
         if numbers is None:
             numbers = _matched(np.mean(list(cosines.values()), axis=0))
         own = {mode: each[np.arange(first.rank), numbers] for mode, each in cosines.items()}
-        dark = [mode for mode in omitted if WHOLE in doubts_of(result).get(mode, {}).values()]
+        dark = [mode for mode in omitted if may_lack_much(result, mode)]
         stages.append(
             Stage(result, numbers, own, np.ones(first.rank), bool(dark or result.summary.omitted_gaps))
         )
