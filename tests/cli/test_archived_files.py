@@ -111,3 +111,13 @@ def test_a_late_file_beats_no_archived_correction_that_was_dropped(add, dataset,
     write(tmp_path / "taps-3.csv", taps(7))
     with contextlib.suppress(InputError):
         assert dataset.add(tmp_path).rows == len(taps(7) + taps(8)) - 50
+
+
+AS_MOVED = pytest.mark.xfail(strict=True, raises=InputError, reason="a copied folder counts as moved")
+
+
+@pytest.mark.parametrize("files", [2, pytest.param(1, marks=AS_MOVED)])
+def test_a_copy_of_a_file_that_stays_in_another_folder_needs_no_word(add, tmp_path, files):
+    early = [write(tmp_path / f"early/{number}.csv", taps(number)) for number in range(files)]
+    add([*early, write(tmp_path / "fixes/0.csv", CORRECTIONS)])
+    assert add(write(tmp_path / "late/0.csv", taps(0))) == 0
