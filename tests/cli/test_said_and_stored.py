@@ -35,6 +35,36 @@ def test_one_gates_outage_darkens_no_station(cluster, tmp_path):
     assert verify(result, path).agrees
 
 
+@pytest.mark.parametrize("first", [{"end": None}, {"end": None, "status": None}, {"end": str(at(9))}])
+def test_a_row_whose_remark_is_named_like_an_unstored_column_ends_an_outage(cluster, tmp_path, first):
+    taps = week(0, cards=20).assign(status="ok")
+    ended = outages({"station": "Stop 00", "status": "mended"})
+    lit = (~((taps.station == "Stop 00") & taps.time.between(at(1), at(5), "left"))).sum()
+    path, dataset = written(tmp_path / "a.csv", taps), cluster.dataset(tmp_path.name)
+    dataset.add(path, modes=STORED, unknown=outages({"station": "Stop 00", **first}))
+    assert fit(dataset, 1, cluster=cluster, modes=MODES, unknown=ended).summary.total == lit
+    dataset.add(path, unknown=ended)
+    assert fit(dataset, 1, cluster=cluster, modes=MODES).summary.total == lit
+
+
+def test_a_later_files_column_voids_no_stored_outage(cluster, tmp_path):
+    taps, listed = week(0, cards=20), outages({"station": "Stop 00", "Comment": "flooded"})
+    (dataset := cluster.dataset(tmp_path.name)).add(taps, modes=STORED, unknown=listed)
+    dataset.add(written(tmp_path / "b.csv", week(1, cards=20).assign(comment="")))
+    is_dark = (taps.station == "Stop 00") & taps.time.between(at(1), at(5), "left")
+    assert fit(dataset, 1, cluster=cluster, modes=MODES, **period(0)).summary.total == (~is_dark).sum()
+
+
+def test_a_warm_start_keeps_its_days_on_a_dataset_that_names_no_hour(cluster, tmp_path):
+    taps, asked = week(0, cards=60), {"cluster": cluster, "modes": MODES, **period(1, 3)}
+    old, new = (cluster.dataset(tmp_path.name + name) for name in "ab")
+    old.add(taps, modes=STORED, day_starts="06:00")
+    new.add(taps, modes=STORED)
+    later = fit(new, warm_start=fit(old, 1, **asked), **asked)
+    assert later.summary.options["day_starts"] == "06:00"
+    assert later.summary.total == taps.time.between(at(1, 6), at(4, 6), "left").sum()
+
+
 def test_a_warm_start_takes_the_hour_at_which_its_own_datasets_days_start(cluster, tmp_path):
     taps, asked = week(0, cards=60), {"cluster": cluster, "modes": MODES, **period(1, 3)}
     old, new = (cluster.dataset(tmp_path.name + name) for name in "ab")

@@ -151,7 +151,8 @@ class Changing:
 
     async def _make_version(self, changed: Changed) -> Changed:
         view, dataset, inputs, notes = self._view, self._dataset, self.inputs, self._notes
-        columns = schemas.as_stored(inputs.schema, dataset.schema) if inputs else dataset.schema
+        listed = dataset.options.unknown
+        columns = schemas.as_stored(inputs.schema, dataset.schema, listed) if inputs else dataset.schema
         assert columns is not None
         columns, before = dropping.planned(dataset, self._change, view.spec.options, columns)
         await ranges.find(view, dataset.current_files())

@@ -161,13 +161,14 @@ def on_the_results_days(given: InputOptions) -> InputOptions:
 
 
 def _borrowing(given: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
-    """Without what another dataset said. Its column of dates stays if this names none and can go by it."""
+    """Without what another dataset said. Its days stay if this says nothing of them and can go by them."""
     column = dating.column_called(columns, given.dated_by or "")
     fitted = {name.partition("+")[0] for name in _by_column(given.modes or ())}
     stays = (
         column and not stored.dated_by and (column == columns.dated_mode or column.source.lower() in fitted)
     )
-    kept = {"dated_by"}.intersection(given.borrowed if stays else ())
+    staying = {"dated_by": stays, "day_starts": not stored.day_starts}
+    kept = set(filter(staying.get, given.borrowed))
     given = replace(given, **dict.fromkeys({*given.borrowed} - kept))
     taken = {field for field in _BORROWED if getattr(stored, field) and not getattr(given, field)}
     return replace(given, borrowed=tuple(sorted(kept | taken)))

@@ -13,6 +13,7 @@ from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.input.columns.agreement import Found, merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.formats.table import Chunk, Table
+from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema
 
 _ASKED = ("modes", "leave_out", "where", "keeps_times", "reader_edition")
@@ -46,15 +47,23 @@ def refuse_unused_format(found: Schema, options: InputOptions) -> None:
         )
 
 
-def as_stored(schema: Schema, earlier: Schema | None = None) -> Schema:
-    """Each mode is named for its column. `earlier` are the dataset's columns before this add."""
+def as_stored(schema: Schema, earlier: Schema | None = None, listed: Unknown | None = None) -> Schema:
+    """Each mode is named for its column.
+
+    Before this add, the dataset had the `earlier` columns and the `listed` outages, whose remarks stay so.
+    """
 
     def column(mode: Mode) -> Mode:
         if mode.time_part and not mode.undated:
             mode = replace(mode, time_part="date", kind="text", label_type="date32", declared=None)
         return replace(mode, name=mode.source, column=None)
 
-    unstored = tuple(sorted({*schema.others, *(earlier.unstored if earlier else ())}))
+    new = {*schema.others, *(mode.source.lower() for mode in schema.key)}
+    new -= {
+        *(mode.source.lower() for mode in schema.modes),
+        *map(str.lower, listed.columns if listed else ()),
+    }
+    unstored = tuple(sorted({*new, *(earlier.unstored if earlier else ())}))
     return Schema(
         modes=tuple(map(column, schema.modes)), value=schema.value, key=schema.key, unstored=unstored
     )
@@ -131,7 +140,7 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
     if (options.since or options.until) and not columns.dated_mode:
         raise InputError(f"{sample.path}: --since and --until need a column of dates or timestamps")
     modes, filters = (tuple(map(of_the_dataset, own)) for own in (found.modes, found.filters))
-    others = {*columns.unstored, *(mode.source.lower() for mode in (*columns.modes, *columns.key))}
+    others = {*columns.unstored, *(mode.source.lower() for mode in columns.modes)}
     others -= {mode.source.lower() for mode in modes}
     schema = Schema(modes=modes, filters=filters, value=options.value, others=tuple(sorted(others)))
     return dating.of_job(schema, columns, options)

@@ -3,6 +3,8 @@
 Rules:
 - Rows with the same start and the same labels, however those are spelled, speak of one outage. The later word
   on it holds. So an outage that was still going on gets its end, and a weight of 1 takes one back.
+- A column that the files have and the dataset does not store may hold labels or remarks. It holds a remark in
+  the only later word on an outage that is still open, or that was listed without that column.
 - A job's list notes each row's origin. What a result had from a dataset, it does not hand back to it. What it
   had from a command holds until the dataset says something new of that outage.
 - A drop prunes the dataset's word. A result's outage that it may have ended is then refused.
@@ -38,6 +40,7 @@ def of_add(
         return stored
     rows = _stacked(*(own.rows() for own in (stored, given) if own)).from_origin(0)
     is_given = np.arange(len(rows.weights)) >= len(rows.weights) - given.count
+    rows = _without_remarks(rows, is_given, columns, options)
     settled = _settled(rows, _outages(rows, columns, options), is_given)
     return replace(settled, pruned=stored.pruned if stored else "")
 
@@ -67,7 +70,9 @@ def of_job(
     if stored is None:
         return replace(given, packed=Unknown.of(own).packed)
     rows = _stacked(stored.rows().from_origin(_origin_of(name)), own)
-    outages, is_given = _outages(rows, columns, options), np.arange(len(rows.weights)) >= stored.count
+    is_given = np.arange(len(rows.weights)) >= stored.count
+    rows = _without_remarks(rows, is_given != given.is_handed_on, columns, options)
+    outages = _outages(rows, columns, options)
     words = np.full(len(outages), SAID)
     said = row_hashes([as_arrow(rows.times[1].copy()), as_arrow(rows.weights.view(np.int64))]).view(np.int64)
     np.add.at(words, outages[~is_given], said[~is_given])
@@ -160,6 +165,23 @@ def _stacked(*lists: Rows) -> Rows:
         np.hstack(parts) for parts in zip(*(own.from_origin(own.origins)[3:] for own in lists), strict=True)
     )
     return Rows(tuple(names.values()), list(map(list, labels.values())), np.hstack(codes), *rest)
+
+
+def _without_remarks(rows: Rows, is_later: Array, columns: Schema, options: InputOptions) -> Rows:
+    """Clears the cells of unstored columns that would keep a later row from the outage that it speaks of."""
+    unstored = [at for at, name in enumerate(rows.columns) if name.lower() in columns.unstored]
+    if not (unstored := [at for at in unstored if not _possible_mode(rows.columns[at], columns)]):
+        return rows
+    exact, loose = (_outages(rows, own, options) for own in (columns, replace(columns, unstored=())))
+    is_plain, codes = (rows.codes[unstored] < 0).all(axis=0), rows.codes.copy()
+    is_unanswered = is_plain & ~np.isin(exact, exact[is_later])
+    answers = ~np.isin(exact, exact[~is_later])
+    for own in rows.codes[unstored]:
+        awaits = is_unanswered & (_are_open(rows) | (own == NO_COLUMN))
+        answers &= (own < 0) | np.isin(loose, loose[awaits])
+    is_only = np.bincount(loose[is_later], minlength=len(loose))[loose] == 1
+    codes[np.ix_(np.array(unstored), np.flatnonzero(answers & is_only & ~is_plain))] = NO_COLUMN
+    return rows._replace(codes=codes)
 
 
 def _outages(rows: Rows, columns: Schema, options: InputOptions) -> Array:
