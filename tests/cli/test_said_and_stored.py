@@ -111,6 +111,70 @@ def test_a_later_add_may_bring_a_marker_that_no_stored_row_has(cluster, tmp_path
         assert add().rows == len(first) + (later.fare != "-").sum()
 
 
+@pytest.mark.parametrize("kind", [int, str])
+def test_a_new_marker_is_held_against_the_stored_keys(cluster, tmp_path, kind):
+    taps = week(0, cards=20)
+    taps = taps.assign(tx=(taps.index - 1).astype(kind))
+    (dataset := cluster.dataset(tmp_path.name)).add(taps, modes=STORED, key=["card", "tx"])
+    assert fit(dataset, 1, cluster=cluster, missing=["-"]).summary.total == len(taps)
+    for command in (partial(fit, dataset, 1, cluster=cluster), partial(dataset.add, taps[1:])):
+        with pytest.raises(InputError, match="rows whose tx would count as missing"):
+            command(missing=["-1"], drop_incomplete=True)
+
+
+OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/gaps-in-late-options-and-dating-columns.md")
+
+
+@OPEN
+@pytest.mark.parametrize(
+    ("column", "cell", "marker"),
+    [("time", "1970-01-01 00:00:00", "1970-01-01 00:00:00"), ("station", "NA", "")],
+)
+def test_a_late_marker_of_times_or_dropped_rows_is_refused(cluster, tmp_path, column, cell, marker):
+    taps, dataset = week(0, cards=20).astype(str), cluster.dataset(tmp_path.name)
+    taps.loc[5, column] = cell
+    dataset.add(written(tmp_path / "a.csv", taps), modes=STORED, drop_incomplete=True)
+    with pytest.raises(InputError, match="--missing"):
+        dataset.add(written(tmp_path / "b.csv", week(1, cards=20)), missing=[marker])
+
+
+@OPEN
+def test_a_card_in_groups_of_four_is_erased(cluster, tmp_path):
+    taps = week(0, cards=20)
+    taps = taps.assign(card=123456780000 + taps.card.str[1:].astype(int))
+    (dataset := cluster.dataset(tmp_path.name)).add(taps, modes=STORED)
+    assert dataset.erase({"card": ["1234 5678 0001"]}).rows < len(taps)
+
+
+@OPEN
+def test_a_dating_column_that_chooses_no_rows_costs_none(cluster, tmp_path):
+    taps = week(0, cards=20)
+    path = written(tmp_path / "a.csv", taps.assign(day=taps.time.dt.strftime("%F").mask(taps.index == 7, "")))
+    result = fit(path, 1, cluster=cluster, modes=MODES, dated_by="day", drop_incomplete=True)
+    assert result.summary.total == len(taps)
+
+
+@OPEN
+def test_a_dating_column_of_eight_digits_gives_a_period(cluster, tmp_path):
+    taps = week(0, cards=20)
+    path = written(tmp_path / "a.csv", taps.assign(day=taps.time.dt.strftime("%Y%m%d")))
+    assert len(fit(path, 1, cluster=cluster, modes=MODES, dated_by="day").summary.dates) == 7
+
+
+@OPEN
+def test_a_datasets_fit_may_repeat_the_header(feed, cluster):
+    assert outcome(feed[1], cluster, {"columns": [*STORED, "paid"]}) != "refused"
+
+
+@OPEN
+def test_a_list_that_needs_no_order_of_dates_excuses_none(feed, cluster):
+    options = {
+        "date_order": "mdy",
+        "unknown": outages({"station": "Stop 01", "start": str(at(15)), "end": str(at(16))}),
+    }
+    assert outcome(feed[1], cluster, options) == "refused"
+
+
 def test_how_a_warm_starts_files_were_written_binds_no_dataset(cluster, tmp_path):
     taps = week(0, cards=20)
     earlier = fit(taps, 1, cluster=cluster, modes=MODES, missing=["-"], drop_incomplete=True)
@@ -138,6 +202,10 @@ def feed(cluster, tmp_path_factory):
 SAID = [
     {"missing": ["UNKNOWN"], "drop_incomplete": True},
     {"missing": ["UNKNOWN"]},
+    {
+        "missing": ["UNKNOWN"],
+        "unknown": outages({"station": "Stop 01", "start": str(at(15)), "end": str(at(16))}),
+    },
     {"thousands": "."},
     {"date_order": "mdy"},
     {"time_format": "%m/%d/%Y %H:%M:%S"},
@@ -151,6 +219,7 @@ SAID = [
 ]
 HARMLESS = [
     {"missing": []},
+    {"missing": ["-"], "thousands": ",", "time_format": "%d/%m/%Y %H:%M:%S"},
     {"date_order": "dmy", "drop_incomplete": True, "allow_overlap": True, "trust_lone_quotes": True},
     {"count_rows": True, "value": None, "day_starts": "04:00", "dated_by": "time", **period(15, 3)},
     {"where": ["fare=pass"], "leave_out": {"card": ["003"]}, "value_is": "amount"},

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from elastic_cp.model.control.controller import Controller
+from elastic_cp.protocol.changes import late_options
 from elastic_cp.protocol.changes.changing import Changing
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, Layout, State
@@ -91,6 +92,8 @@ class Attempt:
             if change := self.view.spec.change:
                 self._changing = await Changing.begin(self.view, change)
             self.inputs = self._changing.inputs if self._changing else await job_inputs(self.view)
+        if self.inputs and not self._changing:
+            await late_options.refuse_of_fit(self.view, self.inputs)
 
     async def fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
         try:

@@ -11,6 +11,7 @@ Rules:
   from them all of the dataset's. Those hold for later files, but for no dataset, since each has its own.
 """
 
+import re
 from collections.abc import Collection, Sequence
 from datetime import date
 
@@ -38,6 +39,8 @@ _OF_ONE_JOB = ("leave_out", "keeps_times", "unlisted")
 _BORROWED = ("dated_by", "day_starts", "key", "timezone")
 _OF_THE_CELLS = (*_SAID_WHEN_NEEDED, "columns")
 _GATHERED = ("closed", "unknown", "dated_by", "emptied", "unlisted")
+_LIKE_A_TIME = re.compile(r"\d[-/:]\d|\d[-/. ]\w+[-/. ]\d|^\d{8}")
+"""Stored times are not searched for such a marker, since their spelling is gone."""
 HANDED_ON = (
     *_SAID_WHEN_NEEDED,
     *("timezone", "drop_incomplete", "exact_labels", "strip_zeros", "key", "multiline", "trust_quotes"),
@@ -134,20 +137,30 @@ def options_of_job(
 def refuse_other_reading(name: str, given: InputOptions, stored: InputOptions, columns: Schema) -> None:
     """A fit cannot read the stored cells again. It may say what changes none, or how its own list is written.
 
+    `late_options.py` holds a new marker or mark of thousands against the rows.
     An earlier release's job does not tell its own words from those of its warm start.
     """
     idle = {*given.borrowed}
-    if columns.value is None:
+    if columns.value is None or not stored.thousands:
         idle.add("thousands")
-    if {mode.date_order for mode in (*columns.modes, *columns.key)} <= {None, given.date_order}:
+    orders = {mode.date_order for mode in (*columns.modes, *columns.key)}
+    if orders <= {None, given.date_order}:
         idle.add("date_order")
+    read = {_has_day_first(each) for each in orders if each} or {False}
+    if not stored.time_format and read == {_has_day_first(given.time_format or "")}:
+        idle.add("time_format")
     own, theirs = {*given.markers} - {""}, {*stored.markers} - {""}
-    if own == theirs or (own < theirs and not stored.drop_incomplete):
+    wants_dropped_rows = stored.drop_incomplete and (theirs - own if stored.missing else own < theirs)
+    if not (wants_dropped_rows or any(map(_LIKE_A_TIME.search, own - theirs))):
         idle.add("missing")
     if given.unknown and not given.unknown.is_handed_on:
-        idle.update(["date_order", "time_format"], [] if given.drop_incomplete else ["missing"])
+        idle.update(["date_order", "time_format"])
     if given.reader_edition >= 7:
         _refuse_differences(name, given, stored, {*_OF_THE_CELLS} - idle)
+
+
+def _has_day_first(order_or_format: str) -> bool:
+    return "m" in order_or_format.partition("d")[2]
 
 
 def borrowed_from(earlier: InputOptions, kept: Collection[str]) -> tuple[str, ...]:
