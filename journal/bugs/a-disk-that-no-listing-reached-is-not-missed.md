@@ -12,7 +12,7 @@ On real processes, with a tmpfs that was mounted for 4 s between two jobs, the f
 The first form only repeated the look at the start, and its test failed: that look had never followed a data folder that is a link. Each folder's links are now followed in a thread of its own, since that can hang.
 
 Independent testing of the fix (model-run) found two gaps, which are mended. A file that the feed wrote into the bare point of a disk that no job had read got that point stamped, so a part was fitted, and the true disk was refused later. A point is now stamped only while it is mounted.
-And a point was never forgotten, so a later plain folder of its name stalled jobs. A listing that finds it removed now forgets it.
+And a point was never forgotten, so a later plain folder of its name stalled jobs. A listing that finds it removed now forgets it. The first form also forgot a point that lay on a lost disk, and a further test got a partial fit from that. Only a point directly in a stamped folder counts.
 
 **Cost.** A disk that was mounted there for a while is waited for until its mount point is removed, as the manual says. One that comes and goes within 2 s is still unseen.
 

@@ -19,7 +19,7 @@ Four real workers on tmpfs each held 8 MB of 3 million rows. Another program fil
 | 40 MiB | erased | fails | fails |
 | 14 MiB | fails | fails | fails |
 
-At first the last erasure on 120 MiB failed too: the room grew back only as far as 1% of the disk stayed free. It now takes back all that it gave.
+At first the last erasure on 120 MiB failed too: the room grew back only as far as 1% of the disk stayed free. It now takes back all that it gave. That mend at first never counted what was given, as independent testing (model-run) found: the third small erasure failed. The table is from before the count.
 
 **Cost.** A disk is full up to a tenth sooner. A node without datasets holds nothing back.
 

@@ -72,7 +72,7 @@ def test_a_restore_has_a_whole_confirmed_version(tmp_path, ledgers):
     due = versions[state.version]
     if not due.erased:  # The later backups know of the erasure, so the last change has repeated it.
         due = versions[state.version - 1].after(feed, (), None, riders)
-    assert summary.total == sum(row.count for *_, row in due.rows)
+    assert summary.total == sum(row.count for *_, row in due.rows) > 0
 
 
 @pytest.mark.parametrize("when", ["never", "undone", "throughout"])

@@ -60,3 +60,14 @@ def test_the_room_follows_the_dataset_up_to_a_tenth_of_the_disk_and_outlasts_a_r
         assert room.stat().st_size == 1 << 20
         asyncio.run(FolderDisk(folder).delete("dataset-1"))
         assert not os.listdir(folder / "scratch")
+
+
+def test_the_room_grows_back_after_a_small_erasure_on_a_full_disk(tmp_path):
+    with small_disk(tmp_path / "disk", "size=10m") as folder:
+        disk = FolderDisk(folder)
+        asyncio.run(disk.write("dataset-1/1-a/tiles", bytes(5 << 20)))
+        asyncio.run(disk.write("dataset-1/2-b/tiles", bytes(80_000)))
+        fill(folder)
+        asyncio.run(disk.write("dataset-1/3-c-less/tiles", bytes(70_000)))
+        asyncio.run(disk.delete("dataset-1/2-b"))
+        assert (folder / "scratch/room-for-erasures").stat().st_size == 1 << 20

@@ -22,6 +22,7 @@ from elastic_cp.protocol.access.control import LEDGER_PATIENCE_S, Control
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Spec
 from elastic_cp.protocol.core.registry import Registry, encode
+from elastic_cp.protocol.jobs.messages import Progress
 from elastic_cp.tensor.source import InputOptions
 from tests.cluster.machines import Machines
 from tests.cluster.test_machines import count_up, member_id
@@ -228,6 +229,17 @@ def test_a_silent_leader_shows_in_time_although_its_host_led_the_ledger_too(look
     cluster._control = Control(SILENT, ledger)
     cluster._bridge, cluster._run = clock, clock.run
     assert look(cluster).state == "stalled" and clock.now < 4.5
+
+
+def test_a_distant_client_has_time_to_greet_the_leader_after_greeting_the_ledger():
+    spec = Spec(inputs=(), options=InputOptions(), settings=Settings(rank=2))
+    record = JobRecord(id="j", submitted_at=0, spec=spec, state="running")
+    stored = {"seat": Entry(SEAT, 1), "jobs/j": Entry(encode(record), 2)}
+    ledger = SimpleNamespace(read=lambda key: asyncio.sleep(max(0.25, 2.5 - clock.now), stored[key]))
+    network = SimpleNamespace(call=lambda *_, **__: asyncio.sleep(1.25, Progress(epoch=0, phase="")))
+    clock, cluster = VirtualBridge(), Cluster.__new__(Cluster)
+    cluster._control, cluster._bridge, cluster._run = Control(network, ledger), clock, clock.run
+    assert cluster.job("j").status().state == "running"
 
 
 def test_a_submission_shows_a_stall_while_the_leader_renews_its_lease_but_cannot_be_called():

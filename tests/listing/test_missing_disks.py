@@ -78,6 +78,18 @@ def test_a_mount_that_was_given_up_is_forgotten(estate):
     assert estate.names() == list(MACHINES)
 
 
+def test_a_mount_point_on_a_lost_disk_is_not_forgotten(estate):
+    point = with_a_second_disk(estate)
+    write(point / "week" / "monday.csv")
+    estate.mount(point / "week", "m1")
+    estate.find()
+    estate.unmount(point / "week")
+    mend = estate.unmount(point)
+    estate.find(DATA / "first")
+    mend()
+    assert estate.waits() == ["m1"]
+
+
 def with_a_link_into_the_disk(estate):
     point = with_a_second_disk(estate)
     write(point / "week" / "monday.csv")

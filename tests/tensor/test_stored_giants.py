@@ -4,6 +4,7 @@ import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.protocol.changes import compaction
@@ -83,7 +84,11 @@ def test_one_cards_week_is_cut_into_files(monkeypatch, tmp_path):
     dataset = spilling(modes=["card", "stop", "time"])
     dataset.add([taps(tmp_path / "taps.parquet", 30_000)], 1)
     assert max(map(len, dataset.files.values())) < 3 * rewriting.FILE_BYTES
-    assert not list(compaction.due(dataset.record.tile_files))
+    files = dataset.record.tile_files
+    assert not list(compaction.due(files))
+    few = replace(files[0].file, stored=replace(files[0].file.stored, size=40))
+    assert not list(compaction.due([replace(own, cancelled=few) for own in files]))
+    assert list(compaction.due([replace(own, cancelled=own.file) for own in files]))
 
 
 def test_a_fit_does_not_hold_all_packed_rows_of_a_card(monkeypatch, tmp_path):

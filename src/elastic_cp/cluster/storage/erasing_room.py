@@ -73,6 +73,7 @@ class ErasingRoom:
         with self._lock:
             given = min(held := self._held(), size + 2 * BLOCK_BYTES)
             self._resize(held, held - given)
+            self._lent_bytes += given
             return given
 
     def _held(self) -> int:

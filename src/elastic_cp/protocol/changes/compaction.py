@@ -11,6 +11,8 @@ from elastic_cp.tensor.stored.rewriting import FILE_BYTES, week_of
 
 MERGED_RATIO = 8
 """A file is merged with the smaller ones of its week and range once they have an eighth of its rows."""
+CANCELLED_SHARE = 0.01
+"""A full file of one label is merged once the list of its cancelled rows has this share of its bytes."""
 MOST_MERGED_GROUPS = 4 * extent.MOST_RANGES
 """Of slivers, in one add. They take room twice until it ends."""
 
@@ -28,7 +30,8 @@ def due(files: Sequence[TileFile]) -> Iterator[TileFile]:
 
 def _may_gain(file: TileFile) -> bool:
     """A giant label fills several files with the same range, which a merge would only write again."""
-    return file.high - file.low > 1 or file.file.stored.size < FILE_BYTES or file.cancelled is not None
+    size, cancelled = file.file.stored.size, file.cancelled.stored.size if file.cancelled else 0
+    return file.high - file.low > 1 or size < FILE_BYTES or cancelled >= CANCELLED_SHARE * size
 
 
 def _due_in_a_week(files: Sequence[TileFile]) -> Iterator[TileFile]:

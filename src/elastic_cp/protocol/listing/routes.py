@@ -95,16 +95,17 @@ class Routes:
 
     def removed_points(self) -> tuple[str, ...]:
         """Of those that were noted, on the disks that the search has read anyway."""
-        disks = [(home.real, mounts.holding(home.real, self._mounts)) for home in self._reached]
-        return tuple(
-            point
-            for point in self._briefing.own_points
-            if any(
-                is_within(point, real) and mounts.holding(point, self._mounts) == own for real, own in disks
-            )
-            and point not in self._mounts
-            and not os.path.lexists(point)
-        )
+        noted, folders = self._briefing.own_points, self._declared.folders
+        apart = {*self._mounts, *noted, *(each.path for each in folders)}
+        stamped = [h for h in self._reached if os.path.exists(os.path.join(h.real, folder_stamps.NAME))]
+
+        def lies_directly_in(top: str, point: str) -> bool:
+            between = (each for each in apart if len(top) < len(each) < len(point))
+            return is_within(point, top) and not any(is_within(point, each) for each in between)
+
+        bare = (point for point in noted if point not in self._mounts)
+        seen = (point for point in bare if any(lies_directly_in(home.real, point) for home in stamped))
+        return tuple(point for point in seen if not os.path.lexists(point))
 
     def have_mounts_changed(self) -> bool:
         return any(self._has_moved(home.real, self._mounts) for home in self._reached)
