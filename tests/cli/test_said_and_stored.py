@@ -122,10 +122,11 @@ def test_a_new_marker_is_held_against_the_stored_keys(cluster, tmp_path, kind):
             command(missing=["-1"], drop_incomplete=True)
 
 
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/gaps-in-late-options-and-dating-columns.md")
+def open_bug(name):
+    return pytest.mark.xfail(strict=True, reason=f"journal/bugs/{name}.md")
 
 
-@OPEN
+@open_bug("a-late-marker-misses-times-and-dropped-rows")
 @pytest.mark.parametrize(
     ("column", "cell", "marker"),
     [("time", "1970-01-01 00:00:00", "1970-01-01 00:00:00"), ("station", "NA", "")],
@@ -138,7 +139,7 @@ def test_a_late_marker_of_times_or_dropped_rows_is_refused(cluster, tmp_path, co
         dataset.add(written(tmp_path / "b.csv", week(1, cards=20)), missing=[marker])
 
 
-@OPEN
+@open_bug("an-id-with-marks-erases-nobody")
 def test_a_card_in_groups_of_four_is_erased(cluster, tmp_path):
     taps = week(0, cards=20)
     taps = taps.assign(card=123456780000 + taps.card.str[1:].astype(int))
@@ -146,27 +147,34 @@ def test_a_card_in_groups_of_four_is_erased(cluster, tmp_path):
     assert dataset.erase({"card": ["1234 5678 0001"]}).rows < len(taps)
 
 
-@OPEN
 def test_a_dating_column_that_chooses_no_rows_costs_none(cluster, tmp_path):
     taps = week(0, cards=20)
     path = written(tmp_path / "a.csv", taps.assign(day=taps.time.dt.strftime("%F").mask(taps.index == 7, "")))
     result = fit(path, 1, cluster=cluster, modes=MODES, dated_by="day", drop_incomplete=True)
     assert result.summary.total == len(taps)
+    result = fit(path, 1, cluster=cluster, modes=MODES, dated_by="day")
+    assert (result.summary.total, len(result.summary.dates)) == (len(taps), 7)
+    assert verify(result, path).agrees
 
 
-@OPEN
+@open_bug("eight-digit-dates-give-no-period")
 def test_a_dating_column_of_eight_digits_gives_a_period(cluster, tmp_path):
     taps = week(0, cards=20)
     path = written(tmp_path / "a.csv", taps.assign(day=taps.time.dt.strftime("%Y%m%d")))
     assert len(fit(path, 1, cluster=cluster, modes=MODES, dated_by="day").summary.dates) == 7
 
 
-@OPEN
+@open_bug("a-fit-refuses-the-stored-header")
+def test_a_header_may_have_another_order_than_the_modes(feed, cluster, tmp_path):
+    (dataset := cluster.dataset(tmp_path.name)).add(feed[0], modes=STORED[::-1], value="paid")
+    assert outcome(dataset, cluster, {"columns": [*STORED, "paid"]}) != "refused"
+
+
 def test_a_datasets_fit_may_repeat_the_header(feed, cluster):
     assert outcome(feed[1], cluster, {"columns": [*STORED, "paid"]}) != "refused"
 
 
-@OPEN
+@open_bug("outages-excuse-any-order-of-dates")
 def test_a_list_that_needs_no_order_of_dates_excuses_none(feed, cluster):
     options = {
         "date_order": "mdy",

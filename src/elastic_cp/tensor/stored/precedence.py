@@ -153,6 +153,12 @@ def refuse_other_reading(name: str, given: InputOptions, stored: InputOptions, c
     wants_dropped_rows = stored.drop_incomplete and (theirs - own if stored.missing else own < theirs)
     if not (wants_dropped_rows or any(map(_LIKE_A_TIME.search, own - theirs))):
         idle.add("missing")
+    names = [source.lower() for mode in columns.modes for source in mode.sources]
+    if (
+        not stored.columns
+        and [each for each in map(str.lower, given.columns or ()) if each in names] == names
+    ):
+        idle.add("columns")  # In another order, they may be meant to swap two columns.
     if given.unknown and not given.unknown.is_handed_on:
         idle.update(["date_order", "time_format"])
     if given.reader_edition >= 7:

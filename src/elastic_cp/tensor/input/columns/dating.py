@@ -70,6 +70,11 @@ def named_among(schema: Schema, others: Sequence[str], options: InputOptions) ->
     return [name] if name in others and is_needed and not options.keeps_times else []
 
 
+def may_be_empty(schema: Schema, options: InputOptions) -> str | None:
+    """The dating column, if it is no mode and chooses no rows."""
+    return schema.dating_column.source if schema.dating_column and not _asker(options) else None
+
+
 def looks_at_unfitted(schema: Schema, options: InputOptions) -> bool:
     """Whoever fits a column's hours or weekdays has said that the rows happen then."""
     own = schema.dated_mode

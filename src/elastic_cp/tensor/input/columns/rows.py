@@ -159,7 +159,7 @@ class _Rows:
                 self._keep(self._within_period(dated, schema))
                 seen |= self._days_seen(dated, schema) if schema.dating_column else Seen()
         seen |= self._filter(schema) if schema.filters and self._count else Seen()
-        self._drop_incomplete(self._columns, schema.value)
+        self._drop_incomplete(self._columns.keys() - {dating.may_be_empty(schema, options)}, schema.value)
         lists = (
             name
             for name, listed in options.leave_out
@@ -402,6 +402,13 @@ class _Rows:
         dated = schema.dated_mode or schema.dating_column
         if not (dated and (others := two_columns.compared_times(schema, self._options))):
             return Seen()
+        if name := dating.may_be_empty(schema, self._options):
+            empty = cells.missing_cells(self._columns[name], self._options, nan_is_empty=True)
+            if empty is not None and empty.any():
+                if empty.all():
+                    return Seen()
+                own = self._apart(dated, ~empty)._times(dated)
+                return two_columns.dates_seen(schema, [own, *(self._times(mode)[~empty] for mode in others)])
         return two_columns.dates_seen(schema, [self._times(mode) for mode in (dated, *others)])
 
     def _keep(self, wanted: np.ndarray) -> None:
