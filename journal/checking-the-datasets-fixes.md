@@ -42,6 +42,26 @@ Two faults showed only in full runs of the tests. One was [a real deadlock](bugs
 
 At `cf3089e3`, 20,000 fresh simulator seeds ran with all that production runs: 2,500 from each of 400800000, 900800000, 1400800000 and 1900800000, with and without `--datasets`. Two failed, both by [one bug](bugs/a-cancelled-add-kept-its-upload.md). Most changes of the protocol in this pass came later, and had some hundred seeds each.
 
+### The third pass
+
+Three new testers tried `35477d63`, and eight more the fixes that followed.
+
+| Part | Finds | Regressions of this pass |
+|---|---|---|
+| The core and the operator's tools, with about 110 faults | 3 | |
+| Input, options and erasures, with 265 random fits beside DuckDB | 8 | |
+| Figures, clients and connectors | 9 | |
+| Fixes to moved files, repeats and mounts | 7 | 3 |
+| To new cuts and queued clients | 2 | 1 |
+| To figures and fits | 6 | 3 |
+| To restores and the room for erasures | 4 | |
+| To options and dates | 9 | 4 or 5 |
+| To the ledger's waits, with a record of jobs and one of datasets that broke no rule | 4 | 3 |
+| To giant cards and long keys | 2 | 1 |
+| To drains and slow disks, and the mend of mounts | 1 | 1 |
+
+Again no group came back clean. One fix, which kept queued clients off the ledger, was withdrawn. No tester ran the last mends of moved files, options and figures.
+
 ## Tests that changed
 
 The testers also read every changed test. They judged these less strict, and the rest as strict.
@@ -57,6 +77,9 @@ The testers also read every changed test. They judged these less strict, and the
 | `test_estimator_batches.py` | The large case bounded an empty sample by cell | Restored; what it misses is [an expected failure](bugs/transform-of-wide-data-is-not-the-fitted-model.md) |
 | `test_results_on_changed_datasets.py` | Two expected failures wanted an answer, and now follow a refusal's advice | Kept, since the bytes cannot tell |
 | `test_files_go_by_the_datasets_column_though_it_is_no_mode`, `test_a_week_with_a_long_outage_is_in_the_same_unit` | New expected failures, changed with their fixes: one has another key, and one no longer wants anomalies | A further reader judged both as strict, and so too `test_whose_options_hold.py`, which now expects a refusal of `anomalies --where` |
+| `test_dataset_histories.py` | It answered every question about a move unchecked | It answers only where its own model has a reversal; not read again |
+| `simulation/test_backups_beside_changes.py` | It accepts a repeated erasure of any later version's riders | Still slightly less strict |
+| `test_figure.py` | Its interval became the cap | A case below the cap was added |
 | `test_spilling.py` | Its job waits only if no other machine has room | Kept, as meant |
 
 Three of the earlier finds' scripts no longer stage their case, and pass in adapted forms. `upkeep-12` now runs `keep-files`, and `answers-2a` says `--public station`; both were judged as strict. `upkeep-9a` first gives every node files, which was judged narrower.
@@ -84,13 +107,23 @@ The same with `397fa086`, which has the second pass but for its last mends:
 
 By the medians the whole fit takes 4% longer, which is within the release's range. The adds take 6% longer, and the small warm fit 0.6 s, half of it in its export.
 
+And with `120fd82f`, which has the third pass but for its last mends:
+
+| Seconds | `e85b66e` | After |
+|---|---|---|
+| 3 billion raw taps | 45.5, 43.0, 43.9 | 46.4, 45.5, 44.9 |
+| Its load | 28.3, 25.9, 25.1 | 28.0, 28.0, 27.6 |
+| Seven nightly adds | 15.7, 15.4, 15.7 | 15.8, 15.2, 16.8 |
+| The warm fit after them | 3.5, 3.2, 3.4 | 3.7, 3.6, 3.8 |
+
+By the medians the whole fit still takes 4% longer, and the adds the same. Adds without a key, compressed files, long keys and fits with a cash card were not timed.
+
 ## Leads
 
 None of these has a script that repeats.
 
 - `fits-19` overran its time limit in 5 of 7 runs on busy cores, against 3 of 7 at `e85b66e`.
 - `status` may not name a frozen disk on a machine without a ledger member.
-- The backup script takes any `kept/` mark, also a restored one of an earlier `keep-files`.
 - Files below a late mount are now removed, so undoing a mistaken mount may leave an old ledger without them.
 - Under a time limit, sampled fits got less far than at `e85b66e`: 0.205 for 0.239, once, on busy cores.
 - Iceberg, faults against S3, hung reads, a hung third disk, a zone that returns during a commit, and etcd above 3.4 were not tried by a tester.
@@ -101,4 +134,9 @@ None of these has a script that repeats.
 - Outages are spread over a column that is always one day later, such as a day of settlement.
 - The comparison among several ledger hosts may swell etcd as [a lone host's check did](bugs/a-lone-hosts-check-of-keys-swelled-etcd.md).
 - Nobody tried the syncing of fresh input that is read-only or another user's, or erasures beside a warm start that sends private rows from another dataset.
-- `deploy/kubernetes.yaml` keeps the disk record on the data's volume.
+- By the code: a drain may free the last machine that has a shared folder mounted, while a queued add needs it. A superseded coordinator may fix an old version's inputs after its successor has written new options.
+- An add took 10 s for 0.4 beside one slow disk, although its zone had another.
+- etcd stays paused while its `node` is paused too, and fsyncs of 9 s get a warning that blames the network. Once no pause came in 70 s of lost large packets.
+- One random fit with a filter under two different `--day-starts` differed from DuckDB.
+- `track` names a label that had ten riders, then none, and then one. A copy's earlier factor can have the row of a label that then had one rider.
+- A compressed file that is trimmed, added and then unpacked in place is refused.

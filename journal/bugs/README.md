@@ -9,39 +9,36 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | Bug | Cases |
 |---|---|
 | [Fifty clients at once wait minutes for small jobs on weak machines](a-burst-of-clients-waits-for-minutes.md) | cluster 21 |
+| [A copy of a folder's only file counts as moved](a-copy-of-a-folders-only-file-counts-as-moved.md) |  |
 | [A damaged copy counts as a copy until it is read](a-damaged-copy-counts-until-it-is-read.md) | cluster 9 |
-| [Using the name of a dataset with a damaged key again stalls the cluster](a-dataset-with-a-damaged-key-keeps-its-name.md) |  |
-| [A disk that came after the nodes' start is missed only if a listing has led into it](a-disk-that-no-listing-reached-is-not-missed.md) |  |
-| [A file that moves to the folder above takes back its corrections](a-file-that-moves-up-takes-back-its-corrections.md) |  |
+| [A ledger of three survives no further fault during `cluster replace`](a-fault-during-a-replacement-stops-a-ledger-of-three.md) |  |
+| [A file that is cut within a busy minute is refused](a-file-cut-within-a-busy-minute-is-refused.md) |  |
 | [A file from which an erased rider was removed is refused as changed](a-file-without-its-erased-rider-is-refused.md) |  |
 | [A last day that `--where` has emptied is not in an unnamed period](a-filter-can-empty-an-unnamed-end.md) |  |
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
 | [One giant card took a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
 | [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A late file in a feed's second dated folder needs a word](a-late-file-in-the-second-folder-needs-a-word.md) |  |
-| [A late uploaded file is refused if a later one has corrected it](a-late-uploaded-file-needs-a-word.md) |  |
-| [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
-| [One ledger host that loses its large packets can stop the whole ledger](a-ledger-host-that-loses-large-packets-stops-the-ledger.md) |  |
-| [A link is refused as a pipe if its disk is mounted during the listing](a-link-whose-disk-comes-in-a-listing-is-refused.md) |  |
-| [A loaded job is not cut anew when no survivor can train two blocks](a-loaded-job-is-not-cut-anew.md) |  |
 | [A log link diverges where a slice has far more cells than the tensor has nonzeros](a-log-link-diverges-on-vast-slices.md) |  |
 | [Under `huber`, a lone slice of outliers takes components](a-lone-slice-of-outliers-takes-components.md) |  |
 | [A part of the input passed for the whole](a-part-passed-for-the-whole-input.md) |  |
 | [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
 | [A rarely observed row stays near its warm start's level](a-rarely-observed-row-stays-low.md) |  |
 | [A release's adds recorded too little for two checks](a-releases-adds-recorded-too-little.md) |  |
-| [A restore brings back riders who were erased after the backup](a-restore-brings-back-erased-riders.md) | cluster 24 |
 | [A person's name that ten riders share is shown in a column called `station`](a-shared-name-cannot-be-told-from-a-station.md) |  |
 | [`huber:0.25` fills in thinned counts at 0.3 of their level](a-small-threshold-fills-in-too-low.md) |  |
 | [Patterns that are alike show a change in the same input](alike-patterns-show-a-change-in-the-same-input.md) |  |
-| [An add of keys of 512 bytes or more exceeds `--memory`](an-add-of-very-long-keys-exceeds-the-memory.md) |  |
+| [An add of tens of thousands of files can change the leader](an-add-of-many-files-changes-the-leader.md) |  |
 | [Cents in a column called `count` are taken for counts](an-amount-called-count.md) |  |
-| [`resume --lose-history` does nothing before a node has noticed the loss](an-early-consent-to-lost-history-is-dropped.md) |  |
-| [An erasure fails on full disks](an-erasure-needs-room.md) |  |
-| [anomalies held filtered rows against all](anomalies-held-filtered-rows-against-all.md) |  |
+| [`transform` gives an empty sample of a wide matrix many events](an-empty-sample-of-a-wide-matrix-holds-events.md) |  |
+| [A card that a filter named stays in the ledger's log after its erasure](an-erased-card-stays-in-the-ledgers-log.md) |  |
+| [A large erasure fails on full disks](an-erasure-needs-room.md) |  |
+| [An earlier release's result counts a closed date with rows as a day](an-old-result-counts-a-closed-date-with-rows.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
+| [etcd 3.6 has never run](etcd-3-6-has-never-run.md) |  |
 | [`gamma` can say `converged` too early beside late blocks](gamma-converges-short-beside-late-blocks.md) |  |
+| [Gaps in late options and dating columns](gaps-in-late-options-and-dating-columns.md) |  |
 | [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
@@ -49,17 +46,15 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Lost notes stopped erasures and drops](lost-notes-stopped-erasures.md) | cluster 14 |
 | [A dataset is lost if machines vanish faster than their files are copied](machines-can-go-faster-than-the-repair.md) | cluster 2 |
 | [New cards without habits count as growth of the old patterns](new-cards-without-habits-count-as-growth.md) |  |
-| [A wait names only the first of a machine's missing disks](only-the-first-missing-disk-is-named.md) |  |
 | [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
-| [Repeats in crowded minutes pass for chance](repeats-in-crowded-minutes-pass-for-chance.md) |  |
-| [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
-| [With fsyncs of 1.4 s, a command can use up its 30 s](slow-fsyncs-change-the-ledgers-leader.md) | cluster 28 |
+| [Some periods that were read differently still pass as alike](readings-that-still-pass-as-alike.md) |  |
+| [Under a log link, `score` holds a closed date against the patterns](score-under-a-log-link-expects-closed-dates.md) |  |
 | [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
 | [Small misreadings and false refusals from the records](small-silent-misreadings.md) | input-24 |
+| [Some moves still take back corrections unasked](some-moves-still-take-back-corrections.md) |  |
 | [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
 | [Of several ranks, the wrong one can be kept](the-wrong-rank-can-be-kept.md) |  |
 | [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
-| [Under a log link, `transform` is not the fitted model where the samples are not the longest mode](transform-of-wide-data-is-not-the-fitted-model.md) |  |
 | [A column `weekday` that counts from Sunday is misnamed](weekdays-from-sunday-are-misnamed.md) |  |
 
 ## Fixed
@@ -78,10 +73,12 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [An `on_status` that asked the cluster anything hung the export, and so did closing a Cluster under another thread](a-callback-hung-the-export.md) | clients-6 |
 | [An add that was cancelled during its upload kept the upload on record](a-cancelled-add-kept-its-upload.md) |  |
 | [A cancelled add's upload stayed for a minute, while an erasure was no longer pending](a-cancelled-upload-stayed-for-a-minute.md) |  |
+| [A change that was confirmed just after a restore was undone](a-change-just-after-a-restore-was-undone.md) |  |
 | [After an erasure, a file that had gained corrections was skipped](a-changed-file-was-skipped-after-an-erasure.md) |  |
 | [A cleaned export was refused for lack of a filter's column](a-cleaned-export-was-refused.md) | erasures-8 |
 | [After a local cluster was restored, an open client worked on the ledger that had been moved aside](a-client-wrote-to-a-local-ledger-that-was-moved-aside.md) |  |
 | [A clone of a ledger host voted under the original's id](a-clone-of-a-ledger-host-voted-under-its-id.md) | operator-13 |
+| [A closed date's rows were credited to its weekday's other dates](a-closed-dates-rows-were-its-weekdays.md) |  |
 | [With `--modes`, a column of counts was passed over](a-column-of-counts-was-passed-over.md) |  |
 | [A submission was refused as bad input while its own machine's nodes were starting](a-command-beside-its-machines-start-was-refused.md) |  |
 | [A table beside its converted copy counted twice](a-converted-copy-counted-twice.md) | loader-7 |
@@ -91,11 +88,15 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A damaged Parquet footer lost rows, or aborted the process](a-damaged-footer-lost-rows-or-aborted.md) |  |
 | [A damaged page header lost its rows in silence](a-damaged-page-header-lost-its-rows.md) |  |
 | [A dark label hid real closures, and had questions refused](a-dark-label-hid-closures-and-refused-questions.md) |  |
+| [A dataset ignored how cells were to be read](a-dataset-ignored-how-cells-were-to-be-read.md) |  |
 | [A dataset outgrew its ledger value](a-dataset-outgrew-its-ledger-value.md) | scale-2a, scale-2b |
+| [Using the name of a dataset with a damaged key again stalled the cluster](a-dataset-with-a-damaged-key-keeps-its-name.md) |  |
 | [A dataset's --dated-by became its fit's own word](a-datasets-dated-by-became-the-fits-own.md) |  |
+| [A dataset's fit compared options and not rows](a-datasets-fit-compared-options-and-not-rows.md) |  |
 | [A dataset's fit said `loaded` on three machines while its tiles were on two](a-datasets-fit-was-loaded-on-two-copies.md) |  |
 | [A change waited for ever, and a late machine passed for a second restore](a-datasets-operator-was-misled.md) |  |
 | [A dataset's outage is spread over all days in a fit by its column of dates](a-datasets-outage-is-spread-over-a-column-of-dates.md) |  |
+| [A dating column that is no mode was half used](a-dating-column-that-is-no-mode-was-half-used.md) |  |
 | [One machine's dead data disk failed every new job](a-dead-data-disk-failed-every-job.md) |  |
 | [One dead data folder blocked reading from the others](a-dead-data-folder-blocked-the-others.md) | storage-13 |
 | [If nobody could call the leader's machine, a job took over a minute](a-deaf-leaders-neighbour-took-the-lease.md) | cluster 27 |
@@ -103,7 +104,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [After a restore, each deleted dataset had a note that never ended](a-deleted-dataset-got-a-note-after-a-restore.md) |  |
 | [An upload went on after its job was deleted](a-deleted-upload-went-on.md) |  |
 | [A deposed leader's handlers never returned](a-deposed-leaders-handlers-never-returned.md) |  |
+| [A disk that came after the nodes' start is missed only if a listing has led into it](a-disk-that-no-listing-reached-is-not-missed.md) |  |
+| [`status JOB` from a distant client showed a false stall](a-distant-client-saw-a-false-stall.md) |  |
 | [A drain stalled a job that was loading, and waited for the save that it was meant to cure](a-drain-stalled-the-job-that-it-was-to-move.md) | storage-5, storage-10, operator-10 |
+| [A drain waited for the whole queue](a-drain-waited-for-the-whole-queue.md) |  |
 | [A drop and a period went by the first column of dates](a-drop-went-by-the-first-column-of-dates.md) | datasets-12, loader-5, loader-17 |
 | [A dropped row no longer superseded its key](a-dropped-row-superseded-nothing.md) |  |
 | [A failed `assign --cluster` left its job and the uploaded cards](a-failed-assign-left-its-cards.md) | restore-13 |
@@ -112,7 +116,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [On full links, a machine that lost its large packets showed after more than 5 s](a-fault-on-full-links-shows-late.md) | cluster 6 |
 | [A block that came back from its copy forgot its unknown cells](a-fetched-block-forgot-its-unknown-cells.md) | core-1a, core-1b |
 | [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
+| [A file that moves to the folder above takes back its corrections](a-file-that-moves-up-takes-back-its-corrections.md) |  |
 | [A file that was sent again was skipped](a-file-that-was-sent-again-was-skipped.md) | datasets-7, review-6, record-1a, record-1b |
+| [A file that was trimmed to its header held up late files](a-file-trimmed-to-its-header-held-up-adds.md) |  |
 | [One file without seconds let a repeated day into a dataset](a-file-without-seconds-let-a-repeated-day-in.md) | datasets-3a, datasets-3b |
 | [The filling of a dark station was reported as a component's fall](a-filled-station-was-taken-off-a-component.md) |  |
 | [A filter's hash of a rider outlives the rider's erasure](a-filters-hash-outlives-an-erasure.md) |  |
@@ -131,6 +137,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A new share that hung was called empty](a-hanging-share-was-called-empty.md) |  |
 | [An erasure was complete while the disk below a late mount had the rows](a-hidden-copy-outlived-an-erasure.md) | upkeep-6 |
 | [A hub made the log links' prior flatten the other stations](a-hub-strengthened-the-prior.md) |  |
+| [Every listing waited for a hung disk, and showed no stall](a-hung-listing-was-awaited-in-silence.md) |  |
 | [`safe to stop` counted a ledger host whose etcd did not run](a-hung-member-counted-for-safe-to-stop.md) |  |
 | [A read that hung below a relay was waited for twice](a-hung-read-was-waited-for-twice.md) |  |
 | [A job failed as bad input while the machines that mount its folder were down](a-job-failed-while-its-folders-machines-were-down.md) |  |
@@ -146,17 +153,23 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A late block made a creeping fit seem converged](a-late-block-made-a-creeping-fit-seem-converged.md) |  |
 | [A data disk that was mounted after the start left the nodes unable to read or write](a-late-data-disk-left-the-nodes-unable-to-write.md) |  |
 | [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
+| [A late file beat an archived correction](a-late-file-beat-an-archived-correction.md) |  |
 | [A machine whose shared mount came after its nodes' start stalled every job once it died](a-late-mount-was-not-known-once-its-machine-died.md) |  |
 | [A request that landed late opened an export to object storage again](a-late-request-opened-an-export-again.md) |  |
 | [One S3 request that landed late destroyed or mixed results, and the export ended with 0](a-late-s3-request-destroyed-results.md) | clients-1 |
 | [A late trial gathered samples after its search had ended, and met an internal error](a-late-trial-gathered-samples-after-its-search.md) |  |
+| [A late uploaded file is refused if a later one has corrected it](a-late-uploaded-file-needs-a-word.md) |  |
 | [A refused add advised options that only the first add may give](a-later-add-advised-options-of-the-first.md) |  |
 | [A later --dated-by made sound results fail](a-later-dated-by-failed-sound-results.md) |  |
 | [A leader that outlived a restore of the ledger deleted restored files, and ran no job that had gone back](a-leader-outlived-a-ledger-that-went-back.md) | restore-4, operator-9, history-8 |
+| [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
+| [One ledger host that lost its large packets could stop the whole ledger](a-ledger-host-that-loses-large-packets-stops-the-ledger.md) |  |
 | [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) | operator-11 |
 | [The manual's replacement began with a drain, which a ledger host without nodes refuses](a-ledger-host-without-nodes-had-no-steps-for-its-replacement.md) |  |
 | [A ledger that went back while no node ran could pass unseen](a-ledger-that-goes-back-can-pass-unseen.md) | cluster 11 |
+| [A link is refused as a pipe if its disk is mounted during the listing](a-link-whose-disk-comes-in-a-listing-is-refused.md) |  |
 | [A loaded job did not outlive two machines just after a save](a-loaded-job-did-not-outlive-two-machines.md) | cluster 23 |
+| [A loaded job was not cut anew when no survivor could train two blocks](a-loaded-job-is-not-cut-anew.md) |  |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
 | [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
 | [Under a log link, `predictive_fit` was 0.1 to 0.4 too low on real trips](a-log-links-predictive-fit-was-far-too-low.md) |  |
@@ -188,10 +201,13 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A node that was away at a scrub kept its damaged copies for 12 more hours](a-node-that-was-away-missed-its-scrub.md) |  |
 | [A node that was set aside stayed in a view, and a queued job hid the stall](a-node-that-was-set-aside-stayed-in-a-view.md) | history-4 |
 | [A zero or a fraction in a rare spelling was another label](a-number-in-a-rare-spelling.md) | loader-16, loader-20 |
+| [A label that ten riders had once used stayed public through later warm starts](a-once-common-label-stayed-public.md) |  |
 | [Under a log link, one pass took many times the `--time-limit`](a-pass-outlasts-the-time-limit.md) | fits-19 |
 | [A pause was taken for slowness, and a starved leader for a quick one](a-pause-was-taken-for-slowness.md) |  |
+| [A paused worker was left as slow, without a stall](a-paused-worker-was-left-without-a-stall.md) |  |
 | [A process that was paused within a write held up a local cluster](a-paused-writer-holds-up-a-local-cluster.md) |  |
 | [A `cluster resume` that lost nothing said that erasures were undone](a-plain-resume-reported-a-rollback.md) |  |
+| [A plain `cluster resume` counted as consent to lost history](a-plain-resume-was-a-consent.md) |  |
 | [After a power cut just after `cluster replace`, the hosts waited for the replaced one](a-power-cut-after-a-replacement-waited-for-the-old-host.md) | cluster 25 |
 | [A job with priority waited for the jobs that stood still for it](a-priority-job-waited-for-those-it-stopped.md) | core-4 |
 | [A file that was moved to `processed/` took back its corrections](a-processed-file-took-back-its-corrections.md) |  |
@@ -211,7 +227,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [One row from a reset clock hid a week's dates](a-reset-clock-hid-a-weeks-dates.md) |  |
 | [A key in another spelling counted twice in a dataset](a-respelled-key-counted-twice-in-a-dataset.md) | datasets-8 |
 | [A restarted job was held to all of its earlier epochs](a-restart-kept-its-fruitless-epochs.md) |  |
+| [A restarted fit kept the old version's outages](a-restarted-fit-kept-the-old-versions-outages.md) |  |
 | [A ledger stopped with two of three hosts up, if one was lost just after a restart](a-restarted-ledger-host-missed-the-others-serving.md) |  |
+| [A restore brought back riders who were erased after the backup](a-restore-brings-back-erased-riders.md) | cluster 24 |
 | [After a restore, clients with an earlier cluster file never learned of a replaced host](a-restore-forgot-replaced-ledger-hosts.md) |  |
 | [A result handed on an outage that had ended](a-result-hands-on-what-no-longer-holds.md) | erasures-5, erasures-8 |
 | [A result in S3 failed under threads, and as an unnamed object](a-result-in-s3-failed-under-threads.md) | clients-18 |
@@ -221,10 +239,13 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A rolling restart failed an upload](a-rolling-restart-failed-an-upload.md) | storage-8 |
 | [A round id as R writes it was refused in a sorted file](a-round-id-from-r-was-refused.md) |  |
 | [The sampled fit of skewed counts was noise, and `verify` passed it](a-sampled-fit-of-skewed-counts-was-noise.md) | losses-2a, losses-2b, losses-2c |
+| [A save waited for one slow disk of the other zone](a-save-waited-for-one-disk-of-the-other-zone.md) |  |
 | [Damage that a scrub found during a repair waited for the next audit](a-scrubs-finding-waited-for-the-audit.md) |  |
 | [A second spelling of a key or a card passed behind the first rows](a-second-spelling-behind-the-first-rows.md) | loader-4, loader-8 |
 | [A pandas Series was refused as a later week's input](a-series-was-refused-as-later-input.md) |  |
 | [A short `--time-limit` gives a far worse fit under `poisson-log`](a-short-limit-halves-a-log-links-fit.md) | fits-20 |
+| [Ctrl-C did not end a read of Iceberg from a silent server](a-signal-did-not-end-an-iceberg-read.md) |  |
+| [A silent leader took 5.4 s to show in `status JOB` and `jobs`](a-silent-leader-showed-late-to-status.md) |  |
 | [A silent node held up each new job](a-silent-node-held-up-each-new-job.md) | cluster 22 |
 | [With two zones, a slow save named healthy machines](a-slow-keeper-was-not-named.md) |  |
 | [An overdue version blamed "a disk or a link", and named no machine](a-slow-save-named-no-machine.md) |  |
@@ -245,6 +266,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A `fit` that was suspended took its own sleep for a stall, and an export gave up on the ledger after 30 s](a-suspended-client-threw-its-fit-away.md) |  |
 | [A warm start of a table by week renumbered its patterns](a-table-by-week-renumbered-its-patterns.md) |  |
 | [A timetable in parts that were cut by size was refused as copies](a-timetable-cut-by-size-was-refused.md) |  |
+| [A tiny dark label of an omitted mode emptied the weights of `track`](a-tiny-dark-label-emptied-tracks-weights.md) |  |
 | [A trace had a node's spans twice](a-trace-had-spans-twice.md) |  |
 | [A trimmed file was forgotten if its add brought nothing new](a-trimmed-file-was-forgotten.md) |  |
 | [A waiting job held up every stop](a-waiting-job-held-up-every-stop.md) |  |
@@ -253,6 +275,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A warm export said that no component had changed, because two nodes were down](a-warm-export-said-that-nothing-changed.md) | history-6, clients-14, analyst-18 |
 | [A warm start crashed after a station was erased](a-warm-start-crashed-after-an-erasure.md) | erasures-1 |
 | [Without a search, a warm start kept components that were one](a-warm-start-kept-components-that-were-one.md) |  |
+| [A warm start lost `--day-starts`](a-warm-start-lost-day-starts.md) |  |
 | [A warm start on new weeks converged at the null model](a-warm-start-on-new-weeks-made-all-components-one.md) | losses-1a, losses-1b |
 | [A warm start put most of a new fare on cards that never use it](a-warm-start-put-a-new-fare-on-other-cards.md) | pages-8 |
 | [A warm start gave a pattern that was still there another component's number](a-warm-start-renumbered-patterns.md) | analyst-12, fits-8 |
@@ -265,10 +288,12 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Under `--where`, the advice for a missing date closed the whole week](advice-under-a-filter-closed-the-whole-week.md) |  |
 | [After `forget` all nodes were `up` while files lacked their copies, and going by that lost a finished job](all-were-up-after-forget-while-copies-were-wanting.md) |  |
 | [Every node was up while a replaced machine's disk was empty](all-were-up-beside-an-empty-disk.md) | upkeep-7 |
+| [A write whose caller had given up passed for a durable copy](an-abandoned-write-passed-for-a-copy.md) |  |
 | [An accepted fit failed if its dataset was deleted next](an-accepted-fit-lost-its-dataset.md) | record-4 |
 | [After a move, an add deposed one leader after another](an-add-after-a-move-deposed-leaders.md) | review-4 |
 | [With --allow-overlap, an add counted a file and its compressed copy](an-add-counted-a-compressed-copy.md) |  |
 | [An add took a file that may have merged `07` into `7`](an-add-merged-07-into-7.md) |  |
+| [An add of keys of 512 bytes or more exceeds `--memory`](an-add-of-very-long-keys-exceeds-the-memory.md) |  |
 | [An add skipped files of one row](an-add-skipped-files-of-one-row.md) | datasets-17 |
 | [An add took a misspelled filter](an-add-took-a-misspelled-filter.md) | datasets-4a, datasets-4b |
 | [An add was confirmed within one zone while another was up](an-add-was-confirmed-within-one-zone.md) | upkeep-3 |
@@ -278,11 +303,13 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`expected --per-week` divided by the wrong number of days](an-average-week-had-the-wrong-days.md) |  |
 | [An earlier copy of the data passed for the recorded disk](an-earlier-copy-passed-for-the-recorded-disk.md) | cluster 10 |
 | [An earlier version was committed again on one copy](an-earlier-version-was-committed-on-one-copy.md) |  |
+| [`resume --lose-history` did nothing before a node had noticed the loss](an-early-consent-to-lost-history-is-dropped.md) |  |
 | [An etcd that confirms a write before it is on disk was accepted](an-early-etcd-confirmed-writes-too-soon.md) | restore-8 |
 | [A replacement that once started too early stayed refused](an-early-replacement-stayed-refused.md) | upkeep-8 |
 | [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
 | [Under a log link, `transform` gave an empty sample extreme weights](an-empty-sample-got-extreme-weights.md) |  |
 | [An erasure ended while a stopped machine had the rows](an-erasure-ended-while-a-stopped-machine-had-the-rows.md) |  |
+| [After a restore, an erasure overlooked files that the ledger did not know](an-erasure-overlooked-files-without-a-record.md) |  |
 | [An erasure took other riders, and missed listed ones](an-erasure-took-others-and-missed-listed-riders.md) | review-5, datasets-2a, datasets-2b, review-3, review-16 |
 | [`erase` undid another erasure, or a confirmed `--overwrite`](an-erasure-undid-another-writer.md) | connectors-13a, connectors-13b, connectors-13c |
 | [After `--nodes` was lowered, an erasure stayed pending](an-erasure-waited-for-a-removed-node.md) | upkeep-9a, upkeep-9b |
@@ -308,9 +335,11 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A mistyped date in `dataset unload` took a sound week for good](an-unload-took-a-sound-week.md) |  |
 | [An unloaded week stayed refused when its rows were back](an-unloaded-week-stayed-refused.md) | datasets-9a, datasets-9b, review-12, model 40 |
 | [A disk that was not mounted passed for a machine without input](an-unmounted-disk-passed-for-no-input.md) |  |
+| [A file that was unpacked as it moved took back its corrections](an-unpacked-file-took-back-its-corrections.md) |  |
 | [A file that was compressed and unpacked again was not recognized](an-unpacked-file-was-not-recognized.md) |  |
 | [An unused column made a fit take 3 ms a row](an-unused-column-stalled-a-fit.md) |  |
 | [`anomalies --since` filtered by another column than `fit` did](anomalies-filtered-by-another-column.md) | analyst-11 |
+| [anomalies held filtered rows against all](anomalies-held-filtered-rows-against-all.md) |  |
 | [`anomalies` ignored `--earlier` and asked for it again](anomalies-ignored-earlier.md) |  |
 | [`anomalies` listed a hundred cells that had not changed](anomalies-listed-the-models-own-errors.md) | analyst-13 |
 | [`anomalies` said "no anomalies" when a station was shut at the same hours of every working day](anomalies-missed-a-daily-closure.md) |  |
@@ -320,6 +349,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`anomalies` judged partial days, passed over missing ones, and listed every new date](anomalies-passed-over-missing-days.md) | analyst-2, analyst-9, analyst-16, analyst-17, analyst-5 |
 | [`anomalies` refused a station's outage if the result had no stations](anomalies-refused-an-outage-of-another-column.md) |  |
 | [`anomalies` takes each cent for an event](anomalies-takes-cents-for-counts.md) |  |
+| [`anomalies` took filters that it could not try for alike](anomalies-took-unknown-filters-for-alike.md) |  |
 | [Another feed's deleted files held up every add](another-feeds-deleted-files-held-up-adds.md) |  |
 | [Another name for a local folder fitted one machine's part](another-name-for-a-local-folder-fitted-one-part.md) |  |
 | [`assign` dropped a card's patterns beside a giant station](assign-dropped-patterns-beside-a-giant-station.md) |  |
@@ -339,6 +369,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`cluster down` from outside a cluster's container killed other processes](cluster-down-killed-strangers.md) |  |
 | [Commands replaced a user's files, opened a private folder, or kept the dates that were to be left out](commands-replaced-files-that-they-had-not-written.md) | clients-21, restore-11, storage-16 |
 | [Equal copies were taken for a shared folder, so an absent machine's files were left out](copies-were-taken-for-a-shared-folder.md) |  |
+| [A few corrections made an add rewrite all of a giant card's files](corrections-rewrote-a-giant-card.md) |  |
 | [`--unknown` filled a quiet dark hour with 36 times its taps](dark-hours-were-overfilled.md) | answers-5 |
 | [Rows inside a declared outage were counted twice](dark-rows-counted-twice.md) |  |
 | [The dashboard showed the inputs' paths, and said "Recovered" too soon](dashboard-showed-paths.md) | pages-7 |
@@ -347,9 +378,11 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Deleted files of dropped days held up every add](deleted-files-held-up-every-add.md) |  |
 | [Nearly full disks refused a job, and small disks accepted one that could never end](disks-were-judged-by-what-was-free.md) | storage-18, storage-6 |
 | [Machines waited for disks that could hold none of their data](disks-were-missed-that-held-nothing.md) |  |
+| [Late rows were refused though their cards told them apart](distinct-late-rows-were-refused.md) |  |
 | [`link/../name` was read as another file than the one that every other program opens](dotdot-after-a-link-read-another-file.md) | clients-20 |
 | [Double taps switched off the check for repeats](double-taps-let-repeats-in.md) |  |
 | [`cluster down` left the nodes running after a backup was copied into their folder](down-left-nodes-whose-locks-were-overwritten.md) |  |
+| [Each comparison judged for itself whether two periods were read alike](each-comparison-judged-readings-itself.md) |  |
 | [Each try on full disks restarted the clock of `--stall-timeout`](each-try-restarted-the-stall-timeout.md) | history-7 |
 | [A client or machine of an earlier release rewrote newer jobs without their newer fields](earlier-release-rewrote-jobs.md) | operator-7, operator-12 |
 | [A date that `--where` had emptied did not count as a day](emptied-dates-did-not-count.md) |  |
@@ -357,6 +390,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
 | [Machines with one host name were taken for one disk](equal-host-names-were-taken-for-one-disk.md) | storage-9a, storage-9b, operator-6a |
 | [`erase` kept a rider's label, and lost the first selves](erase-kept-a-label-and-lost-the-first-selves.md) |  |
+| [Erasing missed cards in outages, and with grouped digits](erase-missed-cards-in-outages-and-with-grouped-digits.md) |  |
 | [Erased and dropped labels stayed in lists, jobs and logs](erased-labels-stayed-in-lists-jobs-and-logs.md) | datasets-10, datasets-18, datasets-19, review-11, review-14, record-2a, record-2b, record-5, cluster 13, cluster 31 |
 | [After many erasures, an add deposed one leader after another](erasures-swelled-every-request.md) | scale-1 |
 | [The manual let an operator go from an early etcd 3.5 to 3.6](etcd-3-6-needs-a-late-3-5.md) | cluster 26 |
@@ -370,6 +404,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A restart with fewer nodes hid every copy of some files](fewer-nodes-hid-every-copy.md) | operator-8, storage-14 |
 | [After the ledger went back, nothing could remove the files of the jobs that it had lost](files-of-jobs-that-the-ledger-lost-stayed-for-good.md) | restore-12 |
 | [A period or a filter switched off the check for repeats](filters-hid-repeats.md) | loader-1, loader-2 |
+| [Finding the homes of a dataset's files silenced the leader of a large cluster](finding-homes-silenced-the-leader.md) |  |
 | [A ledger of five hosts did not start with all five up](five-hosts-never-started.md) | upkeep-5 |
 | [`forget` of a machine that held input let later jobs fit the rest](forget-dropped-input-unnoticed.md) |  |
 | [`cluster forget` left an erasure pending on nothing](forget-left-an-erasure-pending.md) | review-9 |
@@ -401,7 +436,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A link that lost only large packets held a job for minutes, with no stall shown](large-replies-were-lost-with-no-stall.md) |  |
 | [A loaded job failed because the holders of a block were late](late-holders-failed-a-loaded-job.md) | storage-17 |
 | [Late rows before a period of five days counted as a whole day](late-rows-before-five-days-were-a-day.md) |  |
+| [Late rows hid repeats in crowded minutes](late-rows-hid-repeats-in-crowded-minutes.md) |  |
 | [In a dataset without cards, late rows were taken for repeats](late-rows-without-cards-were-taken-for-repeats.md) |  |
+| [Later commands dropped dark rows in silence](later-commands-dropped-dark-rows-in-silence.md) |  |
 | [Machines that joined after a listing were taken to have its files, so their real holders could go](later-machines-were-taken-to-have-the-input.md) |  |
 | [Questions to a result were answered in another sense than it was fitted in](later-questions-misread-a-result.md) |  |
 | [Least squares came to rest while each round still halved its error](least-squares-rested-while-closing-in.md) |  |
@@ -435,6 +472,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [No stall showed while the ledger had no majority](no-stall-showed-without-the-ledgers-majority.md) |  |
 | [The dashboard had no time left for a weekly job whose last run was deleted](no-time-left-after-a-deleted-run.md) |  |
 | [Nodes saved versions under a bare mount point, and the disks then hid both copies](nodes-saved-under-a-bare-mount-point.md) |  |
+| [Nodes that waited for a core were taken for lost](nodes-that-waited-for-a-core-were-taken-for-lost.md) | cluster 33 |
 | [Files and spills filled the ledger hosts' disks, and stopped the cluster](nodes-took-the-ledgers-room.md) |  |
 | [`track` called numbered days that overlap in part drift](numbered-days-counted-as-drift.md) |  |
 | [Telephone numbers that many riders share were shown in a column called `line`](numbers-that-many-riders-share-are-shown.md) | analyst-19 |
@@ -443,6 +481,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [One folder that could not be removed stopped a node's deleting for all later jobs](one-bad-folder-stopped-all-deleting.md) |  |
 | [One file turned a dataset's order of day and month round](one-file-turned-a-datasets-dates-round.md) | datasets-15 |
 | [One flawed cell turned off the comparison of dates](one-flawed-cell-hid-a-column-of-dates.md) |  |
+| [One gate's outage darkened its station](one-gates-outage-darkened-its-station.md) |  |
 | [One hung disk of three held up a fit for 60 s, and then for 120 s](one-hung-disk-of-three-held-up-a-fit.md) |  |
 | [One job's record could end every leader in turn, and a failing coordinator was restarted without a word](one-jobs-record-could-end-every-leader.md) | design-2, design-4 |
 | [A column whose type differed between files had each label twice](one-label-in-two-types.md) | input-3, input-23 |
@@ -457,6 +496,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [One job's slow write to the ledger showed every job as stalled, and the leader resigned](one-slow-write-stalled-every-job.md) |  |
 | [Only a folder's first marker counted](only-a-folders-first-marker-counted.md) |  |
 | [Only one of the limits on memory was seen](only-one-limit-on-memory-was-seen.md) |  |
+| [A wait names only the first of a machine's missing disks](only-the-first-missing-disk-is-named.md) |  |
 | [Four options did less than the manual says](options-did-less-than-the-manual-says.md) | loader-12, loader-14, loader-18, loader-19 |
 | [Options forgot where they came from](options-forgot-where-they-came-from.md) | datasets-1a, datasets-1b, review-1, answers-1a, answers-1b, datasets-16, review-13, datasets-6, datasets-5, datasets-11 |
 | [Ordinary files were refused with a wrong cause](ordinary-files-refused.md) | input-13 |
@@ -474,10 +514,13 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A job's record, its list of files and the roster outgrew the ledger on a large cluster](record-outgrew-the-ledger.md) | design-2, design-1 |
 | [Refused copies of blocks were tried again on the same full disks](refused-blocks-stayed-with-full-disks.md) | cluster 30 |
 | [Regular riders of an undated dataset are refused as a copy](regular-riders-are-refused-as-a-copy.md) |  |
+| [Remarks were taken for unstored columns](remarks-were-taken-for-unstored-columns.md) |  |
 | [Removing etcd's own folder on two hosts founded a second ledger](removing-etcds-own-folder-founded-a-second-ledger.md) | restore-2a, restore-2b |
 | [Renamed files went on winning under their old names](renamed-files-won-under-their-old-names.md) | datasets-13a, datasets-13b |
 | [Fetches had fixed time limits: too long for a paused node, and too short for a slow link](repair-waited-for-a-paused-node-and-never-ended-on-a-slow-link.md) | history-3, history-9, storage-11 |
 | [Repeated keys and wide files exceeded `--memory`](repeated-keys-and-wide-files-exceeded-the-memory.md) | loader-10a, loader-10b |
+| [Repeats in crowded minutes pass for chance](repeats-in-crowded-minutes-pass-for-chance.md) |  |
+| [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
 | [Undated repeats, and a few dated ones, passed between adds](repeats-passed-between-adds.md) | cluster 16 |
 | [A client that reached no leader took restarted nodes for down, and could not upload](restarted-nodes-counted-as-down-without-a-leader.md) |  |
 | [`result.json` was synced by a descriptor that need not see the write's error](result-json-was-synced-by-another-descriptor.md) |  |
@@ -496,12 +539,17 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`status` said "safe to stop" of machines that jobs or the ledger still needed](safe-to-stop-was-said-too-soon.md) | history-1, storage-2, operator-1, operator-10, design-6 |
 | [On clustered nonzeros the reported fit was far from the true one, and above 1](sampled-zeros-gave-a-fit-above-one.md) | fits-1 |
 | [`verify --save-keys` failed as the manual prints it](save-keys-needed-its-folder.md) |  |
+| [`score` held a closed date against the patterns](score-held-a-closed-date-against-the-patterns.md) |  |
+| [`score` left out dark rows in silence](score-left-out-dark-rows-in-silence.md) |  |
+| [`score` took closed dates off twice](score-took-closed-dates-off-twice.md) |  |
 | [A second header that differed by a byte was fitted as a row](second-header-read-as-a-row.md) | input-5 |
 | [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
+| [With fsyncs of 1.4 s, a command could use up its 30 s](slow-fsyncs-change-the-ledgers-leader.md) | cluster 28 |
 | [A large job loaded again and again beside small ones](small-jobs-evicted-a-large-load.md) |  |
 | [The backup script refused three kinds of sound backup](sound-backups-were-refused.md) |  |
 | [On dense tables, `predictive_fit` was up to 0.06 too high at too high a rank](spare-components-inflated-the-predictive-fit.md) |  |
 | [A stall outlasted the return of a dataset's file, and the emptying of one disk](stalls-outlasted-a-file-and-a-disk.md) | review-15 |
+| [During a rollback's stall, `status` advised deleting a dataset that could be recovered](status-advised-deleting-after-a-rollback.md) |  |
 | [`status` advised giving up the very host that it ran on](status-advised-giving-up-the-host-that-it-ran-on.md) | operator-4 |
 | [`status` said `queued` while nobody led the cluster](status-said-queued-while-nobody-led.md) |  |
 | [`status` without a job waited for one paused machine several times, and showed the stall late](status-waited-for-a-paused-machine-in-turns.md) |  |
@@ -534,8 +582,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`1.200` beside `3,5` was read as 1.2, unless the delimiter was a semicolon](thousands-read-as-a-fraction.md) | input-19 |
 | [`--method tied --pull 0` ended with an internal error](tied-pull-of-zero.md) | fits-7 |
 | [Times were moved to another hour or day by the way that their format was matched](times-in-the-wrong-hour.md) | input-2, input-8, input-19 |
+| [`track` showed a closed day as a fall](track-showed-a-closed-day-as-a-fall.md) |  |
 | [`track` took fare codes for days](track-took-fare-codes-for-days.md) |  |
 | [Under a log link, `ElasticCP.transform` of a sample depended on the other samples](transform-depended-on-the-batch.md) | connectors-7a, connectors-7b |
+| [Under a log link, `transform` was not the fitted model where the samples are not the longest mode](transform-of-wide-data-is-not-the-fitted-model.md) |  |
 | [Two dates of late rows counted as whole days](two-dates-of-late-rows-were-days.md) |  |
 | [Two hangs of the input in a row kept a job from ending in time](two-hangs-in-a-row-outlasted-a-seed.md) |  |
 | [Two large jobs ran at once](two-large-jobs-ran-at-once.md) |  |

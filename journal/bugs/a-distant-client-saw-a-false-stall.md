@@ -7,8 +7,6 @@ Cases: none
 
 **Cause.** Connecting to the ledger was charged to the one deadline, and the 0.75 s that remained did not cover a handshake with the leader.
 
-**Fix.** At least 2.25 s remain after the lookup. That is a balance: a client that is much farther away can still run out of them.
+**Fix.** Twelve round trips of the lookup are not charged, each as long as the next read took. Leaving a fixed 2.25 s passed the test, but failed on real processes at 300 ms. Now none of four calls at 250 ms showed a stall, and one of four at 300 ms on busy cores, which seemed to use up the whole deadline.
 
 **Test.** `test_a_distant_client_has_time_to_greet_the_leader_after_greeting_the_ledger` in `tests/cluster/test_ledger_waits.py`.
-
-**Cost.** After an election of 2 s in etcd, a silent leader shows 0.75 s later.

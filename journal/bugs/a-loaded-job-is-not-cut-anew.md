@@ -1,6 +1,6 @@
 # A loaded job was not cut anew when no survivor could train two blocks
 
-Status: fixed.
+Status: open for the memory under "Cost", which has no test.
 Cases: none. Found while fixing [the same stall for want of room to build](a-survivor-needed-room-to-build-all-its-blocks.md).
 
 **How it showed.** If what a block cannot spill in training took over half of a machine, the loss of one machine stalled the job with "too few nodes are left", although fewer and larger blocks would fit. With 150,000 stops at rank 32 on four machines of 950 MB, it needed "917 MB of memory on m1, which has 800 MB".
@@ -21,6 +21,6 @@ A job still stalls if the larger blocks have no room either, or if its blocks ca
 
 **What failed.** In the first build, a trial of the old cut ran on beside the new samples.
 
-**Cost.** A loss in the search still took a machine up to 16% over `--memory`. In one timed run the peak was the search's own, 716 MB in a node for 645 MB before the loss. What holds the difference was not traced. Each such epoch reads the private labels, and copies the node's entries once more. A node that gains slices refits all its rows.
+**Cost.** A loss in the search still took a machine up to 16% over `--memory`, and 21% in one run of independent testing (model-run). In one timed run the peak was the search's own, 716 MB in a node for 645 MB before the loss. What holds the difference was not traced. Each such epoch reads the private labels, and copies the node's entries once more. A node that gains slices refits all its rows.
 
 **Tests.** `test_it_is_cut_anew_if_no_survivor_can_fit_two_blocks` and `test_a_new_cut_amid_random_faults` in `tests/simulation/test_survivors_room.py`. The second also passed on 60 seeds.

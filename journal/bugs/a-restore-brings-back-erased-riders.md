@@ -1,6 +1,6 @@
 # A restore brought back riders who were erased after the backup
 
-Status: fixed, where the machines have kept their disks.
+Status: open. It is fixed for a plain restore on machines that have kept their disks.
 Cases: cluster 24
 
 **Found by** a reading of the project's own records (model-run).
@@ -18,7 +18,13 @@ Only digests are taken, so a mistaken drop is still undone. A mistaken erasure i
 | A receipt of each erasure, outside `nodes/` | It would need its own copies and repair, and know nothing of earlier releases' erasures. |
 | Carrying over the later records as records | After a mistaken drop their version is whole, and would be taken up. |
 
-**What no fix can reach.** On new or emptied disks nothing knows of the erasure. So the note stays in `status` until the operator's next erasure, also after the cluster's own. The same holds with the script of `e85b66e`, which copies nothing, and for an erasure in the last seconds before all machines stopped, whose record was not yet saved. A deleted dataset comes back, with its riders.
+**What no fix can reach.** On new or emptied disks nothing knows of the erasure. So the note stays in `status` until the operator's next erasure, also after the cluster's own. The same holds with the script of `e85b66e`, which copies nothing.
+
+**What is open.** Independent testing of the fix (model-run) brought the riders back on kept disks in three ways. No fix was tried, and only the first has an expected failure.
+
+- All machines stop just after `dataset erase` returns, before its record is saved on the disks.
+- The dataset is deleted between the erasure and the restore.
+- A backup from before the dataset is restored first, and then the right one. The script reads only the newest `before-restore.*`.
 
 **Cost.** Under a new leader, the first job on a dataset may wait for a listing of the disks, for at most 1 s beside a hung disk.
 

@@ -1,6 +1,6 @@
 # Without a key, some repeats were missed and others imagined
 
-Status: fixed, but for what the last section lists.
+Status: open for what the last section lists.
 
 **Found by** independent testing of [the rule for repeats](../counting-once.md) (model-run), before its release.
 

@@ -23,6 +23,7 @@ def test_more_folds_give_a_figure_where_one_does_not():
     fold = Estimate(0.3, 0.015**2)
     assert of(fold) == Figure(None, pytest.approx(0.268), pytest.approx(0.3))
     assert of(*[fold] * 4) == Figure(pytest.approx(0.3), interval=pytest.approx((0.28, 0.32)))
+    assert of(*[fold] * 16).interval == pytest.approx((0.2825, 0.3175))
 
 
 @pytest.mark.parametrize("spoiled", [{"noise": 0.015**2}, {"doubt": 0.03}, {"gain": math.nan}])

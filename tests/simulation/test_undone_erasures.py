@@ -34,7 +34,7 @@ class Restore:
         self.paths = sorted(self.taps.feed.files)[:4]
         self.riders = sorted({row.rider for row in self.taps.feed.files[self.paths[0]]})[:2]
 
-    async def play(self, disks="carried"):
+    async def play(self, disks="carried", stop_after_s=10):
         """An add, the backup, two erasures around a drop, and the restore."""
         world, taps = self.world, self.taps
         await users.assembled(world)
@@ -46,7 +46,7 @@ class Restore:
         await finished(world, await taps.erase(self.riders[:1]))
         await finished(world, await taps.drop(date(2025, 3, 4)))
         await finished(world, await taps.erase(self.riders[1:]))
-        await asyncio.sleep(10)
+        await asyncio.sleep(stop_after_s)
         for place in world.places:
             place.kill()
             if disks == "carried":
@@ -128,3 +128,15 @@ async def test_an_erasure_lists_the_files_that_the_ledger_does_not_know(world):
     assert (await state_of(world)).jobs_before_erasure == (stray,)
     await delete_job(world.control, stray)
     assert not (await state_of(world)).jobs_before_erasure
+
+
+@pytest.mark.xfail(strict=True, reason="the erasure is confirmed before its record is on the disks")
+def test_an_erasure_just_before_the_machines_stopped_is_repeated():
+    async def story(world):
+        await restore.play(stop_after_s=0)
+        restore.start()
+        await asyncio.sleep(60)
+        await finished(world, await restore.taps.add(restore.paths))
+        assert restore.taps.checker.versions[-1].erased == set(restore.riders)
+
+    (restore := Restore(0)).world.run(story)

@@ -37,7 +37,7 @@ _POLL_S = 0.25
 _NO_NODES = "no node of the cluster is running"
 _NO_ANSWER = "no answer from the ledger or the nodes"
 _SILENCE_S = PROGRESS_TIMEOUT_S + 0.5
-_LEAST_LOOK_S = 2.25
+_TRIPS_TO_CONNECT = 12
 _ROLL_CALL_S = 0.5
 """Dead nodes refuse at once. Waiting for silent ones would delay the news of the stall."""
 
@@ -259,11 +259,11 @@ async def look_at(
 ) -> tuple[JobRecord, Status]:
     """One deadline covers the ledger and the leader, since one paused machine can hold up both.
 
-    It also covers a `lookup` that has only just ended, but leaves a distant client time to greet the leader.
+    It also covers a `lookup` that has only just ended, but for what the client's distance explains of that.
     """
-    began = lookup[0] if lookup and now() - lookup[1] < _POLL_S else now()
-    due_at = max(began + PROGRESS_TIMEOUT_S, now() + _LEAST_LOOK_S)
-    record = await control.job(job)
+    began, record = now(), await control.job(job)
+    looked_s = began - lookup[0] if lookup and began - lookup[1] < _POLL_S else 0.0
+    due_at = began + PROGRESS_TIMEOUT_S - max(0.0, looked_s - _TRIPS_TO_CONNECT * (now() - began))
     return record, await status_of(control, record, insists=True, patient=patient, timeout_s=due_at - now())
 
 
