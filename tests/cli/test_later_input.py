@@ -4,6 +4,7 @@ from datetime import datetime, timedelta
 
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp import InputError, anomalies, assign, fit
 from tests.tensor.reading_support import write
@@ -109,7 +110,8 @@ ZONED = week(header="card,stop,t", more=lambda n: ",2025-03-03T12:00:00Z")
 def test_a_warm_start_keeps_the_options(cluster, tmp_path, text, options, total):
     earlier = fit(path := write(tmp_path / "a.csv", text), 1, cluster=cluster, **options)
     result = fit(path, warm_start=earlier, cluster=cluster)
-    assert result.summary.reading() == earlier.summary.reading()
+    borrowed = tuple(options.keys() & {"missing", "columns"})
+    assert result.summary.reading() == replace(earlier.summary.reading(), borrowed=borrowed)
     assert result.weights.sum() == pytest.approx(total, rel=1e-3)
 
 
