@@ -16,15 +16,20 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A file from which an erased rider was removed is refused as changed](a-file-without-its-erased-rider-is-refused.md) |  |
 | [A last day that `--where` has emptied is not in an unnamed period](a-filter-can-empty-an-unnamed-end.md) |  |
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
+| [A fit refuses the stored header](a-fit-refuses-the-stored-header.md) |  |
 | [One giant card took a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
 | [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A late file in a feed's second dated folder needs a word](a-late-file-in-the-second-folder-needs-a-word.md) |  |
+| [A late marker misses times and dropped rows](a-late-marker-misses-times-and-dropped-rows.md) |  |
+| [A loaded job was not cut anew when no survivor could train two blocks](a-loaded-job-is-not-cut-anew.md) |  |
 | [A log link diverges where a slice has far more cells than the tensor has nonzeros](a-log-link-diverges-on-vast-slices.md) |  |
 | [Under `huber`, a lone slice of outliers takes components](a-lone-slice-of-outliers-takes-components.md) |  |
+| [A long list stops a ledger on thin links](a-long-list-stops-a-ledger-on-thin-links.md) |  |
 | [A part of the input passed for the whole](a-part-passed-for-the-whole-input.md) |  |
 | [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
 | [A rarely observed row stays near its warm start's level](a-rarely-observed-row-stays-low.md) |  |
 | [A release's adds recorded too little for two checks](a-releases-adds-recorded-too-little.md) |  |
+| [A restore brought back riders who were erased after the backup](a-restore-brings-back-erased-riders.md) | cluster 24 |
 | [A person's name that ten riders share is shown in a column called `station`](a-shared-name-cannot-be-told-from-a-station.md) |  |
 | [`huber:0.25` fills in thinned counts at 0.3 of their level](a-small-threshold-fills-in-too-low.md) |  |
 | [Patterns that are alike show a change in the same input](alike-patterns-show-a-change-in-the-same-input.md) |  |
@@ -33,12 +38,13 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`transform` gives an empty sample of a wide matrix many events](an-empty-sample-of-a-wide-matrix-holds-events.md) |  |
 | [A card that a filter named stays in the ledger's log after its erasure](an-erased-card-stays-in-the-ledgers-log.md) |  |
 | [A large erasure fails on full disks](an-erasure-needs-room.md) |  |
+| [An id with marks erases nobody](an-id-with-marks-erases-nobody.md) |  |
 | [An earlier release's result counts a closed date with rows as a day](an-old-result-counts-a-closed-date-with-rows.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
+| [Eight digit dates give no period](eight-digit-dates-give-no-period.md) |  |
 | [etcd 3.6 has never run](etcd-3-6-has-never-run.md) |  |
 | [`gamma` can say `converged` too early beside late blocks](gamma-converges-short-beside-late-blocks.md) |  |
-| [Gaps in late options and dating columns](gaps-in-late-options-and-dating-columns.md) |  |
 | [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
@@ -46,8 +52,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Lost notes stopped erasures and drops](lost-notes-stopped-erasures.md) | cluster 14 |
 | [A dataset is lost if machines vanish faster than their files are copied](machines-can-go-faster-than-the-repair.md) | cluster 2 |
 | [New cards without habits count as growth of the old patterns](new-cards-without-habits-count-as-growth.md) |  |
+| [Outages excuse any order of dates](outages-excuse-any-order-of-dates.md) |  |
 | [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
 | [Some periods that were read differently still pass as alike](readings-that-still-pass-as-alike.md) |  |
+| [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
 | [Under a log link, `score` holds a closed date against the patterns](score-under-a-log-link-expects-closed-dates.md) |  |
 | [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
 | [Small misreadings and false refusals from the records](small-silent-misreadings.md) | input-24 |
@@ -55,6 +63,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
 | [Of several ranks, the wrong one can be kept](the-wrong-rank-can-be-kept.md) |  |
 | [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
+| [`verify` of files refuses a key's `6:07:04` that an add took](verify-refuses-an-unpadded-hour.md) |  |
 | [A column `weekday` that counts from Sunday is misnamed](weekdays-from-sunday-are-misnamed.md) |  |
 
 ## Fixed
@@ -169,7 +178,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A ledger that went back while no node ran could pass unseen](a-ledger-that-goes-back-can-pass-unseen.md) | cluster 11 |
 | [A link is refused as a pipe if its disk is mounted during the listing](a-link-whose-disk-comes-in-a-listing-is-refused.md) |  |
 | [A loaded job did not outlive two machines just after a save](a-loaded-job-did-not-outlive-two-machines.md) | cluster 23 |
-| [A loaded job was not cut anew when no survivor could train two blocks](a-loaded-job-is-not-cut-anew.md) |  |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
 | [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
 | [Under a log link, `predictive_fit` was 0.1 to 0.4 too low on real trips](a-log-links-predictive-fit-was-far-too-low.md) |  |
@@ -229,7 +237,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A restarted job was held to all of its earlier epochs](a-restart-kept-its-fruitless-epochs.md) |  |
 | [A restarted fit kept the old version's outages](a-restarted-fit-kept-the-old-versions-outages.md) |  |
 | [A ledger stopped with two of three hosts up, if one was lost just after a restart](a-restarted-ledger-host-missed-the-others-serving.md) |  |
-| [A restore brought back riders who were erased after the backup](a-restore-brings-back-erased-riders.md) | cluster 24 |
 | [After a restore, clients with an earlier cluster file never learned of a replaced host](a-restore-forgot-replaced-ledger-hosts.md) |  |
 | [A result handed on an outage that had ended](a-result-hands-on-what-no-longer-holds.md) | erasures-5, erasures-8 |
 | [A result in S3 failed under threads, and as an unnamed object](a-result-in-s3-failed-under-threads.md) | clients-18 |
@@ -317,6 +324,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A split in which no side had half of the nodes changed leaders for ever](an-even-split-changed-leaders-for-ever.md) |  |
 | [One day's counts by station failed with an `OverflowError`](an-exact-null-model-overflowed.md) |  |
 | [A host with a wrong bit in its database passed it to all, if the ledger resumed from it](an-heir-passes-a-wrong-bit-to-all.md) |  |
+| [An idle dating column cost rows](an-idle-dating-column-cost-rows.md) |  |
 | [An early interrupt left a job with neither its id nor advice, and a closed terminal gave status 1](an-interrupt-left-a-job-unnamed.md) | clients-23 |
 | [After an interrupted `erase`, a second said "holds none of them"](an-interrupted-erasure-left-the-rider.md) | connectors-2a, connectors-2b, connectors-16, answers-12 |
 | [An interrupted export to S3 left the cards' rows in open uploads](an-interrupted-s3-export-left-cards.md) | clients-7 |
@@ -520,7 +528,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Fetches had fixed time limits: too long for a paused node, and too short for a slow link](repair-waited-for-a-paused-node-and-never-ended-on-a-slow-link.md) | history-3, history-9, storage-11 |
 | [Repeated keys and wide files exceeded `--memory`](repeated-keys-and-wide-files-exceeded-the-memory.md) | loader-10a, loader-10b |
 | [Repeats in crowded minutes pass for chance](repeats-in-crowded-minutes-pass-for-chance.md) |  |
-| [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
 | [Undated repeats, and a few dated ones, passed between adds](repeats-passed-between-adds.md) | cluster 16 |
 | [A client that reached no leader took restarted nodes for down, and could not upload](restarted-nodes-counted-as-down-without-a-leader.md) |  |
 | [`result.json` was synced by a descriptor that need not see the write's error](result-json-was-synced-by-another-descriptor.md) |  |

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from elastic_cp.protocol.jobs.upkeep import Upkeep
 from elastic_cp.protocol.storage import inventory
 from tests.simulation import users
 from tests.simulation.checkers import Violation
@@ -37,6 +38,10 @@ def test_a_fit_that_says_loaded_without_them_is_caught(plant):
     @plant(inventory, "repair")
     async def trusting(_, caller, files, *rest, **options):
         return dict(files), True
+
+    @plant(Upkeep, "repair")
+    async def never(_, upkeep):  # Or the leader's own round may make the copies in time.
+        await asyncio.Future()
 
     with pytest.raises(Violation, match="is on fewer than 3 machines"):
         load_beside_a_full_disk()
