@@ -13,7 +13,7 @@ Cases: review-5, datasets-2a, datasets-2b, review-3, review-16; the review's lea
 | `007` no longer held once a column of integers became text | `7` was listed only with an integer's sieve |
 | `--leave-out` missed the id −2^63 | `abs(number) < 2**63` |
 
-**Fix.** [A label is listed in its column's spelling and in its loosest](../accounting-for-an-erasure.md). Sieve and hash must be of one digest, which also mends what e85b66e stored, but for one chance in four million for each such pair.
+**Fix.** [A label is listed in its column's spelling and in its loosest](../accounting-for-an-erasure.md). Sieve and hash must be of one digest, which also mends what e85b66e stored, with [one further step](a-releases-digest-took-another-rider-by-chance.md).
 
 **Tests.** `tests/cli/test_erased_spellings.py`, which were written after the fix, and all fail on e85b66e; `tests/upgrade/test_datasets.py` for stored digests.
 

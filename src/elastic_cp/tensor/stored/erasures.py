@@ -27,6 +27,7 @@ SALT_BYTES = 16
 DIGEST = np.dtype([("sieve", "<u4"), ("hash", "V16")])
 _SIEVE_BITS = 22
 _SIEVE_MASK = (1 << _SIEVE_BITS) - 1
+_MOST_ZEROS = 256
 _UUID = re.compile("[0-9a-f]{32}")
 _TOKEN = re.compile("<label ([0-9]+)>")
 
@@ -103,7 +104,9 @@ def digests(labels: Sequence[str], salt: bytes, *, are_exact: bool = False) -> b
         np.array(_hashes(texts, salt), "V16")[:, None],
     )
     plain = [at for at, label in enumerate(labels) if _is_plain_integer(label)]
-    table["sieve"][plain, 1] = _sieves(Labels(np.array([int(labels[at]) for at in plain], np.int64)), salt)
+    as_integers = _integer_sieves([labels[at] for at in plain], salt)
+    # Where both sieves are one, the second digest is set apart for `Erased._is_anothers`.
+    table["sieve"][plain, 1] = as_integers ^ (as_integers == table["sieve"][plain, 0])
     kinds = [
         _Kind.APART if are_exact else _Kind.SAME if _UUID.fullmatch(own) else _Kind.NEAR
         for own in loose.to_list()
@@ -145,9 +148,9 @@ class Erased:
     def judged(self, labels: Labels, met: Met, *, doubts: bool = True) -> tuple[Array, list[int]]:
         """With the positions of the other labels that may be the same as one. `met` notes both."""
         is_erased, doubted = np.zeros(len(labels), np.bool_), []
-        matches = list(self._matches(labels, _Kind.EXACT))
+        matches = self._exact_matches(labels)
         if labels.text is not None and (bare := trimmed_if_padded(labels.to_arrow())) is not None:
-            matches += self._matches(Labels.from_arrow(bare), _Kind.EXACT)
+            matches += self._exact_matches(Labels.from_arrow(bare))
         is_loose = labels.text is not None and self._kinds & {_Kind.SAME, _Kind.NEAR if doubts else None}
         loose = _loosest(labels) if is_loose else labels.slice(0, 0)
         for at, digest in (*matches, *self._matches(loose, _Kind.SAME)):
@@ -158,6 +161,23 @@ class Erased:
                 doubted.append(at)
                 met.near[digest] = _form(labels.slice(at, at + 1).to_list()[0])
         return is_erased, doubted
+
+    def _exact_matches(self, labels: Labels) -> list[tuple[int, bytes]]:
+        matches = list(self._matches(labels, _Kind.EXACT))
+        if labels.text is None or not matches:
+            return matches
+        found = labels.take(np.array([at for at, _ in matches])).to_list()
+        plain = [own for own in map(str, found) if _is_plain_integer(own)]
+        alike = _integer_sieves(plain, self._salt) == _sieves(Labels.from_strings(plain), self._salt)
+        spared = {plain[at] for at in np.flatnonzero(alike) if self._is_anothers(plain[at])}
+        return [match for match, own in zip(matches, found, strict=True) if own not in spared]
+
+    def _is_anothers(self, label: str) -> bool:
+        """Whether the digest of `7`, whose text has the integer's sieve, is only format 3's for `007`."""
+        alone = Labels.from_strings([label])
+        apart = self._table["hash"][self._sieves == _sieves(alone, self._salt)[0] ^ 1].tolist()
+        padded = Labels.from_strings([label.zfill(len(label) + more) for more in range(1, _MOST_ZEROS)])
+        return _hashes(alone, self._salt)[0] not in apart and any(self._matches(padded, _Kind.EXACT))
 
     def _matches(self, labels: Labels, kind: _Kind) -> Iterator[tuple[int, bytes]]:
         """Sieve and hash must be of one digest: format 3 listed `007` also with the hash of the integer 7."""
@@ -178,6 +198,10 @@ class Erased:
 def _sieves(labels: Labels, salt: bytes) -> Array:
     salted = labels.hashes() ^ np.uint64(int.from_bytes(salt[:8]))
     return np.asarray(Labels(salted.view(np.int64)).hashes() >> (64 - _SIEVE_BITS)).view(np.int64)
+
+
+def _integer_sieves(labels: Sequence[str], salt: bytes) -> Array:
+    return _sieves(Labels(np.array(list(map(int, labels)), np.int64)), salt)
 
 
 def _hashes(labels: Labels, salt: bytes, *, is_loose: bool = False) -> list[bytes]:
