@@ -4,6 +4,7 @@ import bz2
 import contextlib
 import gzip
 import os
+import shutil
 
 import pytest
 
@@ -103,21 +104,51 @@ def test_a_file_that_is_rewritten_and_renamed_takes_back_no_correction_unasked(a
         assert add(tmp_path) == 50
 
 
-@UNASKED
-def test_a_late_file_beats_no_archived_correction_that_was_dropped(add, dataset, tmp_path):
+@pytest.mark.parametrize("is_noted_first", [False, True])
+def test_a_late_file_beats_no_archived_correction_that_was_dropped(add, dataset, tmp_path, is_noted_first):
     dropped = [row | {"time": taps(0)[0]["time"]} for row in taps(7)[:50]]
     add(first := write(tmp_path / "taps-5.csv", dropped + taps(8)), drop_before=day(7))
     os.renames(first, tmp_path / "archive/taps-5.csv")
-    write(tmp_path / "taps-3.csv", taps(7))
-    with contextlib.suppress(InputError):
-        assert dataset.add(tmp_path).rows == len(taps(7) + taps(8)) - 50
+    if is_noted_first:
+        add(tmp_path)
+        with pytest.raises(InputError, match="Name those files in this add too"):
+            add(write(tmp_path / "taps-3.csv", taps(7)))
+    late = write(tmp_path / "taps-3.csv", taps(7))
+    with pytest.raises(InputError, match=f"that has moved from {first}"):
+        add(tmp_path)
+    os.renames(late, tmp_path / "archive/taps-3.csv")
+    write(tmp_path / "taps-4.csv", taps(9))
+    assert dataset.add(tmp_path).rows == len(taps(7) + taps(8) + taps(9)) - 50
 
 
-AS_MOVED = pytest.mark.xfail(strict=True, raises=InputError, reason="a copied folder counts as moved")
+@pytest.mark.parametrize("name", ["part-{1}.csv", "{0}-{1}.csv"])
+def test_archived_files_of_dropped_days_hold_up_no_nightly_add(add, dataset, tmp_path, name):
+    for number, parts in [(0, "abc"), (7, "ab"), (14, "ab")]:
+        paths = [
+            write(tmp_path / "in" / name.format(day(number), own), taps(number, part=own)) for own in parts
+        ]
+        add(tmp_path / "in", drop_before=day(number))
+        for path in paths:
+            os.renames(path, tmp_path / f"done/{day(number)}/{path.name}")
+        add(tmp_path / f"done/{day(number)}")
+    assert dataset.show().rows == 400
 
 
-@pytest.mark.parametrize("files", [2, pytest.param(1, marks=AS_MOVED)])
-def test_a_copy_of_a_file_that_stays_in_another_folder_needs_no_word(add, tmp_path, files):
+@pytest.mark.parametrize("files", [2, 1])
+@pytest.mark.parametrize("is_corrected_first", [False, True])
+def test_a_copy_of_a_file_that_stays_in_another_folder_needs_no_word(
+    add, tmp_path, files, is_corrected_first
+):
     early = [write(tmp_path / f"early/{number}.csv", taps(number)) for number in range(files)]
-    add([*early, write(tmp_path / "fixes/0.csv", CORRECTIONS)])
+    add([*early, write(tmp_path / "fixes/0.csv", CORRECTIONS if is_corrected_first else taps(5))])
     assert add(write(tmp_path / "late/0.csv", taps(0))) == 0
+    write(tmp_path / "fixes/1.csv", CORRECTIONS)
+    assert add(tmp_path) == 0
+
+
+@pytest.mark.parametrize("files", [2, 1])
+def test_a_feed_that_is_copied_whole_has_moved(add, tmp_path, files):
+    add([write(tmp_path / f"old/{number}.csv", taps(number)) for number in range(files)])
+    shutil.copytree(tmp_path / "old", tmp_path / "new")
+    write(tmp_path / "new/5.csv", CORRECTIONS)
+    assert add(tmp_path / "new") == 50

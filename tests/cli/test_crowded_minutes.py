@@ -83,12 +83,20 @@ def test_columns_that_tell_no_rows_apart_excuse_no_repeats(cluster, tmp_path, co
         dataset.add(written("b.csv", taps(0)[-100:] + taps(1), 30_000))
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="chance is measured where no row is stored")
-def test_a_file_that_is_cut_within_a_busy_minute_passes_if_its_cards_differ(cluster, tmp_path):
+@pytest.mark.parametrize(("stations", "cut"), [(20, 4650), (20, 2290), (400, 2250)])
+def test_a_file_that_is_cut_within_a_busy_minute_passes_if_its_cards_differ(cluster, tmp_path, stations, cut):
     dataset, draw = cluster.dataset(tmp_path.name), random.Random(0)
     rows = [
-        {"time": f"{day(0)} 07:{at // 300:02}:00", "station": f"S{draw.randrange(20)}", "card": f"C{card}"}
+        {
+            "time": f"{day(0)} 07:{at // 300:02}:00",
+            "station": f"S{draw.randrange(stations)}",
+            "card": f"C{card}",
+        }
         for at, card in enumerate(draw.sample(range(10**6), 9000))
     ]
-    dataset.add(write(tmp_path / "a.csv", rows[:4650]), modes=["station", "time"])
-    assert dataset.add(write(tmp_path / "b.csv", rows[4650:])).rows == 9000
+    dataset.add(write(tmp_path / "a.csv", rows[:cut]), modes=["station", "time"])
+    without_cards = [{"time": row["time"], "station": row["station"]} for row in rows]
+    for wrong in (rows[cut - 30 :], without_cards[cut - 30 :]):
+        with pytest.raises(InputError, match="would count twice"):
+            dataset.add(write(tmp_path / "b.csv", wrong))
+    assert dataset.add(write(tmp_path / "b.csv", rows[cut:])).rows == 9000

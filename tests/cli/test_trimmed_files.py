@@ -6,6 +6,8 @@ import random
 from datetime import timedelta
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import InputError
@@ -82,14 +84,16 @@ def test_a_keyed_file_is_skipped_only_if_the_files_give_the_stored_rows(add, dat
         last = {row["transaction"]: row for name in sorted(files) for row in files[name]}
         return {key: row for key, row in last.items() if row["time"].date() >= day(1) and row["card"] != gone}
 
-    files, gone = {f"{name}.csv": drawn(8) for name in rng.sample("abc", 3)}, ROWS[0]["card"]
+    files, gone = {f"{name}.csv": drawn(8) + drawn(2) for name in rng.sample("abc", 3)}, ROWS[0]["card"]
     for name, rows in files.items():
         add(name, rows, key=KEY, count_rows=True)
     dataset.drop(day(1))
     dataset.erase({"card": [gone]})
     for name in rng.choices(list(files), k=8):
         rows = {row["transaction"]: row for row in files[name] + drawn(1) if row["card"] != gone}
-        edited = files | {name: list(rows.values())}
+        edited = files | {name: [*rng.choices(list(rows.values()), k=2), *rows.values()]}
+        if rng.random() < 0.3:
+            edited[name] += rng.choices(files[name], k=2)
         with contextlib.suppress(InputError):
             add(name, edited[name])
             assert true_rows(edited) == true_rows(files)
@@ -103,12 +107,38 @@ def test_the_difference_of_two_tables_gives_up_the_keys_that_only_one_has(seed):
     key_sums.add(table, keys, rows)
     assert np.array_equal(key_sums.keys_in(table), np.sort(keys))
     assert key_sums.keys_in(-table) is None
-    key_sums.add(table, keys[:1], rows[1:2])
-    assert key_sums.keys_in(table) is None
+    key_sums.add(table, np.repeat(keys[:3], [1, 2, 255]), np.repeat(rows[3:6], [1, 2, 255]))
+    assert np.array_equal(key_sums.keys_in(table), np.sort(keys))
+    assert key_sums.keys_in(table - key_sums.of(keys[3:4], rows[:1], 4096)) is None
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the sums do not tell which line is the last")
-def test_a_file_that_corrects_itself_may_lose_an_erased_rider(add, dataset):
-    add("a.csv", ROWS + voided(LEFT[:5]), key=KEY, count_rows=True)
+@pytest.mark.parametrize("options", [{}, {"where": "fare!=void"}])
+def test_a_file_that_corrects_itself_may_lose_an_erased_rider(add, dataset, options):
+    twice, thrice = voided(LEFT[:5]), changed(LEFT[:2], station=lambda _: "Box")
+    add("a.csv", ROWS + twice + thrice, key=KEY, count_rows=True, **options)
     dataset.erase({"card": [GONE]})
-    assert add("a.csv", LEFT + voided(LEFT[:5])).files_passed_over == 1
+    for wrong in (
+        LEFT + thrice + twice,
+        twice + thrice + LEFT,
+        LEFT + twice + thrice + LEFT[9:10] + twice[:1],
+    ):
+        with pytest.raises(InputError, match="has changed since it was added"):
+            add("a.csv", wrong)
+    assert add("a.csv", LEFT + twice + thrice).files_passed_over == 1
+
+
+def test_a_file_with_more_superseded_rows_than_a_table_holds_may_lose_an_erased_rider(dataset, tmp_path):
+    def written(name, ids, station):
+        columns = {"card": ids % 5000, "id": ids, "station": np.full(len(ids), station)}
+        pq.write_table(pa.table(columns), tmp_path / name)
+        return tmp_path / name
+
+    ids = np.arange(250_000)
+    written("a.parquet", ids, 1), written("b.parquet", ids[:200_000], 2)
+    dataset.add(tmp_path, modes=["card", "station"], key=["card", "id"])
+    dataset.erase({"card": [7]})
+    left = ids[ids % 5000 != 7]
+    for wrong in (left[:-1], np.append(left, 250_000)):
+        with pytest.raises(InputError, match="has changed since it was added"):
+            dataset.add(written("a.parquet", wrong, 1))
+    assert dataset.add(written("a.parquet", left, 1)).files_passed_over == 1

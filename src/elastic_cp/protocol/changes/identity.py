@@ -5,6 +5,8 @@ Rules:
 - A stored file's bytes under another path are that file, moved, unless it is still at its own path. Then they
   are a second file: with a key it takes its own place in the order, and without one it is refused.
 - Files that an add does not name have moved with their folder, unless one of them is found to have stayed.
+- A folder that was copied whole has moved too, since a feed may be copied before its old place is cleared.
+  But with a key, the copy of a folder's only file is a second file, if the dataset has others.
 - A table from memory is one input. It is in only if all its parts are.
 """
 
@@ -230,6 +232,9 @@ class _Listing:
         def has_moved(move: tuple[str, str], files: list[int], unnamed: list[int]) -> bool:
             if any(is_at(at, moved(self._paths[at], dict([move]))) for at in unnamed[-WITNESSES:]):
                 return True
+            is_lone = len(files) == 1 < len(self._paths) and not unnamed
+            if options.key and is_lone and is_at(files[0], self._paths[files[0]]):
+                return False
             is_next = series.has_both(self._paths[files[0]], self.named[files[0]].file.path)
             if is_next or any(is_at(at, self._paths[at]) for at in unnamed[-WITNESSES:]):
                 return False

@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.changes.paths import nearest
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.stored import Named
@@ -59,6 +60,10 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     def sorted_as(self) -> str:
         """The path by which its rows were last ordered."""
         return self.place or self.file.path
+
+    def nearest_path(self, to: str) -> str:
+        """Of those that it has had. In a tie, the present one."""
+        return nearest((self.path, *reversed(self.former_paths)), to)
 
     def name(self, number: int) -> str:
         return f"input {number + 1} (a table)" if self.is_table else self.path

@@ -26,6 +26,15 @@ def shared_folder(one: str, other: str) -> str:
     return posixpath.commonprefix([one, other]).rpartition("/")[0]
 
 
+def nearness(one: str, other: str) -> tuple[int, bool]:
+    return len(shared_folder(one, other)), posixpath.dirname(one) == posixpath.dirname(other)
+
+
+def nearest(paths: Iterable[str], to: str) -> str:
+    """In a tie, the first."""
+    return max(paths, key=lambda own: (nearness(to, own), len(posixpath.commonprefix([to, own]))))
+
+
 def move_between(old: str, new: str) -> tuple[str, str] | None:
     """The widest folder whose move takes a file from one path to the other, and where it goes."""
     pairs = zip(folders_of(old), folders_of(new), strict=False)

@@ -3,7 +3,8 @@
 Rules:
 - A file that had rows in an unloaded week is read again, and only its rows of such weeks are stored.
 - A row that is no longer stored must still supersede its key. So beside a file whose rows are to be stored,
-  each later file that may have such a row is read again.
+  each later file that may have such a row is read again. So is one that was later before it moved, to learn
+  whether the move has changed a row. But a name that is used again tells nothing of that.
 - A week is back once those files are read, or once other files have given each day as many rows as it had.
 """
 
@@ -57,6 +58,9 @@ def to_read(
     paths = sorted([*new, *(added[at].path for at in restored if not added[at].is_table)])
     first_table = min((at for at in restored if added[at].is_table), default=len(added))
     first_of_feed = {feed_of(path): path for path in reversed(paths)}
+    left = {path for own in added for path in own.former_paths}
+    unused = [path for path in paths if path not in left]
+    first_unused = {feed_of(path): path for path in reversed(unused)}
     first_restored, folders = min(restored, default=len(added)), {own.rstrip("/") for own in listed}
     globs = [own for own in folders if "*" in own]
 
@@ -69,7 +73,13 @@ def to_read(
             return None
         is_deleted = at not in given and is_named_by(own.path, folders, globs)
         first = first_of_feed.get(feed_of(own.path), own.path) if is_deleted else paths[0]
-        return first if first < own.path else None
+        return first if first < own.path else None if allow_overlap else preceded_before_its_move(at)
+
+    def preceded_before_its_move(at: int) -> str | None:
+        own = added[at]
+        firsts = [first_unused.get(feed_of(path)) for path in own.former_paths if path > own.path]
+        firsts += unused[: bool(firsts) and at in given]
+        return next((path for path in firsts if path and path < own.nearest_path(path)), None)
 
     in_key = {column.source.lower() for column in dataset.schema.key}
     may_be_any = any(name.lower() not in in_key for name in notes.erased)

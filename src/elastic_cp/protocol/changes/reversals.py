@@ -12,7 +12,7 @@ from collections.abc import Iterable, Sequence
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.paths import shared_folder
+from elastic_cp.protocol.changes.paths import nearness, shared_folder
 from elastic_cp.protocol.core.datasets import Recognized
 
 
@@ -36,10 +36,10 @@ def refuse(
         left = [own for own in winner.former_paths if own <= loser.path]
         if won >= stored:
             left = [own for own in left if own != loser.path]  # It replaces that file.
-            if _nearest_path(loser, winner.path) > winner.path:
+            if loser.nearest_path(winner.path) > winner.path:
                 raise _question(winner, loser, ())
         if has_new := max(won, lost) >= stored:
-            left = [own for own in left if _nearness(loser.path, own) >= _nearness(loser.path, winner.path)]
+            left = [own for own in left if nearness(loser.path, own) >= nearness(loser.path, winner.path)]
         if left if has_new else had_lost(won, lost):
             raise _question(winner, loser, left)
 
@@ -58,13 +58,3 @@ def _question(winner: Added, loser: Added, left: Sequence[str]) -> InputError:
         f"{winner.path} would supersede rows of {loser.path}, only because {cause}. {way}; "
         f"or say --allow-overlap once if the rows of {winner.path} count"
     )
-
-
-def _nearest_path(file: Added, to: str) -> str:
-    """Of those that it has had. In a tie, the present one."""
-    paths = (file.path, *reversed(file.former_paths))
-    return max(paths, key=lambda own: (_nearness(to, own), len(posixpath.commonprefix([to, own]))))
-
-
-def _nearness(one: str, other: str) -> tuple[int, bool]:
-    return len(shared_folder(one, other)), posixpath.dirname(one) == posixpath.dirname(other)

@@ -2,9 +2,10 @@
 
 Users remove erased riders from their input files. What was removed is gone, so only the rows can tell.
 With a key it may also have rows that would change nothing: superseded ones whose keys later files have, and
-dropped or erased ones whose keys no stored row has.
+dropped or erased ones whose keys no stored row has. Of a key that it has twice, the last row counts.
 """
 
+import enum
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from datetime import date
@@ -31,19 +32,26 @@ from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored import facts, key_sums, schemas, sums
 from elastic_cp.tensor.stored.columns import columns_of, stored_form
+from elastic_cp.tensor.stored.key_sums import Wanted
 from elastic_cp.tensor.stored.reading import Portion
 
-ALL_CELLS, FEWEST_CELLS = 1 << 20, 1 << 12
+ALL_CELLS, FEWEST_CELLS = 640_000, 1 << 12
 """In the tables that all nodes send for one file, and in each."""
+
+
+class Likeness(enum.IntEnum):
+    NONE = 0
+    CORRECTED = 1
+    """It has the stored file's rows, but later files have changed some."""
+    CURRENT = 2
+    """Later files have at most repeated some."""
 
 
 class Summed(msgspec.Struct, frozen=True):
     numbers: list[int]
     """Of added files."""
-    cells: int = 0
-    """If there are any, the answer is one table of `key_sums` for all those files."""
-    keys: np.ndarray | None = None
-    """The rising hashes of the only ones that the table takes."""
+    wanted: Wanted | None = None
+    """If so, the answer is one table of `key_sums` for all those files."""
 
 
 class SumStoredRows(Request[np.ndarray], OfRange, frozen=True):
@@ -57,18 +65,32 @@ async def with_their_rows(
     view: View, dataset: DatasetRecord, notes: Notes, changed: Mapping[int, Source]
 ) -> set[int]:
     """Those of the files, by number, up to the first that has other rows."""
-    assert dataset.schema
-    columns, sources = dataset.schema, list(changed.values())
-    schema = facts.merged_with_stored(dataset.name, columns, await describe(view, sources), view.spec.options)
-    schema = facts.with_precision(schemas.for_adding(schema, columns, dataset.long_mode), by_minute=False)
-    comparison = _Comparison(view, dataset, notes, columns, schema)
+    sources = list(changed.values())
+    comparison = await _comparison(view, dataset, notes, sources)
     read, stored = await both(comparison.of_files(sources), comparison.of_tiles(Summed(list(changed))))
     same = set()
     for (at, source), ours, theirs in zip(changed.items(), read, stored, strict=True):
-        if ours != theirs and not await comparison.differs_only_in_idle_rows(at, source):
+        if ours != theirs and not await comparison.by_key([at], source):
             break
         same.add(at)
     return same
+
+
+async def likeness(
+    view: View, dataset: DatasetRecord, notes: Notes, numbers: list[int], source: Source
+) -> Likeness:
+    """Of a file to the stored ones with those numbers, in a dataset with a key."""
+    return await (await _comparison(view, dataset, notes, [source])).by_key(numbers, source)
+
+
+async def _comparison(
+    view: View, dataset: DatasetRecord, notes: Notes, sources: Sequence[Source]
+) -> "_Comparison":
+    columns = dataset.schema
+    assert columns
+    schema = facts.merged_with_stored(dataset.name, columns, await describe(view, sources), view.spec.options)
+    schema = facts.with_precision(schemas.for_adding(schema, columns, dataset.long_mode), by_minute=False)
+    return _Comparison(view, dataset, notes, columns, schema)
 
 
 class _Comparison:
@@ -82,44 +104,68 @@ class _Comparison:
         first_day = day_of(dataset.before or date.min)
         self._absent = sums.Absent(notes.erased, dataset.salt, dated_by, first_day, tuple(dataset.unloaded))
 
-    async def differs_only_in_idle_rows(self, number: int, source: Source) -> bool:
+    async def by_key(self, numbers: list[int], source: Source) -> Likeness:
+        """If more keys differ than a table gives up, they are compared in shares."""
         if not self._columns.key:
-            return False
+            return Likeness.NONE
         cells = min(source.file.rows, key_sums.MOST_CELLS, ALL_CELLS // len(self._view.workers))
-        cells = max(cells, FEWEST_CELLS)
+        cells, found = max(cells, FEWEST_CELLS), Likeness.CURRENT
+        surplus = await self._surplus(numbers, source, Wanted(cells))
+        shares = max(1, -(-key_sums.size(surplus) // (2 * cells)))
+        for share in range(shares):
+            if shares > 1:
+                surplus = await self._surplus(numbers, source, Wanted(cells, (share, shares)))
+            if not (found := min(found, await self._judged(numbers, source, surplus))):
+                break
+        return found
 
-        async def stored_in(numbers: list[int], keys: Array) -> Array:
-            is_due = numbers and len(keys)
-            return await self.of_tiles(Summed(numbers, cells, keys)) if is_due else key_sums.empty(cells)
+    async def _surplus(self, numbers: list[int], source: Source, wanted: Wanted) -> Array:
+        (read,), stored = await both(self.of_files([source], wanted), self.of_tiles(Summed(numbers, wanted)))
+        return np.asarray(read - stored)
 
-        (read,), stored = await both(self.of_files([source], cells), self.of_tiles(Summed([number], cells)))
-        # Nothing tells the keys of an unloaded week.
-        (kept,) = [read] if self._dataset.unloaded else await self.of_files([source], cells, supersede=False)
-        lost, absent = await self._compute(lambda: [*map(key_sums.keys_in, (kept - stored, read - kept))])
-        if lost is None or absent is None:
-            return False
-        winners = await self._compute(lambda: _winners(self._added, number))
-        if not key_sums.have_the_same_keys(kept - stored, await stored_in(winners, lost)):
-            return False
-        return not (await stored_in(sorted({*range(len(self._added))} - {*winners}), absent)).any()
+    async def _judged(self, numbers: list[int], source: Source, surplus: Array) -> Likeness:
+        """`surplus` has the file's rows, less those that the dataset has of those files."""
+        cells = surplus.shape[-1]
 
-    async def of_files(
-        self, sources: Sequence[Source], cells: int = 0, *, supersede: bool = True
-    ) -> list[Array]:
-        """With `cells`, of only one."""
+        async def stored_in(files: list[int], keys: Array) -> Array:
+            if not (files and len(keys)):
+                return key_sums.empty(cells)
+            return await self.of_tiles(Summed(files, Wanted(cells, keys=keys)))
+
+        if (keys := await self._compute(lambda: key_sums.keys_in(surplus))) is None:
+            return Likeness.NONE
+        if not len(keys):
+            return Likeness.CURRENT
+        (listed,), own = await both(
+            self.of_files([source], Wanted(cells, keys=keys)), stored_in(numbers, keys)
+        )
+        if not (idle := await self._compute(lambda: _idle_rows(listed, own, surplus))):
+            return Likeness.NONE
+        keys, rows, is_stored = idle
+        is_lost = is_stored | bool(self._dataset.unloaded)  # Nothing tells the keys of an unloaded week.
+        winners = await self._compute(
+            lambda: sorted({own for at in numbers for own in _winners(self._added, at)} - {*numbers})
+        )
+        ours = await self._compute(lambda: key_sums.of(keys[is_lost], rows[is_lost], cells))
+        if not key_sums.have_the_same_keys(ours, theirs := await stored_in(winners, keys[is_lost])):
+            return Likeness.NONE
+        if (await stored_in(sorted({*range(len(self._added))} - {*winners}), keys[~is_lost])).any():
+            return Likeness.NONE
+        is_current = np.array_equal(ours, theirs) and not (await stored_in(winners, keys[~is_lost])).any()
+        return Likeness.CURRENT if is_current else Likeness.CORRECTED
+
+    async def of_files(self, sources: Sequence[Source], wanted: Wanted | None = None) -> list[Array]:
+        """With `wanted`, of only one."""
         view, shares, terms = self._view, defaultdict(list), defaultdict(list)
         pieces = [(source, piece) for source in sources for piece in range(source.file.pieces)]
         for node, piece in zip(in_turns(view, [source for source, _ in pieces]), pieces, strict=True):
             shares[node].append(piece)
-        asked = (
-            self._schema,
-            view.spec.options,
-            msgspec.structs.replace(self._absent, supersede=supersede),
-            cells,
-        )
+        asked = self._schema, view.spec.options, self._absent, wanted
         found = await view.each(shares, lambda node: SumRows(tuple(shares[node]), *asked))
+        if wanted and wanted.keys is not None:
+            return [np.concatenate(list(found.values()), axis=1)]
         for node, own in found.items():
-            for (source, _), term in zip(shares[node], [own] if cells else own, strict=False):
+            for (source, _), term in zip(shares[node], [own] if wanted else own, strict=False):
                 terms[source.name].append(term)
         return await self._compute(
             lambda: [np.asarray(np.sum(terms[own.name], 0, np.uint64)) for own in sources]
@@ -134,6 +180,22 @@ class _Comparison:
         return await self._compute(lambda: np.asarray(np.sum(found, axis=0)))
 
 
+def _idle_rows(listed: Array, own: Array, surplus: Array) -> tuple[Array, Array, Array] | None:
+    """The last `listed` row of each key that the file does not hold in the dataset, by rising keys.
+
+    The table `own` has its stored rows of the listed keys. None unless those are their keys' last, and all
+    the others make up the `surplus`.
+    """
+    _, keys, rows, is_stored = listed[:, np.lexsort(listed[:2])]
+    if (held := key_sums.keys_in(own)) is None or not len(keys):
+        return None
+    is_last, is_held = np.append(keys[1:] != keys[:-1], True), key_sums.are_among(keys, held)
+    others, idle = ~(is_last & is_held), is_last & ~is_held
+    if not np.array_equal(key_sums.of(keys[others], rows[others], own.shape[-1]), surplus):
+        return None
+    return keys[idle], rows[idle], is_stored[idle] != 0
+
+
 def _winners(files: Sequence[Added], number: int) -> list[int]:
     """The later files that may have the keys that this one has lost."""
     found, due, place = {number}, [number], files[number].sorted_as
@@ -146,7 +208,8 @@ def _winners(files: Sequence[Added], number: int) -> list[int]:
 
 async def sum_stored_rows(session: Session, parts: Parts, request: SumStoredRows) -> np.ndarray:
     summed, columns = await received(session, request.summed, Summed), range(len(columns_of(request.form)))
-    totals, table = np.zeros(request.added, np.uint64), key_sums.empty(summed.cells)
+    totals, wanted = np.zeros(request.added, np.uint64), summed.wanted
+    table = key_sums.empty(wanted.cells if wanted else 0)
     files = await every(parts.open(own, list(columns)) for own in request.files)
 
     def add(portions: Sequence[Portion], low: int, high: int) -> None:
@@ -154,13 +217,11 @@ async def sum_stored_rows(session: Session, parts: Parts, request: SumStoredRows
             for cut in portion.cuts(low, high):
                 (rows, keys), numbers = sums.of_cut(request.form, file, cut)
                 np.add.at(totals, numbers, rows)
-                if summed.cells:
+                if wanted:
                     taken = np.flatnonzero(np.isin(numbers, summed.numbers))
-                    taken = (
-                        taken if summed.keys is None else taken[key_sums.are_among(keys[taken], summed.keys)]
-                    )
+                    taken = taken[wanted.among(keys[taken])]
                     key_sums.add(table, keys[taken], rows[taken])
 
     async for step in stored_steps(session, parts, request, files, list(columns)):
         await session.threads.compute(partial(add, *step))
-    return table if summed.cells else totals[summed.numbers]
+    return table if wanted else totals[summed.numbers]

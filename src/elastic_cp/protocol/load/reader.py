@@ -137,9 +137,12 @@ class Reader(WatchedReads):
     async def sum_rows(self, request: SumRows) -> np.ndarray:
         def totals(on_step: OnStep) -> np.ndarray:
             pieces = (self._of_piece(request, *own, on_step) for own in request.pieces)
-            if request.cells:
+            if (wanted := request.wanted) and wanted.keys is not None:
+                numbered = zip((piece for _, piece in request.pieces), pieces, strict=True)
+                return sums.listed(numbered, request.schema, request.absent, wanted)
+            if wanted:
                 batches = (batch for own in pieces for batch in own)
-                return sums.by_key(batches, request.schema, request.absent, request.cells)
+                return sums.by_key(batches, request.schema, request.absent, wanted)
             return np.array(
                 [sums.of_batches(own, request.schema, request.absent) for own in pieces], np.uint64
             )

@@ -10,6 +10,7 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.load.post import grouped
 from elastic_cp.tensor.repeats.whole_rows import Order, RowSample
 from elastic_cp.tensor.source import InputOptions, Schema
+from elastic_cp.tensor.stored.key_sums import Wanted
 from elastic_cp.tensor.stored.sums import Absent
 
 
@@ -26,8 +27,8 @@ class SumRows(Request[np.ndarray], frozen=True):
     schema: Schema
     options: InputOptions
     absent: Absent
-    cells: int = 0
-    """If there are any, the answer is one table of `key_sums` for all the pieces."""
+    wanted: Wanted | None = None
+    """If so, the answer is one table of `key_sums` for all the pieces; or if it lists keys, their rows."""
 
 
 async def sample_rows(

@@ -5,7 +5,7 @@ share a key, so a new row meets at most one, and the loser of the two is cancell
 Without a key no row is removed, and the equal ones are counted.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 import numpy as np
@@ -60,8 +60,10 @@ class Matcher:
         """Those that are equal both at their own time and at the other."""
         self.amid_stored = np.zeros(len(file_of_piece), np.int64)
         """Those whose times lie among the stored rows', whether they equal one or not."""
-        self.contests: set[tuple[int, int]] = set()
-        """The numbers of two files, of which the first has lost a key to the second."""
+        self.equal_within_time = np.zeros(len(file_of_piece))
+        """How many of those chance would make equal, of the ones whose other time lies beyond the stored."""
+        self.contests = Counter[tuple[int, int]]()
+        """By the numbers of two files, the keys that the first has lost to the second."""
         self.overlaps: list[Overlap] = []
         coarse = {mode.name for mode in schema.modes if mode.by_minute}
         self._seconds = [at for at, own in enumerate(columns) if own.role == "second" and own.name in coarse]
@@ -134,10 +136,23 @@ class Matcher:
             columns, shifts = list(met.columns), np.where(is_stored, 0, _SHIFT_S)
             for index in (index for index, own in enumerate(self._columns) if own.role == "second"):
                 columns[index] = (columns[index] + shifts) % QUARTER_S
-            by_chance = self._shared(met._replace(columns=columns), origins)[0]
+            shifted = met._replace(columns=columns)
+            if (is_at_end := is_amid & ~self._are_amid(shifted, is_stored)).any():
+                chances = self._chances(met, is_stored, groups)
+                np.add.at(self.equal_within_time, owners[is_at_end], chances[is_at_end])
+            by_chance = self._shared(shifted, origins)[0]
             by_chance = by_chance[is_amid[by_chance]]
             np.add.at(self.equal_by_chance, owners[by_chance], 1)
             np.add.at(self.equal_either_way, owners[by_chance[np.isin(by_chance, shared)]], 1)
+
+    def _chances(self, met: Rows, is_stored: Array, groups: Array) -> Array:
+        """For each row, the share of the stored rows of its time that equal another (Good, 1953)."""
+        times, columns = np.zeros(met.size, np.int64), self._by_minute(met).columns
+        for index in (index for index, own in enumerate(self._columns) if own.role in ("quarter", "second")):
+            numbers = each(columns[index], met.size).astype(np.int64)
+            times = np.unique(times * (numbers.max() + 1) + numbers, return_inverse=True)[1]
+        has_equal = is_stored & (np.bincount(groups, is_stored)[groups] > 1)
+        return np.asarray(np.bincount(times, has_equal) / np.maximum(1, np.bincount(times, is_stored)))[times]
 
     def _are_amid(self, met: Rows, is_stored: Array) -> Array:
         """The new rows that lie between the first and the last stored row of their quarter of an hour."""
@@ -200,8 +215,9 @@ class Matcher:
         groups, files = groups[order], files[order].astype(np.int64)
         lost = np.flatnonzero(np.diff(groups) == 0)
         won = np.searchsorted(groups, groups[lost], side="right") - 1
-        pairs = np.unique((files[lost] << 32 | files[won])[files[lost] != files[won]])
-        self.contests.update(divmod(pair, 1 << 32) for pair in pairs.tolist())
+        pairs = (files[lost] << 32 | files[won])[files[lost] != files[won]]
+        pairs, keys = (own.tolist() for own in np.unique(pairs, return_counts=True))
+        self.contests.update({divmod(pair, 1 << 32): own for pair, own in zip(pairs, keys, strict=True)})
         return np.asarray(rivals[order[lost]])
 
 

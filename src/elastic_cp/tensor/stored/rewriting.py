@@ -129,7 +129,8 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     equal_by_chance: dict[int, int]
     equal_either_way: dict[int, int]
     amid_stored: dict[int, int]
-    """All three as in the matcher."""
+    equal_within_time: dict[int, int]
+    """All four as in the matcher."""
     timed: list[str]
     """The columns of times in which it has met a time of day."""
     overlaps: list[Overlap]
@@ -140,7 +141,10 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     dropped_from: int
     """As in the dataset's record."""
     contests: list[tuple[int, int]]
-    """As in the matcher."""
+    keys_contested: list[int]
+    """Both as in the matcher."""
+    rows_written: dict[int, int]
+    """With a key: by the numbers of their files."""
     doubted: list[tuple[str, str]]
     """Columns, each with a label that may be the same as an erased one."""
 
@@ -191,6 +195,7 @@ class Rewriter:
         )
         self._weeks, by_code = np.unique(week_of(self._days), return_inverse=True)
         self._week_by_code = by_code.astype(np.min_scalar_type(len(self._weeks)))
+        self._rows_written = Counter[int]()
         self._weeks_of_files: set[tuple[int, int]] = set()
         self._gains = np.zeros(len(self._days), np.int64)
         self._erased = {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
@@ -295,12 +300,15 @@ class Rewriter:
             {piece: int(matcher.equal_by_chance[piece]) for piece in shared},
             {piece: int(matcher.equal_either_way[piece]) for piece in shared},
             {piece: count for piece, count in enumerate(matcher.amid_stored.tolist()) if count},
+            {piece: round(float(own)) for piece, own in enumerate(matcher.equal_within_time) if own},
             timed,
             matcher.overlaps,
             sorted(self._weeks_of_files),
             self._passed_over,
             self._dropped_from,
-            sorted(matcher.contests),
+            list(matcher.contests),
+            list(matcher.contests.values()),
+            dict(self._rows_written),
             sorted(self._doubted.items()),
         )
 
@@ -489,7 +497,7 @@ class Rewriter:
     def _are_erased(self, column: str, labels: Labels) -> Array:
         is_erased, doubted = self._erased[column].judged(labels, Met())
         for at in doubted[:1]:
-            self._doubted[column] = labels.slice(at, at + 1).to_list()[0]
+            self._doubted[column] = str(labels.slice(at, at + 1).to_list()[0])
         return is_erased
 
     def _count(self, rows: Rows, sign: int) -> int:
@@ -499,9 +507,15 @@ class Rewriter:
         call("stored_tally", codes, counted.size, sign, self._gains)
         return counted.size
 
+    def _note_files(self, rows: Rows) -> None:
+        counts = np.bincount(each(rows.columns[FILE], rows.size))
+        self._rows_written.update({file: int(counts[file]) for file in np.flatnonzero(counts).tolist()})
+
     def _write(self, rows: Rows) -> None:
         if not rows.size:
             return
+        if self._plan.ranks is not None:
+            self._note_files(rows)
         own = (
             looked_up(self._week_by_code, rows.columns[self._dated])
             if self._dated and len(self._weeks) > 1

@@ -34,8 +34,6 @@ class Absent(msgspec.Struct, frozen=True):
     """The mode that tells a row's day."""
     first_day: int
     unloaded_weeks: tuple[int, ...]
-    supersede: bool = True
-    """With a key, those that may supersede others count all the same."""
 
 
 class Hashed(NamedTuple):
@@ -45,44 +43,58 @@ class Hashed(NamedTuple):
 
 
 def of_batches(batches: Iterable[Batch], schema: Schema, absent: Absent) -> int:
-    return sum(int(own.rows.sum()) for own in _hashed(batches, schema, absent)) % 2**64
+    return sum(int(own.rows.sum()) for own, _ in _hashed(batches, schema, absent)) % 2**64
 
 
-def by_key(batches: Iterable[Batch], schema: Schema, absent: Absent, cells: int) -> Array:
-    table = key_sums.empty(cells)
-    for own in _hashed(batches, schema, absent):
-        key_sums.add(table, own.keys, own.rows)
+def by_key(batches: Iterable[Batch], schema: Schema, absent: Absent, wanted: key_sums.Wanted) -> Array:
+    table = key_sums.empty(wanted.cells)
+    for own, _ in _hashed(batches, schema, absent):
+        is_taken = wanted.among(own.keys)
+        key_sums.add(table, own.keys[is_taken], own.rows[is_taken])
     return table
 
 
-def _hashed(batches: Iterable[Batch], schema: Schema, absent: Absent) -> Iterator[Hashed]:
-    """`schema` has the dataset's columns, in their order."""
+def listed(
+    pieces: Iterable[tuple[int, Iterable[Batch]]], schema: Schema, absent: Absent, wanted: key_sums.Wanted
+) -> Array:
+    """For each wanted row in turn: its piece, its key's hash, its own, and whether it would be stored."""
+    found = [np.empty((4, 0), np.uint64)]
+    for piece, batches in pieces:
+        for own, is_stored in _hashed(batches, schema, absent):
+            rows = np.stack([np.full_like(own.keys, piece), own.keys, own.rows, is_stored])
+            found.append(rows[:, wanted.among(own.keys)])
+    return np.concatenate(found, axis=1)
+
+
+def _hashed(batches: Iterable[Batch], schema: Schema, absent: Absent) -> Iterator[tuple[Hashed, Array]]:
+    """With whether each row would be stored. `schema` has the dataset's columns, in their order."""
     names = [mode.source.lower() for mode in schema.modes]
     erased = {names.index(name.lower()): Erased(own, absent.salt) for name, own in absent.erased.items()}
-    if in_key := {column.source.lower() for column in schema.key if absent.supersede}:
-        erased = {at: own for at, own in erased.items() if names[at] in in_key}
+    in_key = {column.source.lower() for column in schema.key}
     for batch in batches:
         is_kept = np.zeros(batch.rows_read, np.bool_)
         is_kept[slice(len(batch.values)) if batch.kept_at is None else batch.kept_at] = True
         is_kept = is_kept if batch.keyed_at is None else is_kept[batch.keyed_at]
-        if batch.keys:
-            all_keys = _hashes(batch.keys)
-            yield Hashed(all_keys[~is_kept], all_keys[~is_kept])
-        if not len(batch.values):
-            continue
-        counts = np.ones(len(batch.values), np.bool_)
-        for at, own in erased.items():
-            counts &= ~own.among(Labels.from_arrow(decoded(batch.labels[at])))
-        if absent.dated_by is not None and not in_key:
-            days = batch.seconds[schema.modes[absent.dated_by].name] // (QUARTERS_A_DAY * QUARTER_S)
-            counts &= (days >= absent.first_day) & ~np.isin(week_of(days), absent.unloaded_weeks)
-        cells = [
-            as_arrow(batch.seconds[mode.name].astype(np.int64)) if mode.time_part else batch.labels[at]
-            for at, mode in enumerate(schema.modes)
-        ]
-        keys = [own.filter(as_arrow(is_kept)) for own in batch.keys]
-        rows = _hashes([*cells, *keys], batch.values)[counts]
-        yield Hashed(rows, all_keys[is_kept][counts] if keys else rows)
+        is_kept = is_kept if batch.keys else is_kept[is_kept]
+        keys = _hashes(batch.keys) if batch.keys else np.empty(len(is_kept), np.uint64)
+        rows, (counts, is_stored) = keys.copy(), np.ones((2, len(keys)), np.bool_)
+        if len(batch.values):
+            for at, own in erased.items():
+                is_allowed = ~own.among(Labels.from_arrow(decoded(batch.labels[at])))
+                (counts if names[at] in in_key else is_stored)[is_kept] &= is_allowed
+            if absent.dated_by is not None:
+                days = batch.seconds[schema.modes[absent.dated_by].name] // (QUARTERS_A_DAY * QUARTER_S)
+                is_stored[is_kept] &= (days >= absent.first_day) & ~np.isin(
+                    week_of(days), absent.unloaded_weeks
+                )
+            cells = [
+                as_arrow(batch.seconds[mode.name].astype(np.int64)) if mode.time_part else batch.labels[at]
+                for at, mode in enumerate(schema.modes)
+            ]
+            cells += (own.filter(as_arrow(is_kept)) for own in batch.keys)
+            rows[is_kept] = _hashes(cells, batch.values)
+        keys, counts = (keys, counts) if in_key else (rows, is_stored)
+        yield Hashed(rows[counts], keys[counts]), is_stored[counts]
 
 
 def of_cut(form: RowFormat, file: OpenFile, cut: Cut) -> tuple[Hashed, Array]:
