@@ -1,24 +1,10 @@
 # Promises that were reworded
 
-A word diff of `docs/promises.md` against `e85b66e` showed exceptions that fixes had added. Each was either mended, or is shown here to be forced or old.
+A word diff of `docs/promises.md` against `e85b66e` showed exceptions that fixes had added. Each was mended, is listed as a bug, or is shown here to be old.
 
-## A save goes round a slow holder
+## A save goes round a slow holder, and a loaded job outlives any two machines
 
-It now does wherever another machine can take the copy, [also in a second zone](bugs/a-save-waited-for-one-disk-of-the-other-zone.md). Two cases cannot hold.
-
-**A loaded job on the machines A, B and C, of which C is slow.** A save that goes round C commits a version that only A and B have. If those two are then lost, P1 forbids any older version, and C lacks their private rows. So the job does not outlive any two. `e85b66e` chose speed, and made that exception to the other promise. Safety wins.
-
-**The only machine of the second zone is slow.** P1 counts no version as saved without it. `e85b66e` waited too, by the same `is_saved`.
-
-In both, the log names the machine within 5 s. A disk that answers nothing shows as a stall by then, and one that holds up only writes after 20 s. `tests/simulation/test_slow_disks.py` has the tests.
-
-## A loaded job outlives any two machines
-
-If only two disks take files, a new version is on two machines or is not saved. `e85b66e` saved it, and said nothing: in its simulator, a loaded job on three machines with one full disk converged after 12 s with two copies.
-
-Stalling in that case was built. It breaks the promise that a job goes on beside a failed disk: the suite's seed 171 never ended. Beside a broken disk it also protects nothing, since the older third copies are gone too.
-
-So the job goes on, and its log says "saving on only two machines" before that commit. The manual states this under Copies.
+A save goes round wherever another machine can take the copy, [also in a second zone](bugs/a-save-waited-for-one-disk-of-the-other-zone.md). Where none can, the page had excepted a slow holder from the first promise, and a disk that takes no files from the second. Both exceptions are gone, and those cases are [an open bug](bugs/three-machines-cannot-keep-both-promises.md).
 
 ## A takeover needs 1.25 s more on the leader's machine
 

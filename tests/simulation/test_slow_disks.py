@@ -9,7 +9,7 @@ from elastic_cp.protocol.core.watched_disk import FIRST_PATIENCE_S
 from elastic_cp.protocol.storage.messages import Copy, Located, Put
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play, request, stalled, training
-from tests.simulation.test_unsound_disks import loaded
+from tests.simulation.test_unsound_disks import fewest_copies, loaded
 from tests.simulation.test_zones import zoned
 from tests.simulation.world import World
 
@@ -107,3 +107,27 @@ def test_a_write_whose_caller_gave_up_does_not_pass_for_a_durable_copy():
         assert place.platter.files.pop(name).durable_at <= world.now
 
     play(story, World(0))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the version would not outlive the other two")
+@pytest.mark.parametrize("zones", ["---", "aaab"])
+def test_a_save_goes_round_a_slow_holder_that_nothing_can_replace(zones):
+    async def story(world):
+        job, place = await loaded(world, exchanges=10**6), world.places[-1]
+        world.wires.delays.append(lambda flight: flight.kind == "Put" and flight.callee is place and 15.0)
+        version = world.records[job].version or 0
+        await asyncio.sleep(12)
+        return world.records[job].version - version
+
+    assert zoned(zones).run(story) > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job goes on beside a full disk")
+def test_a_loaded_job_outlives_any_two_of_three_machines_although_one_disk_is_full():
+    async def story(world):
+        job = await loaded(world, exchanges=10**6)
+        followers(world)[0].platter.full = True
+        await asyncio.sleep(12)
+        return fewest_copies(world, world.records[job].latest)
+
+    assert World(0, 3).run(story) == 3
