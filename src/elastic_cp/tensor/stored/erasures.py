@@ -132,6 +132,13 @@ def joined(earlier: bytes, listed: bytes, *, keeps_apart: bool = False) -> bytes
     return np.unique(table.view(f"V{DIGEST.itemsize}")).tobytes()
 
 
+def has_more(one: bytes, other: bytes) -> bool:
+    """Whether it lists a label that the other lacks. What they say of other spellings does not count."""
+    table, kind = np.frombuffer(one, DIGEST), f"V{DIGEST.itemsize}"
+    exact = table[table["sieve"] >> _SIEVE_BITS == _Kind.EXACT]
+    return not np.isin(exact.view(kind), np.frombuffer(other, kind)).all()
+
+
 class Erased:
     def __init__(self, listed: bytes, salt: bytes) -> None:
         table, self._salt = np.frombuffer(listed, DIGEST), salt
