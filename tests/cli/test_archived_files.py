@@ -92,16 +92,77 @@ def test_a_file_that_was_trimmed_to_its_header_holds_up_no_late_one(add, dataset
         assert dataset.add(tmp_path).rows == len(taps(7) + taps(9))
 
 
-UNASKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the corrections are taken back")
-
-
-@UNASKED
-def test_a_file_that_is_rewritten_and_renamed_takes_back_no_correction_unasked(add, tmp_path):
-    add([first := write(tmp_path / "1.csv", taps(0)), write(tmp_path / "2.csv", CORRECTIONS)])
+@pytest.mark.parametrize(
+    ("name", "rows", "corrected"),
+    [
+        ("processed/one.parquet", taps(0), 50),
+        ("processed/one.csv", taps(0)[:-1], 50),
+        ("processed/one.parquet", taps(0), 200),
+        ("one.parquet", taps(0), 50),
+        ("one.csv", taps(0)[::-1], 150),
+        ("processed/both.parquet", taps(1) + taps(0), 50),
+        ("both.parquet", taps(1) + taps(0), 50),
+    ],
+)
+def test_a_file_that_is_rewritten_and_renamed_takes_back_no_correction_unasked(
+    add, tmp_path, name, rows, corrected
+):
+    first, other = write(tmp_path / "1.csv", taps(0)), write(tmp_path / "0.csv", taps(1))
+    add([first, other, write(tmp_path / "2.csv", voided(taps(0)[:corrected]))])
     first.unlink()
-    write(tmp_path / "processed/one.parquet", taps(0))
-    with contextlib.suppress(InputError):
-        assert add(tmp_path) == 50
+    other.unlink()
+    write(tmp_path / name, rows)
+    with pytest.raises(InputError, match=f"has moved from {tmp_path}/[01].csv"):
+        add(tmp_path)
+    assert add(tmp_path, allow_overlap=True) == add(tmp_path) == 0
+
+
+@pytest.mark.parametrize("name", ["processed/all.parquet", "all.parquet"])
+def test_files_that_are_merged_with_their_corrections_need_no_word_until_another_comes(add, tmp_path, name):
+    parts = [taps(0), CORRECTIONS + taps(1)]
+    add(paths := [write(tmp_path / f"{number}.csv", rows) for number, rows in enumerate(parts)])
+    write(tmp_path / name, parts[0] + parts[1])
+    for path in paths:
+        path.unlink()
+    assert add(tmp_path) == 50
+    write(tmp_path / "2.csv", voided(taps(1)))
+    with pytest.raises(InputError, match=f"has moved from {paths[0]}"):
+        add(tmp_path)
+
+
+def test_corrections_and_new_exports_of_deleted_files_need_no_word(add, tmp_path):
+    rolling = CORRECTIONS + taps(0)[50:]
+    for name, rows, voids in [
+        ("1.csv", taps(0), 0),
+        ("2.csv", CORRECTIONS, 50),
+        ("3.csv", rolling, 50),
+        ("4.csv", rolling + taps(1)[:20], 50),
+        ("5.csv", voided(taps(0)), 200),
+        ("6.csv", taps(0)[::-1], 0),
+        ("fixes/a.csv", CORRECTIONS[::-1], 50),
+        ("fixes/b.csv", taps(0)[:20], 30),
+    ]:
+        path = write(tmp_path / name, rows)
+        assert add(tmp_path) == voids
+        path.unlink()
+
+
+@pytest.mark.parametrize("came_compressed", [False, True])
+def test_a_trimmed_file_is_known_in_every_packing(add, dataset, tmp_path, came_compressed):
+    def put(rows, is_compressed):
+        (tmp_path / "1.csv.gz").unlink(missing_ok=True)
+        plain = write(tmp_path / "1.csv", rows)
+        if is_compressed:
+            plain.with_suffix(".csv.gz").write_bytes(gzip.compress(plain.read_bytes()))
+            plain.unlink()
+
+    put(taps(0), came_compressed)
+    write(tmp_path / "2.csv", CORRECTIONS)
+    add(tmp_path)
+    dataset.erase({"card": [gone := taps(0)[0]["card"]]})
+    for is_compressed in (came_compressed, not came_compressed, came_compressed):
+        put([row for row in taps(0) if row["card"] != gone], is_compressed)
+        assert dataset.add(tmp_path).files_passed_over == 2
 
 
 @pytest.mark.parametrize("is_noted_first", [False, True])

@@ -18,6 +18,7 @@ from elastic_cp.protocol.changes import (
     looking,
     moves,
     ordering,
+    origins,
     overlaps,
     rereading,
     spellings,
@@ -201,8 +202,9 @@ class Changing:
             await self._judge(inputs, new, plan, replies)
             added = await overlaps.sketched(view, inputs, added)
             if columns.key and not view.spec.options.allow_overlap:
-                added = await moves.with_origins(view, inputs, notes.added, added, contests)
-                await moves.refuse_doubts(view, inputs, [*notes.added, *added], len(notes.added), contests)
+                added, idle = await origins.of_new_files(view, dataset, notes, inputs, added, counts)
+                known = [*notes.added, *added]
+                await moves.refuse_doubts(view, inputs, known, len(notes.added), contests, idle)
             new, notes = rereading.without_refilled(new), replace(notes, has_all_facts=True)
 
         def noted() -> Notes:

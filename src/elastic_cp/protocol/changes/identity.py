@@ -42,7 +42,7 @@ def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
         file, digest = plan.compressed.get(at) or (own.file, own.digest)
         path, mtime_ns = plan.paths.get(at) or moved(own.path, moves), plan.times.get(at, file.mtime_ns)
         file = replace(file, path=path, mtime_ns=mtime_ns)
-        plain = own.plain_digest or (own.digest if at in plan.compressed else None)
+        plain = plan.plain.get(at) or own.plain_digest or (own.digest if at in plan.compressed else None)
         first = None if own.origin == path else own.origin
         left = () if own.path in (path, own.origin) else (own.path,)
         own = replace(own, first_path=first, later_paths=(*own.later_paths, *left)[-LATER_PATHS:])
@@ -61,7 +61,9 @@ async def of_files(
     doubtful, packed = await compute(listing.to_hash)
     digests = await looking.by_able_readers(view, doubtful, looking.digests)
     unpacked = await looking.by_able_readers(view, packed, looking.unpacked_digests)
-    await _refuse_changed(view, dataset, notes, await compute(lambda: listing.changed(digests)))
+    await _refuse_changed(view, dataset, notes, changed := await compute(lambda: listing.changed(digests)))
+    trimmed = [own for own in changed.values() if codec_of(own.file.path)]
+    unpacked |= await looking.by_able_readers(view, trimmed, looking.unpacked_digests)
     await compute(lambda: listing.pair_by_bytes(digests, unpacked))
     lies_at = await looking.whereabouts(view, await compute(listing.to_seek))
     await compute(lambda: listing.settle_moves(lies_at, options, dataset.lacking))
@@ -69,7 +71,7 @@ async def of_files(
         await compute(lambda: listing.refuse_copies(digests))
     if not options.key:
         await compute(lambda: listing.refuse_other_forms(allow_overlap=options.allow_overlap))
-    return listing.named, await compute(lambda: listing.recognized(digests))
+    return listing.named, await compute(lambda: listing.recognized(digests, unpacked))
 
 
 async def of_table(
@@ -252,17 +254,21 @@ class _Listing:
         if options.key:  # Otherwise the order does not matter, so nothing need be presumed.
             self._moves = seen | {old: moved(new, seen) for old, new in self._moves.items()}
 
-    def recognized(self, digests: Mapping[str, str]) -> Recognized:
-        paths, times, compressed = {}, {}, {}
+    def recognized(self, digests: Mapping[str, str], unpacked: Mapping[str, str]) -> Recognized:
+        paths, times, compressed, plain = {}, {}, {}, {}
         for at, source in self.named.items():
             stored, file = self._added[at], source.file
             if file.path != moved(stored.path, self._moves):
                 paths[at] = file.path
             if file.fingerprint != stored.file.fingerprint:
                 compressed[at] = file, digests[file.path]
+                if file.path in unpacked or not codec_of(file.path):
+                    plain[at] = unpacked.get(file.path, digests[file.path])
             elif _is_touched(stored.file, source):
                 times[at] = file.mtime_ns
-        return Recognized(moves=tuple(self._moves.items()), paths=paths, times=times, compressed=compressed)
+        return Recognized(
+            moves=tuple(self._moves.items()), paths=paths, times=times, compressed=compressed, plain=plain
+        )
 
     def _by_move(self) -> dict[tuple[str, str] | None, tuple[list[int], list[int]]]:
         """The moves of folders that would explain new paths, each with those files and its unnamed ones."""

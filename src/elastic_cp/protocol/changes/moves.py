@@ -5,15 +5,11 @@ Rules:
 - If the add does not name a stored file, that may have moved unseen to where the new one lies. So it is
   looked for wherever the two would sort the other way round.
 - A new file supersedes a table, unless it sorts before a file of its series that was added before the table.
-- A new file may have been made from a stored one that is gone, if it has keys of it, and a name that only
-  that one has. It then counts as moved from there, unless it lies in the feed's next folder.
 """
 
 import posixpath
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
-
-from msgspec.structs import replace
+from collections.abc import Iterable, Sequence, Set
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import looking, reversals
@@ -22,38 +18,6 @@ from elastic_cp.protocol.changes.paths import Series, folders_of, move_between, 
 from elastic_cp.protocol.core.datasets import Recognized
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.view import View
-from elastic_cp.tensor.input.columns.agreement import without_format
-
-
-async def with_origins(
-    view: View,
-    inputs: Inputs,
-    stored: Sequence[Added],
-    new: Sequence[Added],
-    contests: Collection[tuple[int, int]],
-) -> list[Added]:
-    """The new files. One that was trimmed or converted as it moved cannot be known by its bytes."""
-    sources = {own.file.path: own for own in inputs.sources}
-
-    def name(file: Added) -> str:
-        return without_format(posixpath.basename(file.path))
-
-    def namesakes() -> dict[str, Added]:
-        named, by_name, found = (inputs.recognized or Recognized()).numbers_named(), defaultdict(list), {}
-        for at, own in enumerate(stored):
-            if not own.is_table:
-                by_name[name(own)].append(at)
-        for old, at in map(sorted, contests):
-            if at < len(stored) or old in named or (own := new[at - len(stored)]).is_table:
-                continue
-            if by_name.get(name(own)) == [old] and series_of(own.path) != series_of(stored[old].path):
-                found[own.path] = stored[old]
-        return found
-
-    olds = await view.cluster.host.threads.compute(namesakes) if contests else {}
-    is_at = await looking.whereabouts(view, [(sources[path], [old.path]) for path, old in olds.items()])
-    gone = {path: old.path for path, old in olds.items() if not is_at(old.file, old.path)}
-    return [replace(own, first_path=gone.get(own.path)) for own in new]
 
 
 async def refuse_doubts(
@@ -61,9 +25,13 @@ async def refuse_doubts(
     inputs: Inputs,
     files: Sequence[Added],
     stored: int,
-    contests: Collection[tuple[int, int]],
+    contests: Set[tuple[int, int]],
+    idle: Set[tuple[int, int]],
 ) -> None:
-    """The first so many `files` were `stored`. `contests` has one that lost a key, and one that took it."""
+    """The first so many `files` were `stored`. `contests` has one that lost a key, and one that took it.
+
+    The `idle` ones are known to change no row.
+    """
     compute, sources = view.cluster.host.threads.compute, {own.file.path: own for own in inputs.sources}
     declared = {new for _, new in view.spec.change.moved} if view.spec.change else set()
     plan = inputs.recognized or Recognized()
@@ -94,7 +62,7 @@ async def refuse_doubts(
             view, await compute(lambda: [(sources[own], places(own)) for own in rivals])
         )
         await compute(judge)
-    await compute(lambda: reversals.refuse(files, stored, plan, contests))
+    await compute(lambda: reversals.refuse(files, stored, plan, contests - idle))
 
 
 def _refuse_unseen(path: str, other: Added, is_at: looking.IsAt, series: Series) -> None:

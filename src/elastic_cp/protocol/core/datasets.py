@@ -136,6 +136,8 @@ class Recognized(msgspec.Struct, frozen=True, kw_only=True):
     """Of those that were only touched."""
     compressed: dict[int, tuple[InputFile, str]] = {}
     """With their new digests."""
+    plain: dict[int, str] = {}
+    """The digests of their plain bytes."""
     again: dict[str, int] = {}
     """Those among the job's sources, by path."""
     risen: tuple[int, ...] = ()
