@@ -12,7 +12,7 @@ import pytest
 
 from elastic_cp import InputError
 from elastic_cp.tensor.stored import key_sums
-from tests.cli.dataset_support import KEY, as_columns, changed, day, voided
+from tests.cli.dataset_support import KEY, as_columns, changed, day, voided, write
 from tests.cli.test_add_verdicts import add, dataset, taps  # noqa: F401
 
 # ruff: noqa: F811
@@ -74,7 +74,7 @@ def test_a_file_that_has_been_corrected_may_lose_an_erased_rider(add, dataset, o
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("TRIMMED_FILES", 2))))
-def test_a_keyed_file_is_skipped_only_if_the_files_give_the_stored_rows(add, dataset, seed):
+def test_a_keyed_file_is_skipped_only_if_the_files_give_the_stored_rows(add, dataset, tmp_path, seed):
     rng = random.Random(seed)
 
     def drawn(count):
@@ -94,10 +94,12 @@ def test_a_keyed_file_is_skipped_only_if_the_files_give_the_stored_rows(add, dat
         edited = files | {name: [*rng.choices(list(rows.values()), k=2), *rows.values()]}
         if rng.random() < 0.3:
             edited[name] += rng.choices(files[name], k=2)
+        path = write(tmp_path / name, edited[name])
         with contextlib.suppress(InputError):
-            add(name, edited[name])
+            dataset.add(rng.choice([path, tmp_path]))
             assert true_rows(edited) == true_rows(files)
             files = edited
+        write(path, files[name])
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -125,6 +127,36 @@ def test_a_file_that_corrects_itself_may_lose_an_erased_rider(add, dataset, opti
         with pytest.raises(InputError, match="has changed since it was added"):
             add("a.csv", wrong)
     assert add("a.csv", LEFT + twice + thrice).files_passed_over == 1
+
+
+@pytest.mark.parametrize("options", [{}, {"where": "fare!=child"}])
+def test_a_file_whose_corrections_were_dropped_may_lose_an_erased_rider(add, dataset, tmp_path, options):
+    add("a.csv", ROWS, key=KEY, count_rows=True, **options)
+    add("b.csv", changed(LEFT[-20:], time=lambda time: time - timedelta(1), fare=lambda _: "void"))
+    dataset.drop(day(1))
+    rows = dataset.erase({"card": [GONE]}).rows
+    write(tmp_path / "a.csv", [*LEFT, taps(2)[0] | {"km": 1.0, "fare": "pass"}])
+    with pytest.raises(InputError, match="has changed since it was added"):
+        dataset.add(tmp_path)
+    write(tmp_path / "a.csv", LEFT)
+    done = dataset.add(tmp_path)
+    assert (done.files_passed_over, done.rows) == (2, rows)
+
+
+@pytest.mark.parametrize("options", [{}, {"where": "fare!=child"}])
+def test_a_trimmed_file_brings_back_its_unloaded_week(add, dataset, tmp_path, options):
+    later = [row | {"km": 1.0} for row in taps(7)]
+    add("a.csv", ROWS + later, key=KEY, count_rows=True, **options)
+    add("b.csv", changed(later[:20], time=lambda time: time - timedelta(5)) + voided(ROWS[:20]))
+    dataset.erase({"card": [GONE]})
+    whole, left = dataset.show().rows_by_day, LEFT + [row for row in later if row["card"] != GONE]
+    dataset.unload(day(0))
+    write(tmp_path / "a.csv", [*left, taps(8)[0] | {"km": 1.0, "fare": "pass"}])
+    with pytest.raises(InputError, match="has changed since it was added"):
+        dataset.add(tmp_path)
+    write(tmp_path / "a.csv", left)
+    dataset.add(tmp_path)
+    assert (dataset.show().rows_by_day, dataset.show().unloaded_weeks) == (whole, ())
 
 
 def test_a_file_with_more_superseded_rows_than_a_table_holds_may_lose_an_erased_rider(dataset, tmp_path):

@@ -61,7 +61,8 @@ async def of_files(
     doubtful, packed = await compute(listing.to_hash)
     digests = await looking.by_able_readers(view, doubtful, looking.digests)
     unpacked = await looking.by_able_readers(view, packed, looking.unpacked_digests)
-    await _refuse_changed(view, dataset, notes, changed := await compute(lambda: listing.changed(digests)))
+    changed = await compute(lambda: listing.changed(digests))
+    await _refuse_changed(view, dataset, notes, changed, listing.named)
     trimmed = [own for own in changed.values() if codec_of(own.file.path)]
     unpacked |= await looking.by_able_readers(view, trimmed, looking.unpacked_digests)
     await compute(lambda: listing.pair_by_bytes(digests, unpacked))
@@ -111,23 +112,25 @@ async def trimmed_to_nothing(
     changed = await view.cluster.host.threads.compute(
         lambda: {at: by_path[path] for at, path in known if path in by_path}
     )
-    return await _only_trimmed(view, dataset, notes, changed)
+    return await _only_trimmed(view, dataset, notes, changed, {})
 
 
 async def _only_trimmed(
-    view: View, dataset: DatasetRecord, notes: Notes, changed: dict[int, Source]
+    view: View, dataset: DatasetRecord, notes: Notes, changed: dict[int, Source], named: Mapping[int, Source]
 ) -> set[int]:
     if not (changed and notes.erased):
         return set()
     return await looking.by_able_readers(
-        view, list(changed.values()), lambda *_: trimming.with_their_rows(view, dataset, notes, changed)
+        view,
+        list(changed.values()),
+        lambda *_: trimming.with_their_rows(view, dataset, notes, changed, named),
     )
 
 
 async def _refuse_changed(
-    view: View, dataset: DatasetRecord, notes: Notes, changed: dict[int, Source]
+    view: View, dataset: DatasetRecord, notes: Notes, changed: dict[int, Source], named: Mapping[int, Source]
 ) -> None:
-    same = await _only_trimmed(view, dataset, notes, changed)
+    same = await _only_trimmed(view, dataset, notes, changed, named)
     for source in (source for at, source in changed.items() if at not in same):
         raise InputError(
             f"{source.file.path} has changed since it was added to dataset {dataset.name}, and nothing "

@@ -81,10 +81,7 @@ def to_read(
         firsts += unused[: bool(firsts) and at in given]
         return next((path for path in firsts if path and path < own.nearest_path(path)), None)
 
-    in_key = {column.source.lower() for column in dataset.schema.key}
-    may_be_any = any(name.lower() not in in_key for name in notes.erased)
-    incomplete = lacking.union(range(len(added) if may_be_any else min(len(added), dataset.dropped_from)))
-    rivals = {at: own for at in incomplete if (own := preceded_by(at))}
+    rivals = {at: own for at in incomplete(dataset, notes) if (own := preceded_by(at))}
     if (absent := sorted(rivals.keys() - given)) and not allow_overlap:
         later = some([added[at].name(at) for at in absent])
         way = (
@@ -98,6 +95,13 @@ def to_read(
             "or say --allow-overlap if the rows that are gone correct none"
         )
     return sorted(restored | (rivals.keys() & given))
+
+
+def incomplete(dataset: DatasetRecord, notes: Notes) -> set[int]:
+    """The files that may have a row that supersedes its key, and is no longer stored."""
+    in_key = {column.source.lower() for column in (dataset.schema.key if dataset.schema else ())}
+    may_be_any, count = any(name.lower() not in in_key for name in notes.erased), len(notes.added)
+    return dataset.lacking.union(range(count if may_be_any else min(count, dataset.dropped_from)))
 
 
 def with_weeks(files: Sequence[Added], written: Collection[tuple[int, int]]) -> tuple[Added, ...]:

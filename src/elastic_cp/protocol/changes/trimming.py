@@ -3,6 +3,7 @@
 Users remove erased riders from their input files. What was removed is gone, so only the rows can tell.
 With a key it may also have rows that would change nothing: superseded ones whose keys later files have, and
 dropped or erased ones whose keys no stored row has. Of a key that it has twice, the last row counts.
+Its rows of an unloaded week are not compared, since the add stores them as they are now.
 """
 
 import enum
@@ -15,10 +16,11 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.protocol.changes import rereading
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.stored_ranges import OfRange, ask_ranges, stored_steps
 from elastic_cp.protocol.core.datasets import DatasetRecord
-from elastic_cp.protocol.core.ports import Request
+from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.epochs.handouts import Handout, hand_out, received
@@ -34,6 +36,7 @@ from elastic_cp.tensor.stored import facts, key_sums, schemas, sums
 from elastic_cp.tensor.stored.columns import columns_of, stored_form
 from elastic_cp.tensor.stored.key_sums import Wanted
 from elastic_cp.tensor.stored.reading import Portion
+from elastic_cp.tensor.stored.sums import Fate
 
 ALL_CELLS, FEWEST_CELLS = 640_000, 1 << 12
 """In the tables that all nodes send for one file, and in each."""
@@ -62,15 +65,19 @@ class SumStoredRows(Request[np.ndarray], OfRange, frozen=True):
 
 
 async def with_their_rows(
-    view: View, dataset: DatasetRecord, notes: Notes, changed: Mapping[int, Source]
+    view: View,
+    dataset: DatasetRecord,
+    notes: Notes,
+    changed: Mapping[int, Source],
+    named: Mapping[int, Source],
 ) -> set[int]:
-    """Those of the files, by number, up to the first that has other rows."""
+    """Those of the files, by number, up to the first that has other rows. The add has all the `named`."""
     sources = list(changed.values())
     comparison = await _comparison(view, dataset, notes, sources)
     read, stored = await both(comparison.of_files(sources), comparison.of_tiles(Summed(list(changed))))
     same = set()
     for (at, source), ours, theirs in zip(changed.items(), read, stored, strict=True):
-        if ours != theirs and not await comparison.by_key([at], source):
+        if ours != theirs and not await comparison.by_key([at], source, named):
             break
         same.add(at)
     return same
@@ -80,7 +87,7 @@ async def likeness(
     view: View, dataset: DatasetRecord, notes: Notes, numbers: list[int], source: Source
 ) -> Likeness:
     """Of a file to the stored ones with those numbers, in a dataset with a key."""
-    return await (await _comparison(view, dataset, notes, [source])).by_key(numbers, source)
+    return await (await _comparison(view, dataset, notes, [source])).by_key(numbers, source, {})
 
 
 async def _comparison(
@@ -100,11 +107,12 @@ class _Comparison:
         """The dataset has the `columns`, and the files are read by the `schema`."""
         self._view, self._dataset, self._added = view, dataset, notes.added
         self._columns, self._schema, self._compute = columns, schema, view.cluster.host.threads.compute
+        self._incomplete = rereading.incomplete(dataset, notes)
         dated_by = columns.modes.index(columns.dated_mode) if columns.dated_mode else None
         first_day = day_of(dataset.before or date.min)
         self._absent = sums.Absent(notes.erased, dataset.salt, dated_by, first_day, tuple(dataset.unloaded))
 
-    async def by_key(self, numbers: list[int], source: Source) -> Likeness:
+    async def by_key(self, numbers: list[int], source: Source, named: Mapping[int, Source]) -> Likeness:
         """If more keys differ than a table gives up, they are compared in shares."""
         if not self._columns.key:
             return Likeness.NONE
@@ -115,7 +123,7 @@ class _Comparison:
         for share in range(shares):
             if shares > 1:
                 surplus = await self._surplus(numbers, source, Wanted(cells, (share, shares)))
-            if not (found := min(found, await self._judged(numbers, source, surplus))):
+            if not (found := min(found, await self._judged(numbers, source, surplus, named))):
                 break
         return found
 
@@ -123,7 +131,9 @@ class _Comparison:
         (read,), stored = await both(self.of_files([source], wanted), self.of_tiles(Summed(numbers, wanted)))
         return np.asarray(read - stored)
 
-    async def _judged(self, numbers: list[int], source: Source, surplus: Array) -> Likeness:
+    async def _judged(
+        self, numbers: list[int], source: Source, surplus: Array, named: Mapping[int, Source]
+    ) -> Likeness:
         """`surplus` has the file's rows, less those that the dataset has of those files."""
         cells = surplus.shape[-1]
 
@@ -136,40 +146,61 @@ class _Comparison:
             return Likeness.NONE
         if not len(keys):
             return Likeness.CURRENT
-        (listed,), own = await both(
-            self.of_files([source], Wanted(cells, keys=keys)), stored_in(numbers, keys)
-        )
+        weeks = tuple(week for week, own in self._dataset.unloaded.items() if {*numbers} <= {*own})
+        listed, own = await both(self._listed(source, keys, weeks), stored_in(numbers, keys))
         if not (idle := await self._compute(lambda: _idle_rows(listed, own, surplus))):
             return Likeness.NONE
-        keys, rows, is_stored = idle
-        is_lost = is_stored | bool(self._dataset.unloaded)  # Nothing tells the keys of an unloaded week.
+        is_due = ~np.isin(idle[2], [Fate.UNLOADED, *[Fate.VOID] * bool(weeks)])
+        keys, rows, fates = (own[is_due] for own in idle)
+        may_be_absent = np.isin(
+            fates, [Fate.ABSENT, *[Fate.VOID] * (max(numbers) < self._dataset.dropped_from)]
+        )
+        may_be_absent &= not self._dataset.unloaded  # Nothing tells the keys of an unloaded week.
         winners = await self._compute(
             lambda: sorted({own for at in numbers for own in _winners(self._added, at)} - {*numbers})
         )
-        ours = await self._compute(lambda: key_sums.of(keys[is_lost], rows[is_lost], cells))
-        if not key_sums.have_the_same_keys(ours, theirs := await stored_in(winners, keys[is_lost])):
+        others = sorted({*range(len(self._added))} - {*winners})
+        theirs = await stored_in(winners, keys)
+        taken = await self._compute(lambda: key_sums.keys_in(theirs))
+        if taken is None or (await stored_in(others, keys[may_be_absent])).any():
             return Likeness.NONE
-        if (await stored_in(sorted({*range(len(self._added))} - {*winners}), keys[~is_lost])).any():
+        is_taken = key_sums.are_among(keys, taken)
+        unexplained = keys[~(is_taken | may_be_absent)]
+        # The rows that superseded them may be gone too, and are then sought in the later files.
+        for at in sorted(self._incomplete.intersection(named, winners)):
+            if len(unexplained):
+                unexplained = np.setdiff1d(unexplained, (await self._listed(named[at], unexplained))[1])
+        if len(unexplained):
             return Likeness.NONE
-        is_current = np.array_equal(ours, theirs) and not (await stored_in(winners, keys[~is_lost])).any()
-        return Likeness.CURRENT if is_current else Likeness.CORRECTED
+        ours = await self._compute(lambda: key_sums.of(keys[is_taken], rows[is_taken], cells))
+        return Likeness.CURRENT if np.array_equal(ours, theirs) else Likeness.CORRECTED
+
+    async def _listed(self, source: Source, keys: Array, unloaded_weeks: tuple[int, ...] = ()) -> Array:
+        """As `sums.listed` has them."""
+        absent = msgspec.structs.replace(self._absent, unloaded_weeks=unloaded_weeks)
+        _, found = await self._read([source], absent, Wanted(0, keys=keys))
+        return np.concatenate(list(found.values()), axis=1)
 
     async def of_files(self, sources: Sequence[Source], wanted: Wanted | None = None) -> list[Array]:
         """With `wanted`, of only one."""
-        view, shares, terms = self._view, defaultdict(list), defaultdict(list)
-        pieces = [(source, piece) for source in sources for piece in range(source.file.pieces)]
-        for node, piece in zip(in_turns(view, [source for source, _ in pieces]), pieces, strict=True):
-            shares[node].append(piece)
-        asked = self._schema, view.spec.options, self._absent, wanted
-        found = await view.each(shares, lambda node: SumRows(tuple(shares[node]), *asked))
-        if wanted and wanted.keys is not None:
-            return [np.concatenate(list(found.values()), axis=1)]
+        (shares, found), terms = await self._read(sources, self._absent, wanted), defaultdict(list)
         for node, own in found.items():
             for (source, _), term in zip(shares[node], [own] if wanted else own, strict=False):
                 terms[source.name].append(term)
         return await self._compute(
             lambda: [np.asarray(np.sum(terms[own.name], 0, np.uint64)) for own in sources]
         )
+
+    async def _read(
+        self, sources: Sequence[Source], absent: sums.Absent, wanted: Wanted | None
+    ) -> tuple[Mapping[Member, list[tuple[Source, int]]], Mapping[Member, Array]]:
+        """Each reader's pieces, and its answer."""
+        view, shares = self._view, defaultdict(list)
+        pieces = [(source, piece) for source in sources for piece in range(source.file.pieces)]
+        for node, piece in zip(in_turns(view, [source for source, _ in pieces]), pieces, strict=True):
+            shares[node].append(piece)
+        asked = self._schema, view.spec.options, absent, wanted
+        return shares, await view.each(shares, lambda node: SumRows(tuple(shares[node]), *asked))
 
     async def of_tiles(self, summed: Summed) -> Array:
         view, first, last, nodes = self._view, min(summed.numbers), max(summed.numbers), self._view.workers
@@ -186,14 +217,14 @@ def _idle_rows(listed: Array, own: Array, surplus: Array) -> tuple[Array, Array,
     The table `own` has its stored rows of the listed keys. None unless those are their keys' last, and all
     the others make up the `surplus`.
     """
-    _, keys, rows, is_stored = listed[:, np.lexsort(listed[:2])]
+    _, keys, rows, fates = listed[:, np.lexsort(listed[:2])]
     if (held := key_sums.keys_in(own)) is None or not len(keys):
         return None
     is_last, is_held = np.append(keys[1:] != keys[:-1], True), key_sums.are_among(keys, held)
     others, idle = ~(is_last & is_held), is_last & ~is_held
     if not np.array_equal(key_sums.of(keys[others], rows[others], own.shape[-1]), surplus):
         return None
-    return keys[idle], rows[idle], is_stored[idle] != 0
+    return keys[idle], rows[idle], fates[idle]
 
 
 def _winners(files: Sequence[Added], number: int) -> list[int]:

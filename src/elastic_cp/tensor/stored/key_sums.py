@@ -70,10 +70,6 @@ def are_among(keys: Array, rising: Array) -> Array:
     return np.asarray(np.searchsorted(rising, keys) != np.searchsorted(rising, keys, "right"))
 
 
-def have_the_same_keys(one: Array, other: Array) -> bool:
-    return np.array_equal(one[:-1], other[:-1])
-
-
 def mixed(hashes: Array) -> Array:
     return Labels(np.ascontiguousarray(hashes).view(np.int64)).hashes()
 

@@ -4,6 +4,7 @@ A row that was left out and only supersedes others counts with its key alone.
 A row that is dropped or erased also supersedes others, so it counts unless its key has an erased label.
 """
 
+import enum
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -36,6 +37,15 @@ class Absent(msgspec.Struct, frozen=True):
     unloaded_weeks: tuple[int, ...]
 
 
+class Fate(enum.IntEnum):
+    """What would become of a row that nothing supersedes."""
+
+    STORED = 0
+    VOID = 1
+    UNLOADED = 2
+    ABSENT = 3
+
+
 class Hashed(NamedTuple):
     rows: Array
     keys: Array
@@ -57,17 +67,17 @@ def by_key(batches: Iterable[Batch], schema: Schema, absent: Absent, wanted: key
 def listed(
     pieces: Iterable[tuple[int, Iterable[Batch]]], schema: Schema, absent: Absent, wanted: key_sums.Wanted
 ) -> Array:
-    """For each wanted row in turn: its piece, its key's hash, its own, and whether it would be stored."""
+    """For each wanted row in turn: its piece, its key's hash, its own, and its fate."""
     found = [np.empty((4, 0), np.uint64)]
     for piece, batches in pieces:
-        for own, is_stored in _hashed(batches, schema, absent):
-            rows = np.stack([np.full_like(own.keys, piece), own.keys, own.rows, is_stored])
+        for own, fates in _hashed(batches, schema, absent):
+            rows = np.stack([np.full_like(own.keys, piece), own.keys, own.rows, fates])
             found.append(rows[:, wanted.among(own.keys)])
     return np.concatenate(found, axis=1)
 
 
 def _hashed(batches: Iterable[Batch], schema: Schema, absent: Absent) -> Iterator[tuple[Hashed, Array]]:
-    """With whether each row would be stored. `schema` has the dataset's columns, in their order."""
+    """With the rows' fates. `schema` has the dataset's columns, in their order."""
     names = [mode.source.lower() for mode in schema.modes]
     erased = {names.index(name.lower()): Erased(own, absent.salt) for name, own in absent.erased.items()}
     in_key = {column.source.lower() for column in schema.key}
@@ -77,24 +87,26 @@ def _hashed(batches: Iterable[Batch], schema: Schema, absent: Absent) -> Iterato
         is_kept = is_kept if batch.keyed_at is None else is_kept[batch.keyed_at]
         is_kept = is_kept if batch.keys else is_kept[is_kept]
         keys = _hashes(batch.keys) if batch.keys else np.empty(len(is_kept), np.uint64)
-        rows, (counts, is_stored) = keys.copy(), np.ones((2, len(keys)), np.bool_)
+        rows, counts = keys.copy(), np.ones(len(keys), np.bool_)
+        fates = np.where(is_kept, Fate.STORED, Fate.VOID).astype(np.uint8)
         if len(batch.values):
-            for at, own in erased.items():
-                is_allowed = ~own.among(Labels.from_arrow(decoded(batch.labels[at])))
-                (counts if names[at] in in_key else is_stored)[is_kept] &= is_allowed
+            kept_at = np.flatnonzero(is_kept)
             if absent.dated_by is not None:
                 days = batch.seconds[schema.modes[absent.dated_by].name] // (QUARTERS_A_DAY * QUARTER_S)
-                is_stored[is_kept] &= (days >= absent.first_day) & ~np.isin(
-                    week_of(days), absent.unloaded_weeks
-                )
+                fates[kept_at[np.isin(week_of(days), absent.unloaded_weeks)]] = Fate.UNLOADED
+                fates[kept_at[days < absent.first_day]] = Fate.ABSENT
+            for at, own in erased.items():
+                erased_at = kept_at[own.among(Labels.from_arrow(decoded(batch.labels[at])))]
+                fates[erased_at] = Fate.ABSENT
+                counts[erased_at] &= names[at] not in in_key
             cells = [
                 as_arrow(batch.seconds[mode.name].astype(np.int64)) if mode.time_part else batch.labels[at]
                 for at, mode in enumerate(schema.modes)
             ]
             cells += (own.filter(as_arrow(is_kept)) for own in batch.keys)
             rows[is_kept] = _hashes(cells, batch.values)
-        keys, counts = (keys, counts) if in_key else (rows, is_stored)
-        yield Hashed(rows[counts], keys[counts]), is_stored[counts]
+        keys, counts = (keys, counts) if in_key else (rows, fates == Fate.STORED)
+        yield Hashed(rows[counts], keys[counts]), fates[counts]
 
 
 def of_cut(form: RowFormat, file: OpenFile, cut: Cut) -> tuple[Hashed, Array]:
