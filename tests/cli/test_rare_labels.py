@@ -7,6 +7,7 @@ import pytest
 
 from elastic_cp import InputError, Result, erase, fit, inspect, track
 from elastic_cp.client.results import label_tables
+from elastic_cp.client.results.comparison import compare
 from elastic_cp.client.results.summary import Origin
 from elastic_cp.model.block import Block
 from elastic_cp.tensor.labelling import users
@@ -57,6 +58,40 @@ def test_a_label_that_has_lost_its_riders_but_one_is_hidden_again(cluster, tmp_p
     rows = with_nights([ADDRESS], cards[:1], 50, week=1)
     text = passed_on(fit(rows, out=tmp_path / "next", cluster=cluster, warm_start=first), tmp_path)
     assert ADDRESS not in text and "Mill Lane" in text
+
+
+def test_track_names_no_label_that_any_of_its_results_hides(cluster, tmp_path):
+    cards = [f"S{number}" for number in range(10)]
+    first = fit(with_nights([ADDRESS], cards, 40), 3, cluster=cluster, modes=TAP_MODES)
+    (unknown := tmp_path / "unknown.csv").write_text(f"station\n{ADDRESS}\n")
+    dark = fit(taps(1), cluster=cluster, warm_start=first, unknown=unknown)
+    last = fit(with_nights([ADDRESS], cards[:1], 50, week=2), 3, cluster=cluster, modes=TAP_MODES)
+
+    def page(*results):
+        with pytest.warns(UserWarning, match="did not observe"):
+            track(results, out=tmp_path / "track.html")
+        return (tmp_path / "track.html").read_text()
+
+    assert ADDRESS in page(first, dark)
+    assert (
+        ADDRESS not in (text := page(dark, last) + page(first, dark, last)) and "observe (withheld)" in text
+    )
+
+
+def test_a_label_that_has_gained_riders_does_not_show_its_only_earlier_one(cluster, tmp_path):
+    first = fit(with_nights([ADDRESS], ["S"], 20), 3, cluster=cluster, modes=TAP_MODES)
+    rows = with_nights([ADDRESS], [f"S{number}" for number in range(40)], 10, week=1)
+    result = fit(rows, out=tmp_path / "next", cluster=cluster, warm_start=first)
+    copy = result.strip(tmp_path / "copy", all_components=True)
+    assert ADDRESS in copy.labels("station").to_pylist()
+    earlier = copy.previous_factor("station")["label"].to_pylist()
+    assert ADDRESS not in earlier and "Mill Lane" in earlier
+    for each in (result, copy):
+        compared = compare(each, "station")
+        assert ADDRESS not in map(compared.name, range(len(compared.now)))
+    assert "is new" not in copy.report().read_text()
+    copy = result.strip(tmp_path / "public", all_components=True, public="station")
+    assert ADDRESS in copy.previous_factor("station")["label"].to_pylist()
 
 
 def test_a_filter_does_not_show_the_label_that_it_leaves_out(cluster, tmp_path):

@@ -1,6 +1,6 @@
 """What the result of a warm start keeps of the earlier result, for its report."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from itertools import compress
 from pathlib import Path
 
@@ -41,8 +41,17 @@ def with_earlier_labels(
     own = label_tables.unpacked(summary.common_labels)
     for mode in shown.keys() & judged.keys():
         shown[mode] = dict.fromkeys(shown[mode].keys() - judged[mode].difference(own[mode]), 1)
-    origin = replace(origin, doubts=joined(origin.doubts, origin.by_row.doubts), by_row=None)
+    rare = {mode: _rare(rows[mode], common[mode], shown[mode]) for mode in common.keys() & rows.keys()}
+    doubts = joined(origin.doubts, origin.by_row.doubts)
+    origin = replace(origin, doubts=doubts, rare_labels=label_tables.packed(rare), by_row=None)
     return replace(summary, common_labels=label_tables.packed(shown), warm_start=origin)
+
+
+def _rare(earlier: EarlierRows, were_common: bytes, shown: Collection[str]) -> dict[str, int]:
+    were_rare = (users.unpacked(were_common) == 0) & earlier.rows.any(axis=1)
+    return {
+        label: 1 for label in label_tables.table_of(earlier.labels.to_arrow(), were_rare) if label in shown
+    }
 
 
 def keep_previous(record: JobRecord, modes: Mapping[str, EarlierRows], folder: Path) -> None:

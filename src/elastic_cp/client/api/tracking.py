@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.hidden import hidden_modes
+from elastic_cp.client.results.hidden import hidden_modes, side_by_side
 from elastic_cp.client.results.layout import is_report
 from elastic_cp.client.results.lookup import ABSENT
 from elastic_cp.client.results.staging import check_file, write_whole
@@ -35,7 +35,8 @@ def track(results: Sequence[ResultFolder | Location], *, out: Sequence[Location]
     tables = [check_table_file(each, DRIFTED) for each in files if Path(each) not in pages]
     for path in pages:
         check_file(path, is_report, "page")
-    stages = followed([each if isinstance(each, ResultFolder) else ResultFolder(each) for each in results])
+    opened = [each if isinstance(each, ResultFolder) else ResultFolder(each) for each in results]
+    stages = followed(side_by_side(opened))
     for note in caveats(stages, [stage.result.location for stage in stages]):
         warnings.warn(note, stacklevel=2)
     table = pa.concat_tables(_rows(stage, stages[0]) for stage in stages)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.first_selves import as_stored_beside, first_selves, of_length_one
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.hidden import WITHHELD, are_shown
+from elastic_cp.client.results.hidden import WITHHELD, were_rare, were_shown
 from elastic_cp.client.results.lookup import rows_among
 from elastic_cp.client.results.modes import is_of_dates, label_text, time_of
 from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, doubts_at, own_doubts_at, weekdays_at
@@ -131,14 +131,15 @@ def _aligned(result: ResultFolder, mode: str) -> Comparison | None:
         np.column_stack([as_numpy(previous[name].combine_chunks()) for name in result.components]),
     )
     gone = old_labels.filter(as_arrow(is_gone))
-    is_shown = np.concatenate([are_shown(result, mode, each) for each in (labels, gone)])
+    is_shown = np.concatenate([were_shown(result, mode, each) for each in (labels, gone)])
     doubts, is_left_out = _doubts(result, mode, [labels, gone])
     if not is_of_dates(result, mode):
         # Whatever part of a label was observed before shows a fall to nothing.
         is_shut = before.any(axis=1) & ~now.any(axis=1) & (doubts[0] < UNOBSERVED / WHOLE)
         is_left_out &= ~(is_shut & (doubts[1] < 1))
     origin, sizes = result.summary.warm_start, sizes_of(now[: len(labels)], result.weights)
-    withheld = np.flatnonzero(may_be_withheld(origin, mode, old_labels, labels, sizes))
+    lacks_row = were_rare(result, mode, labels) & ~before[: len(labels)].any(axis=1)
+    withheld = np.flatnonzero(lacks_row | may_be_withheld(origin, mode, old_labels, labels, sizes))
     doubts[1, withheld], is_left_out[withheld] = 1, True
     is_absent = is_left_out & (np.arange(len(now)) >= len(labels))
     kept_by_nodes, kept = (

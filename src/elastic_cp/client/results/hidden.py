@@ -1,9 +1,11 @@
 """Which of a result's modes and labels are hidden, and why."""
 
-from collections.abc import Collection
+import copy
+from collections.abc import Collection, Sequence
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
@@ -11,6 +13,7 @@ from elastic_cp.client.results.privacy import how_to_show, is_public, is_public_
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labelling.users import HANDFUL
 
+FORMAT_WITH_COUNTED_RIDERS = 4
 WITHHELD = "(withheld)"
 """What a page says in place of a hidden label."""
 
@@ -46,6 +49,42 @@ def are_shown(result: ResultFolder, mode: str, labels: pa.Array) -> Array:
     if mode not in result.summary.common_labels or _is_public(result, mode):
         return np.ones(len(labels), bool)
     return label_tables.looked_up(labels, label_tables.unpacked(result.summary.common_labels)[mode]) > 0
+
+
+def were_shown(result: ResultFolder, mode: str, labels: pa.Array) -> Array:
+    """Whether their rows in the warm start's factor may be shown too."""
+    is_shown, is_rare = are_shown(result, mode, labels), were_rare(result, mode, labels)
+    return is_shown & ~is_rare if is_rare.any() and not _is_public(result, mode) else is_shown
+
+
+def were_rare(result: ResultFolder, mode: str, labels: pa.Array) -> Array:
+    tables = label_tables.unpacked(origin.rare_labels) if (origin := result.summary.warm_start) else {}
+    return label_tables.looked_up(labels, tables.get(mode)) > 0
+
+
+def side_by_side(results: Sequence[ResultFolder]) -> list[ResultFolder]:
+    """For one page: none shows a label of which another has a row that it hides."""
+    counted = [each for each in results if each.summary.format >= FORMAT_WITH_COUNTED_RIDERS]
+    modes = {mode for each in results for mode in each.summary.common_labels}
+    rare = {mode: {own for each in counted for own in _rare(each, mode)} for mode in modes}
+
+    def narrowed(result: ResultFolder) -> ResultFolder:
+        tables, twin = label_tables.unpacked(result.summary.common_labels), copy.copy(result)
+        common = {mode: dict.fromkeys(own.keys() - rare[mode], 1) for mode, own in tables.items()}
+        twin.summary = replace(result.summary, common_labels=label_tables.packed(common))
+        return twin
+
+    return list(map(narrowed, results))
+
+
+def _rare(result: ResultFolder, mode: str) -> set[str]:
+    if mode not in result.exported_modes or _is_public(result, mode):
+        return set()
+    common = label_tables.unpacked(result.summary.common_labels).get(mode, {})
+    return (
+        label_tables.table_of(result.labels(mode), np.count_nonzero(result.matrix(mode), axis=1)).keys()
+        - common.keys()
+    )
 
 
 def shown_as(result: ResultFolder, mode: str, labels: pa.Array) -> list[object]:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.hidden import hidden_modes
+from elastic_cp.client.results.hidden import FORMAT_WITH_COUNTED_RIDERS, hidden_modes
 from elastic_cp.client.results.observed import WHOLE, doubts_of
 from elastic_cp.client.results.people import handfuls, spreads_to_keep
 from elastic_cp.client.results.readings import reading_of
@@ -27,6 +27,12 @@ def origin_of(earlier: ResultFolder) -> Origin:
         for mode, own in dark.items()
         if own and mode in common
     }
+    if summary.format >= FORMAT_WITH_COUNTED_RIDERS:  # Also a mode in which no label is common was judged.
+        common |= {
+            mode: {}
+            for mode in earlier.exported_modes
+            if mode.lower() in users.SHOWN_BY_NAME and mode not in common
+        }
     return Origin(
         earlier.location,
         *summary.identity,

@@ -15,7 +15,7 @@ from elastic_cp.client.results.changes import with_own_calendar
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.gaps import may_lack_much
-from elastic_cp.client.results.hidden import are_shown, hidden_modes
+from elastic_cp.client.results.hidden import are_shown, hidden_modes, were_shown
 from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.observed import UNOBSERVED
 from elastic_cp.client.results.people import earlier_handfuls, handfuls, makers_of
@@ -23,9 +23,10 @@ from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.readings import for_sharing
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
-from elastic_cp.client.results.summary import Summary
+from elastic_cp.client.results.summary import Origin, Summary
 from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow, text_array
 from elastic_cp.tensor.factor_files import LABEL
@@ -40,6 +41,9 @@ def strip(
     """Only what is known to be harmless is copied: not a report, which may show any mode."""
     summary, few = _shared(result, hidden_modes(result, omit), all_components)
     summary = replace(summary, withheld_parts=_withheld_parts(result, summary.omitted_modes, few))
+    summary = replace(
+        summary, warm_start=summary.warm_start and _without_rare_rows(result, summary.warm_start)
+    )
     columns = [name for number, name in enumerate(result.components) if number not in few]
     origin, kept = result.summary.warm_start, summary.warm_start
     has_lost_origin, has_lost_dates = origin and not kept, origin and kept and origin.dates != kept.dates
@@ -102,12 +106,28 @@ def _withheld_parts(
     """With what an earlier `strip` took."""
     parts = {}
     for mode in (mode for mode in result.summary.common_labels if mode not in hidden):
-        rows, is_shown = np.abs(result.matrix(mode)), are_shown(result, mode, result.labels(mode))
-        earlier = np.array(result.summary.withheld_parts.get(mode, 0.0))
-        part = earlier + (1 - earlier) * rows[~is_shown].sum(axis=0) / rows.sum(axis=0).clip(1e-30)
+        is_shown = are_shown(result, mode, result.labels(mode))
+        part = _with_part_of(result.matrix(mode), is_shown, result.summary.withheld_parts.get(mode))
         if (part := np.delete(part, list(few))).any():
             parts[mode] = part.tolist()
     return parts
+
+
+def _without_rare_rows(result: ResultFolder, origin: Origin) -> Origin:
+    """Where the copy has a label but not its earlier row, the warm start is like a copy itself."""
+    parts = dict(origin.withheld_parts)
+    for mode in origin.rare_labels:
+        if (table := result.previous_factor(mode)) is not None:
+            labels = table[LABEL].combine_chunks()
+            if (is_shown := were_shown(result, mode, labels)).sum() < are_shown(result, mode, labels).sum():
+                rows = np.column_stack([table[name].to_numpy() for name in result.components])
+                parts[mode] = _with_part_of(rows, is_shown, parts.get(mode)).tolist()
+    return replace(origin, withheld_parts=parts)
+
+
+def _with_part_of(rows: Array, is_shown: Array, earlier: list[float] | None) -> Array:
+    rows, before = np.abs(rows), np.array(earlier or 0.0)
+    return np.asarray(before + (1 - before) * rows[~is_shown].sum(axis=0) / rows.sum(axis=0).clip(1e-30))
 
 
 def _unobserved(summary: Summary) -> Counter[str]:
@@ -134,6 +154,7 @@ def _copy(result: ResultFolder, mode: str, original: Path, copy: Path, component
             return
         with damage_named(original):
             table = pq.ParquetFile(source).read().select([LABEL, *components])
-        table = table.filter(as_arrow(are_shown(result, mode, table[LABEL].combine_chunks())))
+        shown = were_shown if original == previous_file(result.path, mode) else are_shown
+        table = table.filter(as_arrow(shown(result, mode, table[LABEL].combine_chunks())))
         names = [LABEL, *(f"c{number}" for number in range(len(components)))]
         pq.write_table(table.rename_columns(names), file)

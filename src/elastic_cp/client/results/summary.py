@@ -146,6 +146,8 @@ class Origin(msgspec.Struct, frozen=True):
     handfuls: dict[int, str] | None = None
     """The components that a handful of people made, each with their mode. None if they were not judged."""
     doubts: LabelTables = {}
+    rare_labels: LabelTables = {}
+    """Those that it did not show, although this result does. Its rows of them may be one rider's."""
     withheld_parts: dict[str, list[float]] = {}
     read_differently: list[str] = []
     """The options by which its input was read otherwise than this result's."""
@@ -412,7 +414,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             }
             return tables if left == whole else label_tables.packed(left)
 
-        origin = self.warm_start and replace(self.warm_start, doubts=kept(self.warm_start.doubts))
+        if origin := self.warm_start:
+            origin = replace(origin, doubts=kept(origin.doubts), rare_labels=kept(origin.rare_labels))
         doubts, common = self.doubts and kept(self.doubts), kept(self.common_labels)
         return replace(self, common_labels=common, doubts=doubts, strays=kept(self.strays), warm_start=origin)
 
