@@ -1,14 +1,16 @@
-# An earlier release's result counts a closed date with rows as a day
+# An earlier release's result counted a closed date with rows as a day
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** independent testing of the fixes to figures and fits (model-run).
 
-**How it shows.** e85b66e fitted a fortnight whose closed Wednesday had 40% of its taps. `expected --per-week` gives Wednesdays about 30% too few, with no note.
+**How it showed.** e85b66e fitted a fortnight whose closed Wednesday had 40% of its taps. `expected --per-week` gave Wednesdays about 30% too few, with no note.
 
-**Cause.** That release recorded no strays, so its result does not tell such a date from one that had full service. Fitting the period again mends it.
+**Cause.** That release recorded no strays, so its result does not tell such a date from one that had full service.
 
-**Not tried.** `--per-week` could refuse such a result where its `closed` and `dates` meet.
+**Fix.** When such a result is opened, that date becomes partial (`client/results/old_closed_dates.py`). So `--per-week` refuses it and says to fit the period again, and the report and `anomalies` do not judge its days. A weekday that has no other date is unobserved: it is named, and left out.
 
-**Test.** An expected failure in `tests/cli/test_closed_rows.py`, on a result edited to that state.
+**Cost.** That also holds for a closed date that had full service. A copy that e85b66e stripped of its dates tells nothing, and is read as before.
+
+**Test.** `tests/cli/test_closed_rows.py`, on a result edited to that state.

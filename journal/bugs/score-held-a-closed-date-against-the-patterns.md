@@ -11,6 +11,6 @@ Cases: none
 
 **Fix.** Each weekday's rows are scaled to the part of its dates that was open. Where the rows show other dates than the options foretold, the job runs once more, and a stream is refused.
 
-**Left.** [Log links](score-under-a-log-link-expects-closed-dates.md).
+**Later.** [Log links and private dates](score-under-a-log-link-expects-closed-dates.md).
 
 **Test.** `tests/cli/test_closed_rows.py`.

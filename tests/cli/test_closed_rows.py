@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from elastic_cp import anomalies, assign, expected, fit, score, track
+from elastic_cp import InputError, Result, anomalies, assign, expected, fit, score, track
 from tests.cli.alike_weeks import MODES, Outage, at, listed_changes, period, week
 from tests.client.test_report import what_changed
 
@@ -122,14 +122,19 @@ def test_score_allows_for_a_datasets_closed_dates(cluster, tmp_path):
     assert found.fit == pytest.approx(due.fit, abs=0.01)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/score-under-a-log-link-expects-closed-dates.md"
-)
-def test_score_allows_for_a_closed_date_under_a_log_link(cluster):
+@pytest.mark.parametrize(("loss", "days"), [("poisson-log", 7), ("poisson-log", 14), ("poisson", 14)])
+def test_score_allows_for_a_closed_date_under_a_log_link_or_with_private_dates(cluster, loss, days):
+    modes, outage = ["station", "time:weekday", "fare"], Outage("Stop 00", at(15), at(16))
+    result = fit(TAPS, 4, cluster=cluster, modes=modes, loss=loss, **period(0, days))
+    asked = {"cluster": cluster, "mode": "station", "unknown": outage.listed, **CLOSED | period(14, days)}
+    taps = outage.taken_from(TAPS[IS_OPEN | (TAPS.index % 5 < 1)])
+    assert score(result, taps, **asked).fit == pytest.approx(result.fit, abs=0.01)
+
+
+def test_score_under_a_log_link_takes_a_weekday_that_was_closed_for_new(cluster):
     modes = ["station", "time:weekday", "fare"]
-    result = fit(TAPS, 4, cluster=cluster, modes=modes, loss="poisson-log", **period(0))
-    asked = {"cluster": cluster, "mode": "station", **period(14)}
-    assert score(result, TAPS[IS_OPEN], **CLOSED | asked).fit > score(result, TAPS, **asked).fit - 0.05
+    result = fit(TAPS[IS_OPEN], 4, cluster=cluster, modes=modes, loss="poisson-log", **CLOSED | period(14))
+    assert score(result, TAPS, cluster=cluster, mode="station", **period(28)).fit > 0.95
 
 
 def test_score_counts_the_rows_after_an_outage_without_an_end_in_a_note(cluster):
@@ -148,14 +153,20 @@ def test_track_keeps_its_weights_beside_a_tiny_dark_label_of_an_omitted_mode(clu
         assert track(series).to_pandas().weight.notna().all()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/an-old-result-counts-a-closed-date-with-rows.md"
-)
-def test_an_earlier_releases_closed_date_with_rows_is_no_whole_day(cluster):
-    """That release wrote what a fit without the option writes, and the option."""
-    result = fit(TAPS[IS_OPEN | (TAPS.index % 5 < 2)], 1, cluster=cluster, modes=MODES, **period(14, 14))
-    summary = json.loads((file := result.path / "result.json").read_text())
+@pytest.mark.parametrize("days", [7, 14])
+def test_an_earlier_releases_closed_date_with_rows_is_no_whole_day(cluster, tmp_path, days):
+    """That release wrote what a fit without the option writes, the option, and its own format."""
+    result = fit(TAPS[IS_OPEN | (TAPS.index % 5 < 2)], 3, cluster=cluster, modes=MODES, **period(14, days))
+    summary = json.loads((file := result.path / "result.json").read_text()) | {"format": 3, "doubts": None}
     summary["options"]["closed"] = [str(at(18).date())]
     file.write_text(json.dumps(summary))
-    days = expected(result.path, ["weekday"], per_week=True)["expected"].to_pylist()
-    assert days[4] is None or days[4] > 0.9 * days[3]
+    for old in (result.path, Result(result.path).strip(tmp_path / "copy")):
+        if days == 7:
+            assert expected(old, ["weekday"], per_week=True)["expected"][4].as_py() is None
+        else:
+            with pytest.raises(InputError, match=r"closed date 2025-03-21.*fit that period again"):
+                expected(old, ["weekday"], per_week=True)
+        assert not anomalies(old, TAPS, ["station", "weekday"], **period(28, days))
+    assert "None of these changed" in what_changed(
+        fit(TAPS, cluster=cluster, warm_start=result.path, **period(28, days))
+    )

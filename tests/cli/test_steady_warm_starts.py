@@ -27,18 +27,29 @@ def test_a_components_fall_is_told_though_its_main_station_was_mostly_dark(clust
     assert ratios == pytest.approx([0.7, 1, 1], abs=0.04)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/alike-patterns-show-a-change-in-the-same-input.md",
-)
-def test_the_same_counts_show_no_change_in_patterns_that_are_alike(cluster, tmp_path):
-    stations = np.random.default_rng(0).uniform(0.5, 1.5, (40, 3)) * [3e4, 1e4, 4e4]
+def alike_patterns(tmp_path, count=40, scale=1.0):
+    """Their counts, their weights, and their result."""
+    stations = np.random.default_rng(0).uniform(0.5, 1.5, (count, 3)) * [3e4, 1e4, 4e4] * scale
     hours = np.array([[0.6, 0.55, 0.05], [0.35, 0.4, 0.05], [0.05, 0.05, 0.9]])
     fares = np.array([[0.9, 0.88, 0.1], [0.1, 0.12, 0.9]])
     counts, weights = np.einsum("ir,jr,kr->ijk", stations, hours, fares).round(), stations.sum(axis=0)
     labels = {f"mode{mode + 1}": list(range(size)) for mode, size in enumerate(counts.shape)}
     factors = [stations / weights, hours, fares]
     earlier = write_result(tmp_path / "earlier", labels, factors, weights.tolist(), value="value")
+    return counts, weights, earlier
+
+
+@pytest.mark.parametrize("stations", [40, 20_000])
+def test_the_same_counts_show_no_change_in_patterns_that_are_alike(cluster, tmp_path, stations):
+    counts, weights, earlier = alike_patterns(tmp_path, stations)
     changes = fit(counts, cluster=cluster, warm_start=earlier).summary.changes
     assert [float(each.after) for each in changes] == pytest.approx(weights.tolist(), rel=0.05)
+
+
+def test_the_noise_of_dividing_them_is_in_the_standard_error(cluster, tmp_path):
+    counts, _, earlier = alike_patterns(tmp_path, scale=0.01)
+    drawn = np.random.default_rng(1).poisson(counts)
+    *alike, other = fit(drawn, cluster=cluster, warm_start=earlier).summary.changes
+    for each in alike:
+        assert each.standard_error > max(0.03 * each.before, abs(each.after - each.before) / 3)
+    assert other.standard_error < 0.01 * other.before

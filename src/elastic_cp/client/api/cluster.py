@@ -15,7 +15,7 @@ from elastic_cp.client.api import neighbours, public
 from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.datasets import Dataset
-from elastic_cp.client.api.fixed_result import FixedResult
+from elastic_cp.client.api.fixed_result import FixedResult, OnOpenDates
 from elastic_cp.client.api.fixing import modes_to_fix
 from elastic_cp.client.api.job import Job, look_at_all, look_at_unended, look_up
 from elastic_cp.client.api.machines import Machine, machines
@@ -171,6 +171,7 @@ class Cluster:
                 inputs=tuple(paths),
                 options=reading,
                 assigns=assigned,
+                open_parts=earlier.open_parts if isinstance(earlier, OnOpenDates) else None,
                 earlier=warm.figures_of(earlier, settings) if earlier and not assigned else None,
                 settings=settings,
                 smaller_ranks=tuple(smaller_ranks),

@@ -21,6 +21,7 @@ from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days, time_of
 from elastic_cp.client.results.observed import WHOLE, Doubts, doubts_at
+from elastic_cp.client.results.old_closed_dates import doubtful_dates
 from elastic_cp.client.results.strays import doubts_of_filling, without_strays
 from elastic_cp.client.results.sums import MOST_SORTED, Scales, summed
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
@@ -139,6 +140,11 @@ def _axes(result: ResultFolder, names: list[str]) -> list[_Axis]:
 def _for_one_week(result: ResultFolder, by: Sequence[str]) -> tuple[float, Scales]:
     """What the whole model is multiplied by, and what each label of its days is."""
     summary = result.summary
+    if summary.may_be_cut and (closed := doubtful_dates(summary)):
+        raise InputError(
+            f"{result.location} has rows on the closed date {closed[0]}, and its release did not record how "
+            "many, which --per-week needs; fit that period again, or omit --per-week"
+        )
     if not any(summary.weekdays) or summary.may_be_cut:
         raise InputError(
             f"{result.location} does not tell how many whole days it has, which --per-week needs; "

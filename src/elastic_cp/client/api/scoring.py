@@ -7,15 +7,15 @@ from typing import Any, Unpack
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 
 from elastic_cp import objects
 from elastic_cp.client.api import passing
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.fitting import fit
+from elastic_cp.client.api.fixed_result import OnOpenDates
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.input_names import cluster_of_dataset
-from elastic_cp.client.options import Location, Options, checked
+from elastic_cp.client.options import Location, Options, checked, several
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import mode_of_days
@@ -24,7 +24,6 @@ from elastic_cp.client.results.people import mode_to_assign
 from elastic_cp.client.status import OnStatus
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError
 from elastic_cp.model.block import Array
-from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of, weekdays_of
 from elastic_cp.tensor.source import InputOptions
 
@@ -47,19 +46,6 @@ class Score(msgspec.Struct, frozen=True, kw_only=True):
     new_labels: dict[str, int]
     """By mode, how many of the input's labels the patterns lack, where there are any."""
     converged: bool
-
-
-class _OnOpenDates(Result):
-    """A warm start whose rows of days are scaled from its own open dates to those of the input."""
-
-    def __init__(self, whole: Result, scales: Array) -> None:
-        vars(self).update(vars(whole))
-        self._whole, self._scales = whole, scales
-
-    def groups(self, mode: str) -> list[Iterator[tuple[pa.Array, Array]]]:
-        if mode != mode_of_days(whole := self._whole):
-            return whole.groups(mode)
-        return [iter([(whole.labels(mode), whole.matrix(mode) * self._scales[:, None])])]
 
 
 def score(
@@ -88,14 +74,19 @@ def score(
         fixed = _modes_to_hold(result, free)
         options = Options(ridge=result.summary.options.get("ridge", 0.0), fix=fixed) | options
 
-        own = _found_parts(result, result)
+        own, days = _found_parts(result, result), mode_of_days(result)
+        if days and not options.get("modes"):  # Or the job's result, which nobody else sees, hides its dates.
+            dated = map(result.summary.names.asked_as, {*result.summary.date_sources} - {free})
+            options["public"] = [*several(options.get("public") or ()), *dated]
 
         def fitted_on(open_parts: Array) -> Result:
             scales = np.divide(open_parts, own, out=np.ones_like(own), where=own > 0)
+            is_seen = (own > 0) | (open_parts == 0)
+            is_plain = not days or (is_seen & (scales == 1)).all()
             with passing.deleted_if_failed(cluster, on_status) as watch:
                 fitted = fit(
                     data,
-                    warm_start=_OnOpenDates(result, scales) if (scales != 1).any() else result,
+                    warm_start=result if is_plain else OnOpenDates(result, str(days), scales, is_seen),
                     omit=[free],
                     cluster=cluster,
                     nodes=nodes,
@@ -136,11 +127,11 @@ def score(
 
 
 def _open_parts(result: Result, said: InputOptions, dates: Sequence[date]) -> Array:
-    """By label of the result's days. All 1 unless the model is in proportion to them, and they fold weeks."""
-    mode, loss = mode_of_days(result), loss_named(result.summary.loss_name)
+    """By label of the result's days. All 1 unless they fold weeks, and absent cells are zeros."""
+    mode = mode_of_days(result)
     is_folded = mode and result.summary.made_from(mode)[1] in ("weekday", "hour-of-week")
     days = weekdays_at(result, mode, result.labels(mode)) if mode and is_folded else None
-    if days is None or loss.log_link or result.summary.only_given:
+    if days is None or result.summary.only_given:
         return np.ones(1)
     first, last = said.since or min(dates, default=None), said.until or max(dates, default=None)
     if not (said.closed and first and last):

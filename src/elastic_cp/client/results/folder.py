@@ -19,6 +19,7 @@ from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.results.held import HeldFolder
 from elastic_cp.client.results.layout import FIRST, PARTS, PREVIOUS, SUMMARY
 from elastic_cp.client.results.mirror import Mirror
+from elastic_cp.client.results.old_closed_dates import with_closed_dates_in_doubt
 from elastic_cp.client.results.prediction import RowsByLabel, predict, predict_smoothed
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import InputError
@@ -50,7 +51,7 @@ class ResultFolder:
         """A folder of this machine. If `location` is a URL, it is a copy that is filled as needed."""
         self.as_opened = self._summary_bytes()
         """The bytes of `result.json`, by which a writer knows that it replaces this very result."""
-        self.summary = Summary.read(self.path)
+        self.summary = with_closed_dates_in_doubt(Summary.read(self.path))
         """Everything in `result.json`."""
         self.modes = tuple(self.summary.modes)
         self.shape = tuple(self.summary.shape)

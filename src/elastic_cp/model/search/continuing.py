@@ -6,24 +6,17 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
-from elastic_cp.model.block import Array, Block
-from elastic_cp.model.kernel import Kernel
+from elastic_cp.model.block import Array
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.search.division import ROUNDED, Division
 from elastic_cp.model.search.new_patterns import with_new_patterns
 from elastic_cp.model.search.samples import COUNTED, Sample
 from elastic_cp.model.search.stability import twins
 from elastic_cp.model.search.tournament import RENAMING_GAIN
-from elastic_cp.model.solvers import faint
 from elastic_cp.model.training.assigning import UNKNOWN
 from elastic_cp.model.training.masked_samples import shared_lifts
-from elastic_cp.model.training.scoring import poisson_null_losses
-from elastic_cp.model.training.slice_rows import INNER, slice_totals
 
-FAINT_STEPS = 4
-ROUNDED = 1e-5
-"""A column that lacks less of its sum has lost no label. Its rounding may exceed a faint table's gain."""
 SAME_MARGINS = 0.02
 """Hellinger's distance. A quiet week of a million riders has 0.013, and a closed station 0.046 or more."""
 CUT_SHORT = "the time limit cut the search short"
@@ -47,7 +40,8 @@ class Counted(msgspec.Struct, frozen=True, eq=False):
 
     counts: np.ndarray
     variances: np.ndarray
-    """By earlier component, and last for all new patterns. The second come of the choice of slices."""
+    """By earlier component, and last for all new patterns. The second come of the choice of slices,
+    and of the division between patterns that are alike."""
     gain: float
     """Of the rows that were counted with, or of those that training would start from if that is less."""
     distance: float
@@ -86,58 +80,35 @@ def counted(
     pairs = list(zip_longest(rows, by_days))
     rows = [own if dated is None else dated for own, dated in pairs]
 
-    def count(patterns: list[Array]) -> list[Any]:
-        """The counts and their variances, with all new patterns as one; the gain; and the observed total."""
+    def count(patterns: list[Array], *, settles: bool = True) -> list[Any]:
+        """The gain and the observed total; then the counts and their variances, with new patterns as one."""
         terms = []
         for run in sample.runs():
             weighed = block if run is leading else run.weighed()
-            own, gain = _divided(problem, weighed, margins, patterns)
-            if own.shape[1] > rank:
-                own = np.add.reduceat(own, np.arange(rank + 1), axis=1)
-            chances = np.minimum(min(1, COUNTED / problem.totals.nnz) / run.scales, 1)
-            variances = (1 - chances) @ np.square(own / unit, dtype=np.float64)
-            total = float(weighed.values.sum(dtype=np.float64)) / unit
-            terms.append((own.sum(axis=0, dtype=np.float64) / unit, variances, gain, total))
+            own, gain = (division := Division.of(problem, weighed, margins, patterns)).quick()
+            term: list[Any] = [gain, float(weighed.values.sum(dtype=np.float64)) / unit]
+            if settles:
+                own, excess = division.settled(own, rank)
+                chances = np.minimum(min(1, COUNTED / problem.totals.nnz) / run.scales, 1)
+                # The earlier weights are such a division too, with as much noise.
+                term += [
+                    own.sum(axis=0) / unit,
+                    (1 - chances) @ np.square(own / unit) + 2 * excess / unit / unit,
+                ]
+            terms.append(term)
         return [sum(each) for each in zip(*terms, strict=True)]
 
-    *sums, gain, observed = count([np.fmax(each, np.float32(UNKNOWN)) for each in rows])
+    gain, observed, *sums = count([np.fmax(each, np.float32(UNKNOWN)) for each in rows])
     if _has_changed(earlier, gain / observed, distance) and (
         more := with_new_patterns(block, unit, rows, lifted, np.array(earlier.weights), problem.threads)
     ):
-        sums = count(more)[:2]
+        sums = count(more)[2:]
     if any(dated is not None and not np.allclose(own, dated, ROUNDED, 0) for own, dated in pairs):
         # New dates start as the mean of their weekday, which may not tell the patterns apart.
-        gain = min(gain, count([each / each.sum(axis=0) for each in shared])[2])
+        gain = min(gain, count([each / each.sum(axis=0) for each in shared], settles=False)[0])
     counts, variances = (np.pad(each, (0, rank + 1 - len(each))) for each in sums)
     unobserved = float(counts.sum()) - observed if block.mask else 0.0
     return Counted(counts, variances, gain, distance, unobserved, bool(twins(shared).any()))
-
-
-def _divided(
-    problem: Problem, block: Block, margins: list[Array], shared: list[Array]
-) -> tuple[Array, float]:
-    """Each slice's counts in the `shared` patterns, and their gain over the null model."""
-    unit, rank, totals = problem.totals.absolute / problem.totals.nnz, shared[0].shape[1], slice_totals(block)
-    # One more row stands for the labels that have gone, as in an assignment.
-    gone = [1 - each.sum(axis=0) for each in shared]
-    shared = [np.vstack([each, part * (part > ROUNDED)]) for each, part in zip(shared, gone, strict=True)]
-    sizes = tuple(size + (mode != block.slice_mode) for mode, size in enumerate(block.sizes))
-    own: Array = np.repeat(totals[:, None] / rank, rank, 1).astype(np.float32)
-    nulls = [(each / each.sum())[:, None].astype(np.float32) for each in margins]
-    if not block.mask and faint.is_faint(block, nulls):
-        null = faint.refitted(block, unit, totals[:, None] / unit, nulls, 0)[1].sum()
-        rows_in_units, losses = faint.refitted(block, unit, own / np.float64(unit), shared, FAINT_STEPS)
-        own, loss = rows_in_units * np.float64(unit), losses.sum()
-    else:
-        kernel = Kernel(replace(block, sizes=sizes), rank, unit, threads=problem.threads)
-        kernel.set_slices(own, np.ones(rank), own)
-        kernel.set_shared(shared)
-        kernel.expose_slices_to(shared)
-        kernel.set_inner(INNER)
-        loss = kernel.gauge(len(own)).sum()
-        all_margins = [*margins[: block.slice_mode], totals, *margins[block.slice_mode :]]
-        null = poisson_null_losses(block, all_margins, len(own), margins[0].sum(), unit).sum()
-    return own, float(null - loss)
 
 
 def _has_changed(earlier: Earlier, gain: float, distance: float) -> bool:

@@ -64,6 +64,8 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True):
     time_limit_s: float | None = None
     assigns: str | None = None
     """A mode whose rows are all that is fitted. The others stay as the warm start has them."""
+    open_parts: tuple[str, dict[str, float]] | None = None
+    """A fixed mode of days, and the weights that the input's closed dates give to its labels' cells."""
     earlier: Earlier | None = None
     """Where a Poisson result starts a Poisson fit."""
     change: Change | None = None

@@ -8,6 +8,7 @@ import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.model.mask import Mask
 from elastic_cp.model.null_model import with_null_model
 from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core import packing
@@ -19,7 +20,7 @@ from elastic_cp.protocol.storage.fetching import Fetch
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.tensor.days.two_columns import require_placed
 from elastic_cp.tensor.input.unknown.declared import note_on_dark_rows
-from elastic_cp.tensor.input.unknown.folding import Folded, Folding
+from elastic_cp.tensor.input.unknown.folding import Folded, Folding, require_few
 from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Schema, Seen
@@ -33,6 +34,7 @@ class Masking(NamedTuple):
     dark_cells: int = 0
     named_days: Sequence[int] = ()
     notes: Sequence[str] = ()
+    mask: Mask | None = None
 
 
 class Loaded(NamedTuple):
@@ -52,7 +54,7 @@ async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Mask
     only_given = problem.settings.only_given
     plain = Masking(Unobserved(only_given), (math.prod(problem.shape) - problem.totals.nnz) * only_given)
     if options.unknown is None:
-        return plain
+        return await _with_open_parts(view, tensor, plain)
     folding = await compute(lambda: Folding(tensor.schema, options, tensor.days, tensor.day_shares))
     if options.reader_edition >= 7:
         folding.require_one_time()
@@ -68,9 +70,8 @@ async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Mask
             )
         return plain._replace(notes=notes)
     if not folding.modes:
-        return plain._replace(
-            notes=[*notes, f"--unknown matches nothing{folding.dates}, so all counts as observed"]
-        )
+        notes.append(f"--unknown matches nothing{folding.dates}, so all counts as observed")
+        return await _with_open_parts(view, tensor, plain._replace(notes=notes))
     for mode in (mode for mode in folding.modes if problem.shape[mode] > MOST_LABELS):
         raise InputError(
             f"--unknown cannot name labels of {tensor.schema.modes[mode].name}, which has over "
@@ -84,10 +85,39 @@ async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Mask
         if not len(found.cells):
             return plain._replace(named_days=found.named_days, notes=said)
         mask = with_null_model(found.modes, found.cells, found.weights, list(whole.margins.values()))
-        unobserved = Unobserved(False, packing.pack(mask), tensor.layer_sizes)
-        return Masking(unobserved, mask.dark_cells(problem.shape), found.named_days, said)
+        return _masked(tensor, mask, plain._replace(named_days=found.named_days, notes=said))
 
-    return await compute(fold)
+    return await _with_open_parts(view, tensor, await compute(fold))
+
+
+def _masked(tensor: Loaded, mask: Mask, rest: Masking) -> Masking:
+    unobserved = Unobserved(False, packing.pack(mask), tensor.layer_sizes)
+    return rest._replace(unobserved=unobserved, dark_cells=mask.dark_cells(tensor.problem.shape), mask=mask)
+
+
+async def _with_open_parts(view: View, tensor: Loaded, listed: Masking) -> Masking:
+    if view.spec.open_parts is None:
+        return listed
+    (name, parts), mask, shape = view.spec.open_parts, listed.mask, tensor.problem.shape
+    days = [mode.name for mode in tensor.schema.modes].index(name)
+    modes = sorted({days, *(mask.modes if mask else ())})
+    require_few(math.prod(shape[mode] for mode in modes))
+    whole = await _dictionary(view, tensor, modes)
+
+    def weigh() -> Masking:
+        labels, margins = whole.labels[days].to_arrow().to_pylist(), whole.margins[days]
+        own = np.array([parts.get(str(label), 1.0) for label in labels])
+        # A dark cell can hold no row, so a closed weekday's few rows stand for their part of a day.
+        own = np.where(own > 0, own, margins / (margins[own > 0].mean() or 1) * own.max()).clip(max=1)
+        cells = np.indices([shape[mode] for mode in modes], np.uint32).reshape(len(modes), -1)
+        weights = own[cells[modes.index(days)]]
+        weights *= mask.at([cells[modes.index(mode)] for mode in mask.modes]) if mask else 1
+        if not (is_short := weights < 1).any():
+            return listed
+        found = with_null_model(modes, cells.T[is_short], weights[is_short], list(whole.margins.values()))
+        return _masked(tensor, found, listed)
+
+    return await view.cluster.host.threads.compute(weigh)
 
 
 def _notes(found: Folded, folding: Folding, options: InputOptions) -> list[str]:

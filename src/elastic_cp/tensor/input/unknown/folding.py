@@ -135,7 +135,7 @@ class Folding:
         """`labels` has the tensor's, for each of the `modes`."""
         texts = {mode: labels[mode].cast(pa.large_string()) for mode in self.modes}
         whole, sizes = np.full(len(self.rows.weights), WHOLE), {mode: len(texts[mode]) for mode in texts}
-        _require_few(math.prod(sizes.values()) >> 38)
+        require_few(math.prod(sizes.values()) >> 38)
         named = dict.fromkeys(self.modes, whole)
         for mode, codes in self.rows.codes.items():
             found = places(self.rows.labels[mode], texts[mode])
@@ -225,12 +225,12 @@ class Folding:
 
 def runs(firsts: Array, lengths: Array) -> tuple[Array, Array]:
     """For each of `lengths[i]` numbers from `firsts[i]` on: that `i`, and the number."""
-    _require_few(int(lengths.sum()))
+    require_few(int(lengths.sum()))
     owners = np.repeat(np.arange(len(firsts)), lengths)
     return owners, np.arange(len(owners)) + (firsts - np.cumsum(lengths) + lengths)[owners]
 
 
-def _require_few(cells: int) -> None:
+def require_few(cells: int) -> None:
     if cells > MOST_CELLS:
         raise InputError(
             f"--unknown names over {MOST_CELLS:,} cells of the modes that it mentions; "
