@@ -19,7 +19,7 @@ The last mends the same taps, but stopping early had also damped the noise of a 
 
 **Fix.** `model/search/division.py` divides the leading slices thoroughly, and all of them if that moves a component by 1%. It then moves each count by its own deviation and divides again. What that moves beyond Poisson noise goes into `standard_error`.
 
-On six earlier fits, of ranks 3 to 6, the same taps now show at most 0.2%. Twelve alike weeks list no component: they move by up to 31%, but by at most 3.8 standard errors where they pass 5%. A planted fall of 30% is listed for all six.
+On six earlier fits, of ranks 3 to 6, the same taps now show at most 0.2%. Twelve alike weeks list no component: they move by up to 31%, but by at most 3 standard errors where they pass 5%. A planted fall of 30% is listed for all six.
 
 **Cost.** On 1.5 million nonzeros, counting took 0.05 core-seconds for 0.04 at rank 24. At rank 100, where all slices were divided thoroughly, it took 2.8 for 0.4. A real change in one of two alike patterns must exceed their noise to be listed.
 
