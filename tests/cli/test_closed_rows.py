@@ -167,6 +167,5 @@ def test_an_earlier_releases_closed_date_with_rows_is_no_whole_day(cluster, tmp_
             with pytest.raises(InputError, match=r"closed date 2025-03-21.*fit that period again"):
                 expected(old, ["weekday"], per_week=True)
         assert not anomalies(old, TAPS, ["station", "weekday"], **period(28, days))
-    assert "None of these changed" in what_changed(
-        fit(TAPS, cluster=cluster, warm_start=result.path, **period(28, days))
-    )
+    later = fit(TAPS, cluster=cluster, warm_start=result.path, **period(28, days))
+    assert listed_changes(later) == ["+4.7"] * (days == 14)  # The whole input's own total.
