@@ -9,7 +9,6 @@ from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few steps confirm the rest")
 @pytest.mark.parametrize("seed", [0, 12])
 def test_a_slow_stretch_of_gamma_does_not_pass_for_rest(seed):
     """On equal workers, 20 seeds all reach 0.99."""

@@ -38,6 +38,10 @@ SHORT_FIT = 5
 """Rounds. The window is a third of those beyond them."""
 CREEPING_FIT = 15
 """Rounds. A fit that rests in fewer has a pace that falls steeply, and leaves little to any slice."""
+GATHERING = 0.5
+"""A fit whose residual rises above this may be leaving a saddle, which a short window would take for rest."""
+RECALLED = 25
+"""Rounds of before the wait for late blocks that then count again. Under noise a rise tells nothing."""
 LONGEST_WINDOW = 100
 LEAST_NOISY_WINDOW = 3
 """Where steps sample their zeros, one round may be flat by chance, and cannot show its own error."""
@@ -78,7 +82,7 @@ class Stationarity:
         """Of every block's latest gauge."""
         self._lateness = lateness
         self._first_loss = self._least_loss = np.inf
-        self._count = 0
+        self._count = self._set_aside = 0
         self._blocks, self._complete_rounds = problem.blocks, np.inf
         """The rounds since a step lacked a block."""
         self._least_explained = LEAST_DRAWN_GAIN * (loss_of(problem).log_link and samples_zeros(problem))
@@ -87,6 +91,7 @@ class Stationarity:
             loss_of(problem).by_counts and problem.shape[problem.slice_mode] < MANY_SLICES
         )
         self._noisy_groups = noisy_groups(problem) if has_slight_noise(problem) else None
+        self._most_recalled = 0 if samples_zeros(problem) else RECALLED
         self._is_quadratic = loss_of(problem).quadratic
         self._group_paces = list(earlier.paces)
         self._first_rest = np.inf if problem.settings.method in ("elastic", "sync") else 0.0
@@ -123,6 +128,8 @@ class Stationarity:
                 np.inf if past and self._lateness.has_jumped else self._residual(),
             )
             self.fall = self.residual / before if 0 < before < np.inf else 1.0
+            if self._set_aside and self.fall > 1 and GATHERING < self.residual <= 1:
+                self._count, self._set_aside, self.residual = self._count + self._set_aside, 0, np.inf
 
     @property
     def null(self) -> float:
@@ -158,9 +165,9 @@ class Stationarity:
         return self._complete_rounds > rounds + 1
 
     def start_afresh(self) -> None:
-        """Forgets the rounds so far, and how many they were."""
+        """Forgets the rounds so far, and how many they were unless the fit gathers pace again."""
         self.restart()
-        self._count = 1
+        self._count, self._set_aside = 1, min(self._count - 1, self._most_recalled)
 
     def restart(self) -> None:
         """Forgets the rounds so far, when those to come will take steps of another size."""
