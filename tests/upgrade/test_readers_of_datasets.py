@@ -82,3 +82,31 @@ def test_a_later_file_is_compared_with_the_releases(release, tmp_path, clock, va
         with contextlib.suppress(InputError):
             cluster.dataset("taps").add(file(4, clock, value))
         assert cluster.dataset("taps").show().rows == (120 if is_sound else 60)
+
+
+@pytest.mark.parametrize(("stored", "later"), [(["6"], "06"), (["06"], "6"), (["6", "07"], "07")])
+def test_the_hours_of_a_key_may_be_spelled_otherwise_than_the_release_stored_them(
+    release, tmp_path, stored, later
+):
+    def write(number, hours):
+        lines = (
+            f"C{at},S{(at + number) % 3},2025-03-03,{hour}:{at:02}:04\n"
+            for hour in [*hours, 12]
+            for at in range(60)
+        )
+        (files / f"{number}.csv").write_text("card,station,date,time\n" + "".join(lines))
+
+    (files := tmp_path / "in").mkdir()
+    write(0, stored)
+    words = ["--modes", "card,station,date+time", "--key", "card,date,time"]
+    release.run("cluster", "up", tmp_path / "cluster", "--nodes", 1)
+    try:
+        release.run("dataset", "add", "taps", files, *words, "--cluster", tmp_path / "cluster")
+    finally:
+        release.run("cluster", "down", tmp_path / "cluster")
+    with Cluster.up(tmp_path / "cluster") as cluster, contextlib.ExitStack() as stack:
+        stack.callback(cluster.down)
+        dataset = cluster.dataset("taps")
+        for number, hour in enumerate([later, stored[0], later], 1):
+            write(number, [hour])
+            assert dataset.add(files).rows == 60 * (len(stored) + 1)

@@ -167,6 +167,10 @@ class Roles:
                 functools.partial(late_options.find_markers, session, parts),
                 ("block",),
             ),
+            speller.FindPaddedHours: (
+                functools.partial(speller.find_padded_hours, session, parts),
+                ("block",),
+            ),
             speller.ShowSigns: (functools.partial(speller.show_signs, session, parts), ("block",)),
             cut_times.ShowPrecision: (
                 functools.partial(cut_times.show_precision, session, parts),

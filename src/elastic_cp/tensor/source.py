@@ -328,6 +328,8 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     """Some file does, so such pairs are two labels."""
     pads_hours: bool = False
     """A dataset's key has times of day as text, all like `06:07:04`. So `6:07:04` is read as that."""
+    unpads_hours: bool = False
+    """The reverse: all are like `6:07:04`."""
     evidence: Evidence | None = None
     """`merge_schemas` removes it."""
 

@@ -7,6 +7,7 @@ from functools import partial, reduce
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
@@ -30,6 +31,10 @@ from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion
 
 class ShowSigns(Request[frozenset[Numerals]], OfRange, frozen=True):
     """Those that the readers of a range's rows would report."""
+
+
+class FindPaddedHours(Request[list[int]], OfRange, frozen=True):
+    """The columns of the key in which a range has a time like `06:07:04`."""
 
 
 class Sought(msgspec.Struct, frozen=True):
@@ -63,6 +68,18 @@ async def show_signs(session: Session, parts: Parts, request: ShowSigns) -> froz
     async for mode, cells in stored_cells(session, parts, request, wanted):
         await session.threads.compute(partial(note, mode, cells))
     return frozenset(replace(own, are_apart=False) for own in signs)  # Stored rows mix their writers.
+
+
+async def find_padded_hours(session: Session, parts: Parts, request: FindPaddedHours) -> list[int]:
+    found = set[int]()
+
+    def look(cells: Sequence[pa.Array]) -> None:
+        texts = ((at, own.cast(pa.string())) for at, own in enumerate(cells[:-1]))
+        found.update(at for at, own in texts if pc.any(pc.match_substring_regex(own, r"^0\d:")).as_py())
+
+    async for _, cells in stored_cells(session, parts, request, [None]):
+        await session.threads.compute(partial(look, cells))
+    return sorted(found)
 
 
 async def search_spellings(session: Session, parts: Parts, request: SearchSpellings) -> list[Probes]:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import cut_times, lost_zeros
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.speller import SearchSpellings, ShowSigns, Sought, merged
+from elastic_cp.protocol.changes.speller import FindPaddedHours, SearchSpellings, ShowSigns, Sought, merged
 from elastic_cp.protocol.changes.stored_ranges import ask_ranges
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Member, Refused
@@ -19,7 +19,7 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.tensor.labelling.numerals import of_key
 from elastic_cp.tensor.labelling.pairs import PROBES_AT_HAND, Probes, Search, searches
 from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS
-from elastic_cp.tensor.labelling.styles import FULL_CLOCK
+from elastic_cp.tensor.labelling.styles import FULL_CLOCK, SHORT_CLOCK
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import Mode, Schema, Seen
 from elastic_cp.tensor.stored.columns import stored_form
@@ -43,17 +43,21 @@ async def with_stored_clocks(view: View, dataset: DatasetRecord, schema: Schema,
     due = [own for own in schema.key if own.kind == "text" and own.source.lower() in clocks]
     if not (due and dataset.schema) or options.spelling_edition >= 7 or options.exact_labels:
         return schema
+    form = stored_form(dataset.schema, dataset.long_mode, len(nodes := view.workers), 0, 0)
     if not has_signs:
-        form = stored_form(dataset.schema, dataset.long_mode, len(nodes := view.workers), 0, 0)
         seen |= await stored_signs(view, dataset, form, nodes)
 
-    def are_full(column: Mode) -> bool:
-        return {own.style for own in seen.numerals if own.mode == of_key(column) and own.style} == {
-            FULL_CLOCK
-        }
+    async def spelled(at: int, column: Mode) -> Mode:
+        """If the stored keys have both spellings, new ones stay as they are written."""
+        styles = {own.style for own in seen.numerals if own.mode == of_key(column) and own.style}
+        if column not in due or column.pads_hours or column.unpads_hours:
+            return column
+        if styles - {FULL_CLOCK} != {SHORT_CLOCK}:
+            return replace(column, pads_hours=styles == {FULL_CLOCK})
+        padded = await ask_ranges(view, dataset.tile_files, form, FindPaddedHours, nodes)
+        return replace(column, unpads_hours=not any(at in own for own in padded))
 
-    key = (replace(own, pads_hours=True) if own in due and are_full(own) else own for own in schema.key)
-    return replace(schema, key=tuple(key))
+    return replace(schema, key=tuple([await spelled(*own) for own in enumerate(schema.key)]))
 
 
 async def refuse_two_spellings(

@@ -38,7 +38,7 @@ class _Kind:
     PRECISION = 4096
 
 
-FULL_CLOCK = _Kind.CLOCK | len("06:07:04") << _LENGTH_SHIFT
+FULL_CLOCK, SHORT_CLOCK = (_Kind.CLOCK | len(own) << _LENGTH_SHIFT for own in ("06:07:04", "6:07:04"))
 _CASES, _MARKS = _Kind.LOWER | _Kind.UPPER, _Kind.DASH | _Kind.WRAPPING
 
 

@@ -84,7 +84,7 @@ def for_adding(found: Schema, columns: Schema, long_mode: int) -> Schema:
             own = replace(own, date_order=own.date_order or stored.date_order, has_service_days=days)
         else:
             own = _beside_stored_labels(own, stored, is_short)
-        own = replace(own, pads_hours=stored.pads_hours)
+        own = replace(own, pads_hours=stored.pads_hours, unpads_hours=stored.unpads_hours)
         apart = own.keeps_zeros_apart or stored.keeps_zeros_apart
         return replace(own, column=stored.source, undated=stored.undated, keeps_zeros_apart=apart)
 

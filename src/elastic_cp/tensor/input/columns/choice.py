@@ -227,7 +227,9 @@ def _key_mode(table: Table, name: str, sample: dict[str, pa.Array], options: Inp
     ):
         mode = _time_mode(table, name, own, "date", cells, options)
         return replace(mode, kind="integer", label_type="int64", time_part=INSTANT)
-    return replace(_mode(table, _Asked(name), name, sample, options, 0), declared=None)
+    # The files of an earlier release's dataset may spell hours both ways. An add follows the stored keys.
+    pads = options.spelling_edition < 7 <= options.reader_edition and holds_clocks(cells, options)
+    return replace(_mode(table, _Asked(name), name, sample, options, 0), declared=None, pads_hours=pads)
 
 
 def _filter_mode(table: Table, own: Filter, options: InputOptions) -> Mode:

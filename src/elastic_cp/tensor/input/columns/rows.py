@@ -489,6 +489,8 @@ class _Rows:
                 cells.refuse_cut_ids(texts)
             if mode.pads_hours:
                 texts = pc.replace_substring_regex(texts.cast(pa.string()), r"^(\d:\d\d:\d\d)$", r"0\1")
+            if mode.unpads_hours:
+                texts = pc.replace_substring_regex(texts.cast(pa.string()), r"^0(\d:\d\d:\d\d)$", r"\1")
             return without_idle_zeros(texts) if self._options.strip_zeros and not mode.as_hex else texts
 
     def _values(self, name: str | None, first_bad: FirstBad) -> np.ndarray:
