@@ -1,6 +1,6 @@
 # Lost notes stopped erasures and drops
 
-Status: open for adds. Drops and erasures are fixed.
+Status: open for adds, where no fix is possible. Drops and erasures are fixed.
 Cases: cluster 14
 
 **Found by** a reading of this journal's own limits (model-run).
@@ -11,6 +11,16 @@ Cases: cluster 14
 
 **Fix.** Drops and erasures now go on. An erasure's digests go into an addendum, which the next change that can read the notes takes in. The sample, whose loss stalled adds too, no longer exists.
 
-Adds still stall until a copy is back, and no fix is possible: without the notes an add would bring back erased riders. A dataset that erased a rider and one that never met that rider have the same tiles, so nothing else can tell. Nor could it tell which files are in. An undated dataset still has no week to unload, which was not attempted. Full disks have [their own entry](an-erasure-needs-room.md).
+**What failed.** We built an add that goes on with empty notes, and ran it on a local cluster. Seven files of 400 rows were added, ten riders erased, and all copies of the notes removed. Then an eighth file came.
+
+| The add | Right | Got |
+|---|---|---|
+| The folder, with a key | 3,095 rows | 3,200: all 105 rows of the erased riders were in |
+| The folder, without a key | 3,095 | Refused, since the old files counted as repeats |
+| The new file alone | 3,095 | 3,106: its 11 rows of erased riders were in |
+
+**Why no fix is possible.** Take two datasets of the same files. One has erased a rider who has no row yet, and the other another such rider. Their tiles are equal, and only the digests differ. The next file has both riders, so an add without the digests is wrong for one of them. Keeping the digests elsewhere too is only one more copy, and the bug is about the loss of all. So adds stall until a copy is back, or the dataset is begun again and its erasures are repeated.
+
+An undated dataset still has no week to unload, which was not attempted. Full disks have [their own entry](an-erasure-needs-room.md).
 
 **Test.** `test_erasures_and_drops_go_on_without_the_notes_and_hold_when_those_are_back` in `tests/simulation/test_dataset_notes.py`. `test_an_add_goes_on_without_the_notes` there is expected to fail.

@@ -7,15 +7,27 @@ import pytest
 from elastic_cp.cluster.ledger import sqlite_ledger
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write-ahead log keeps earlier pages")
-def test_a_replaced_value_leaves_a_local_ledgers_files(tmp_path):
+@pytest.mark.parametrize("size", [1, 50_000])
+@pytest.mark.parametrize("goes_on", [True, False])
+def test_a_replaced_value_leaves_a_local_ledgers_files(tmp_path, monkeypatch, goes_on, size):
+    def contents():
+        return b"".join(each.read_bytes() for each in tmp_path.glob("*") if not each.name.endswith("-shm"))
+
     async def stored():
         sqlite_ledger.create(path := tmp_path / "ledger.sqlite")
         ledger = sqlite_ledger.SqliteLedger(path)
-        await ledger.swap("datasets/taps", 0, b"card != C00007")
+        await ledger.swap("datasets/taps", 0, b"card != C00007" * size)
         await ledger.swap("datasets/taps", 1, b"card != hashed")
-        contents = b"".join(each.read_bytes() for each in tmp_path.iterdir())
+        assert b"C00007" in (tmp_path / "ledger.sqlite-wal").read_bytes()
+        if goes_on:
+            monkeypatch.setattr(sqlite_ledger, "EMPTY_LOG_EVERY_S", 0.0)
+            await ledger.swap("seat", 0, b"")
+        else:
+            sqlite_ledger.empty_log(path)
+        assert (await ledger.read("datasets/taps")).value == b"card != hashed"
+        found = contents()
         await ledger.close()
-        return contents
+        return found
 
+    monkeypatch.setattr(sqlite_ledger, "EMPTY_LOG_EVERY_S", float("inf"))
     assert b"C00007" not in asyncio.run(stored())

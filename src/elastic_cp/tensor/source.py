@@ -58,6 +58,8 @@ class Filter(msgspec.Struct, frozen=True, kw_only=True):
     is_inherited: bool = False
     is_of_dataset: bool = False
     """It was applied when a dataset's rows were added."""
+    is_veiled: bool = False
+    """An add named its labels, which are tokens or gone, as `stored/veiling.py` says."""
 
     @staticmethod
     def packed(labels: Sequence[str], is_exact: bool) -> str:
