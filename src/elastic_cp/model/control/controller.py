@@ -37,6 +37,7 @@ from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.scalars import as_python
 from elastic_cp.model.solvers.steps import samples_zeros
 from elastic_cp.model.training.budget import REFIT_SHARE, first_share, has_long_passes
 from elastic_cp.model.training.estimating import can_estimate
@@ -239,7 +240,7 @@ class Controller:
         self.plan = self._next_plan(first=True)
 
     def memory(self) -> bytes:
-        return msgspec.msgpack.encode(replace(self._memory, trend=self._gauges.trend()))
+        return msgspec.msgpack.encode(replace(self._memory, trend=self._gauges.trend()), enc_hook=as_python)
 
     def status(self) -> dict[str, float]:
         return {"step": self.plan.step, "pull": self.plan.pull, "momentum": self.plan.momentum} | self._status

@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.paging.paged import is_paged
+from elastic_cp.model.scalars import as_python
 
 T = TypeVar("T")
 
@@ -43,9 +44,7 @@ def buffers(value: object) -> list[memoryview]:
         nonlocal end
         item = np.asarray(item) if is_paged(item) else item
         if not isinstance(item, np.ndarray):
-            if isinstance(item, np.generic) and item.dtype in _DTYPE_NAMES:
-                return item.item()
-            raise TypeError(f"cannot encode a {type(item).__name__}")
+            return as_python(item)
         if (name := _DTYPE_NAMES.get(item.dtype)) is None:
             raise TypeError(f"cannot encode an array of {item.dtype}")
         if padding := -end % ALIGNMENT_BYTES:

@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError, Stalled
+from elastic_cp.model.scalars import as_python
 from elastic_cp.protocol.core import bounds, long_lists
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
@@ -50,7 +51,7 @@ _UNREADABLE = (ElasticError, IndexError, ValueError, zlib.error, msgspec.DecodeE
 
 
 def encode(value: object) -> bytes:
-    return bytes([FORMAT]) + zlib.compress(msgspec.msgpack.encode(value), 1)
+    return bytes([FORMAT]) + zlib.compress(msgspec.msgpack.encode(value, enc_hook=as_python), 1)
 
 
 def _bounded(value: object) -> bytes:
