@@ -1,31 +1,43 @@
 # A restore brought back riders who were erased after the backup
 
-Status: open. It is fixed for a plain restore on machines that have kept their disks.
+Status: fixed.
 Cases: cluster 24
 
-**Found by** a reading of the project's own records (model-run).
+**Found by** a reading of the project's own records (model-run), and then independent testing of the first fix and of the operator's tools (model-run).
 
 **How it showed.** After a restore or `resume --lose-history`, erased riders were back, with only a note. Fits had their rows.
 
 **Cause.** A backup cannot hold what happened after it, and the restore set everything later aside.
 
-**Fix.** The disks already had what was needed: a dataset's saved record, and its notes with the digests of all erased labels. The restore script now copies those into the dataset's folder `undone`. After a rollback of the ledger alone they are still where they were. The leader compares their digests with the dataset's, and submits an erasure of what is lacking. Until that is committed, no new job reads the dataset, `dataset show` says `pending`, and those files are not swept. A failed erasure is tried again.
+## The first fix, and how it failed
 
-Only digests are taken, so a mistaken drop is still undone. A mistaken erasure is undone with `UNDO_ERASURES=yes`. If the operator forgets that, the backup is still there.
+The script copied a dataset's saved records and notes out of the newest `before-restore.*`, and the leader repeated what they had. A receipt of each erasure was rejected then, as needing its own copies and repair. That was the wrong guess: those files serve other ends, and come and go by other rules. The riders came back on kept disks when:
 
-| Not chosen | Why |
-|---|---|
-| A receipt of each erasure, outside `nodes/` | It would need its own copies and repair, and know nothing of earlier releases' erasures. |
-| Carrying over the later records as records | After a mistaken drop their version is whole, and would be taken up. |
+- all machines stopped just after `dataset erase`, before the record was saved;
+- the dataset was deleted between the erasure and the restore;
+- a backup from before the dataset was restored first, and then the right one;
+- `nodes` was a relative link, which the script broke by moving it.
 
-**What no fix can reach.** On new or emptied disks nothing knows of the erasure. So the note stays in `status` until the operator's next erasure, also after the cluster's own. The same holds with the script of `e85b66e`, which copies nothing.
+And a disk that was away during a restore with `UNDO_ERASURES=yes` had the mistaken erasure repeated on its return, which took confirmed rows.
 
-**What is open.** Independent testing of the fix (model-run) brought the riders back on kept disks in three ways. No fix was tried, and only the first has an expected failure.
+## The fix
 
-- All machines stop just after `dataset erase` returns, before its record is saved on the disks.
-- The dataset is deleted between the erasure and the restore.
-- A backup from before the dataset is restored first, and then the right one. The script reads only the newest `before-restore.*`.
+**An erasure is confirmed only once the disks have its receipt, and nothing but a later receipt takes that away.** `changes/receipts.py` has the rules.
 
-**Cost.** Under a new leader, the first job on a dataset may wait for a listing of the disks, for at most 1 s beside a hung disk.
+- The job writes it to two machines or stalls, and the sweep gives one to every machine.
+- It has the digests without their salt. So it can outlast `dataset delete`, after which it tells nothing to anyone who lacks a backup.
+- The script gathers the receipts in the data directory before it moves anything, and lets go of them only once they lie in a restored dataset's folder.
+- The leader submits an erasure of what the dataset lacks, and no job reads it until then. Only digests are taken, so a mistaken drop is still undone.
+- `UNDO_ERASURES=yes` begins an era, which the ledger and every later receipt have. Those of earlier eras are void.
+
+## Where no byte can tell
+
+Take two clusters with one backup, of which one later erased a rider. Restored on new disks, they are equal in every byte, so no program can be right about both. Only the operator knows.
+
+The script marks a machine that had no folder of the dataset. A confirmed receipt is on two machines at least, so one new disk hides none. If two are new or away, and one of them is new, no fit begins until the operator runs `dataset erase` or `dataset reopen`. The same holds for a later receipt that cannot be read, or that has the salt of a dataset which was begun again.
+
+**What the scripts cannot know.** They take a disk that has the dataset's folder for a current one. A machine that was itself put back to a snapshot knows only the erasures up to then. `e85b66e` wrote no receipts, so its erasures get theirs when this release first runs, and its restore script carries none. So the note that the dataset has gone back stays in `status` until the operator's word, also after the cluster's own erasure.
+
+**Cost.** Each machine stores 60 bytes or more for each erased label, and gets them again at each erasure. An erasure waits 1 s longer beside a hung disk. The restore reads its backup once more. A local cluster's copy that is started by itself needs `dataset reopen`.
 
 **Tests.** `tests/simulation/test_undone_erasures.py`, and `tests/cluster/test_dataset_backups.py` with the manual's scripts.

@@ -1,15 +1,15 @@
-# A large erasure fails on full disks
+# A large erasure failed on full disks
 
-Status: open for erasures that rewrite over a tenth of a disk. Smaller ones are fixed.
+Status: fixed.
 Cases: the last of [an operator's findings](a-datasets-operator-was-misled.md)
 
 **Found by** independent testing (model-run), on tmpfs disks with no free byte.
 
-**How it shows.** The job fails, names the full disks, and says that the dataset is unchanged. Dropping whole weeks needs no room, and the erasure works after that.
+**How it showed.** The job failed, named the full disks, and said that the dataset was unchanged.
 
 **Cause.** An erasure rewrites each file that has the rider. By D1 the old version is whole until the commit, and the new one from then on.
 
-**The fix so far.** Each node holds back room in a file without contents, which only changes that add no rows may use. It is 1.25 times the node's part of its largest dataset, and at most a tenth of the disk. A mere threshold of free bytes would not keep out other programs.
+**The first fix.** Each node holds back room in a file without contents, which only changes that add no rows may use. It is 1.25 times the node's part of its largest dataset, and at most a tenth of the disk. A mere threshold of free bytes would not keep out other programs.
 
 Four real workers on tmpfs each held 8 MB of 3 million rows. Another program filled the disks before each erasure.
 
@@ -23,13 +23,22 @@ At first the last erasure on 120 MiB failed too: the room grew back only as far 
 
 **Cost.** A disk is full up to a tenth sooner. A node without datasets holds nothing back.
 
-**Why the rest is open.** A hundred riders are in every file, so room for any erasure would be half of the disk. At the commit both versions are on two machines, and the new files differ from the old. Without that room, something that was promised must go first. These ways were reasoned, and none was built:
+## Erasures that are larger than the room
 
-| Way | What it gives up |
-|---|---|
-| Change the files in place | A crash leaves neither version, and running fits lose theirs. |
-| Delete the third copies first | That frees a third of the room, and two new copies take two thirds. |
-| Commit a week at a time, in the room of the third copies | The erasure is no longer one change, and two lost machines lose data meanwhile. |
-| Only record the labels, and have readers pass over them | The rows stay on the disks, so it could never be `complete`. |
+A hundred riders are in every file, so room for any erasure would be half of the disk. Changing files in place, deleting the third copies and committing a week at a time each give up a promise. Only recording the labels was rejected since the rows would stay. The wrong guess was that one commit must both hide the rows and take them off the disks.
 
-**Tests.** `tests/cluster/test_erasing_room.py`. `test_an_erasure_needs_no_room` in `tests/simulation/test_open_limits.py` is expected to fail.
+**Fix.** Where the disks lack room for the new files, the erasure strikes the rows: it puts them on the files' lists of cancelled rows, which every reader already heeds. That is one small commit, so D1 holds. The leader then submits changes that each rewrite a sixteenth of the dataset, and alter no row. Each begins when the last one's files are swept, and is half as large after a failure. The erasure is pending until no disk has a struck file. `changes/struck.py` chooses both.
+
+Four real workers on tmpfs each held 9 MB of 3 million rows in 13 weeks, and another program filled the disks before each erasure. Each took 2 s or less to confirm, and a fit had the exact total afterwards. These are the times until `complete`, from one run each:
+
+| Disk | 1 rider | 100 riders | 100 more | 1 station |
+|---|---|---|---|---|
+| 40 MiB | 14 s | 42 s | 40 s | 41 s |
+| 14 MiB | 16 s | 40 s | 40 s | 40 s |
+| 40 MiB, all rows in one week | 5 s | 13 s | 13 s | 13 s |
+
+**Cost.** On full disks an erasure makes up to about 20 versions, each with its job, and every step waits for the fits that began before it. Each erasure of over a sixteenth of a dataset first asks the nodes for their room.
+
+**What any erasure needs.** It must store its labels and its lists, so it still fails cleanly on a disk that was full before the node could hold anything back. If the room does not take one file, the rows are struck, and `status` says that the erasure waits for space.
+
+**Tests.** `tests/cluster/test_erasing_room.py` and `tests/simulation/test_struck_rows.py`, which replaces the expected failure.

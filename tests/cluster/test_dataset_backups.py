@@ -6,7 +6,7 @@ from elastic_cp import Cluster
 from elastic_cp.cluster import local
 from tests.cli.running import run
 from tests.cluster.machines import Machines
-from tests.cluster.test_backups import follow
+from tests.cluster.test_backups import follow, write_all
 from tests.cluster.waiting import eventually
 from tests.simulation.checkers.changes import Contents
 from tests.simulation.feeds import write_feed
@@ -21,13 +21,19 @@ def assert_is_back_and_says_so(path, feed, result, erased=()):
         eventually(lambda: dataset.show().restored_in == 1 + bool(erased) and not dataset.show().erasure)
         assert not dataset.show().keeps_files
         summary = job.finish(result).summary
-    assert summary.total == sum(
-        row.count for *_, row in Contents().after(feed, feed.files, erased=erased).rows
-    )
+    assert summary.total == total_of(feed, erased)
+    assert_says_so(path)
+
+
+def total_of(feed, erased=()):
+    return sum(row.count for *_, row in Contents().after(feed, feed.files, erased=erased).rows)
+
+
+def assert_says_so(path):
     assert "Later erasures cannot be applied" in " ".join(run("status", "--cluster", path).stdout.split())
 
 
-@pytest.mark.parametrize(("hosts", "undo"), [(3, "yes"), (5, "no")])
+@pytest.mark.parametrize(("hosts", "undo"), [(3, "yes"), (3, "no"), (5, "no")])
 def test_a_dataset_that_is_rewritten_between_two_machines_backups_comes_back_whole(tmp_path, hosts, undo):
     feed = write_feed(tmp_path / "feed", 1)
 
@@ -59,6 +65,8 @@ def test_a_dataset_that_is_rewritten_between_two_machines_backups_comes_back_who
 
 def test_the_copy_of_a_local_cluster_says_that_it_lacks_later_erasures(tmp_path):
     feed, path, copy = write_feed(tmp_path / "feed", 1), tmp_path / "cluster", tmp_path / "copy"
+    (tmp_path / "disk").mkdir()
+    path.symlink_to("disk")
     try:
         local.up(path, 2)
         with Cluster(path) as cluster:
@@ -73,6 +81,42 @@ def test_the_copy_of_a_local_cluster_says_that_it_lacks_later_erasures(tmp_path)
         local.down(path)
     try:
         local.up(copy, 2)
-        assert_is_back_and_says_so(copy, feed, tmp_path / "result")
+        with Cluster(copy) as cluster:
+            job = cluster.submit(dataset := cluster.dataset("taps"), 1, modes=["rider", "station"])
+            eventually(lambda: "dataset reopen taps" in " ".join(cluster.overview()[1]))
+            assert (dataset.show().restored_in, dataset.show().keeps_files) == (1, False)
+            assert_says_so(copy)
+            run("dataset", "reopen", "taps", "--cluster", copy)
+            assert job.finish(tmp_path / "result").summary.total == total_of(feed)
+            assert not dataset.show().erasure
     finally:
         local.down(copy)
+
+
+DATASET, BARE = "nodes/0/files/dataset-1", {"nodes/0/files/a": b"saved"}
+
+
+@pytest.mark.parametrize(
+    ("before", "restores", "carried"),
+    [
+        (["erasures/1-a-b"], ["early", "right"], ["1-a-b"]),
+        (["erasures/1-a-b"], ["right", "early", "early", "right"], ["1-a-b"]),
+        (["erasures/1-a-b"], ["undo"], ["1-a-b", "meant"]),
+        (["erasures/1-a-b"], ["undo", "right"], ["1-a-b"]),
+        (["2/tiles"], ["early", "right"], []),
+        ([], ["right"], ["new-disk"]),
+        ([], ["early", "right", "right"], ["new-disk"]),
+    ],
+)
+def test_what_a_disk_knows_of_erasures_outlasts_any_row_of_restores(tmp_path, before, restores, carried):
+    for name, contents in (("early", BARE), ("right", BARE | {f"{DATASET}/1/tiles": b"rows"})):
+        write_all(tmp_path / name, contents)
+        follow(0, DATA=tmp_path / name, BACKUP=tmp_path / f"{name}.tgz")
+    write_all(data := tmp_path / "data", BARE | {f"{DATASET}/{name}": b"" for name in before})
+    (data / "nodes").rename(tmp_path / "disk")
+    (data / "nodes").symlink_to("../disk")
+    for name in restores:
+        backup = tmp_path / ("early.tgz" if name == "early" else "right.tgz")
+        follow(1, DATA=data, BACKUP=backup, UNDO_ERASURES="yes" if name == "undo" else "no")
+    assert sorted(each.name for each in (data / DATASET / "erasures").iterdir()) == carried
+    assert not (data / "erasures").exists()

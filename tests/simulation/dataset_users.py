@@ -10,7 +10,7 @@ from elastic_cp.protocol.access.datasets import dataset_record, delete_dataset
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import Change
 from elastic_cp.protocol.core.records import Spec
-from elastic_cp.protocol.windows.parts import span_of_index
+from elastic_cp.protocol.windows.parts import Cancelled, span_of_index
 from elastic_cp.tensor.input import files, reading
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored import erasures, precedence, schemas
@@ -30,7 +30,7 @@ class Taps:
     """One dataset in a world that has not begun to run."""
 
     def __init__(self, world, feed=1):
-        self._world, self.feed = world, feeds()[feed]
+        self._world, self.feed = world, feeds()[feed] if isinstance(feed, int) else feed
         self.checker = ChangeChecker(world, NAME, self.feed)
         world.watchers.append(self.checker)
         world.checker.tensor_of_dataset = self.checker.tensor_of
@@ -72,7 +72,7 @@ class Taps:
             await delete_dataset(world.control, NAME)
         await self._delete_jobs()
         await users.eventually(world, lambda _: self._unsettled() or rest.litter(world))
-        self._check_stored_rows()
+        self.check_stored_rows()
         await users.see_through(world)
 
     async def _submit(self, paths, options, uploads=(), **spec):
@@ -102,21 +102,27 @@ class Taps:
                 await self._world.control.delete(job.id)
 
     def _unsettled(self):
-        if (record := self.record) and (record.retired or record.claimed_by or record.is_purging):
+        if (record := self.record) and (
+            record.retired or record.claimed_by or record.is_purging or record.has_struck_rows
+        ):
             return "cleanup: the dataset has retired files, a claim or a pending erasure"
         return None
 
-    def _check_stored_rows(self):
+    def check_stored_rows(self):
         """Also the superseded ones, which no fit would show."""
         record, contents = self.record, self.checker.versions[-1]
         for tiles in record.tile_files if record else ():
-            for rider, day in _stored_rows(record, tiles, self._world.written[tiles.file.name][0].data):
+            for rider, _, day in stored_rows(self._world, record, tiles):
                 if rider in contents.erased or str(day) < str(contents.before):
                     self._world.complain(f"D4: {tiles.file.name} still has a row of {rider} on {day}")
 
 
-def _stored_rows(record, tiles, data):
-    given = InputOptions.for_new_job({"modes": ("rider", "time:date")})
+def stored_rows(world, record, tiles, *, with_cancelled=True):
+    data, cancelled = world.written[tiles.file.name][0].data, np.empty(0, np.int64)
+    if tiles.cancelled and not with_cancelled:
+        listed = packing.as_array(world.written[tiles.cancelled.name][0].data)
+        cancelled = packing.unpack(listed, Cancelled).rows()
+    given = InputOptions.for_new_job({"modes": ("rider", "station", "time:date")})
     options = precedence.options_of_job(NAME, given, record.options, record.schema)
     holding = Holding(NAME, record.schema, record.long_mode, record.options.day_starts_s)
     question = Question(holding, schemas.for_job(NAME, record.schema, options), options, "poisson")
@@ -124,5 +130,5 @@ def _stored_rows(record, tiles, data):
     def read(span):
         return packing.as_array(data[span.offset :][: sum(span.sizes)])
 
-    for batch in batches(read, span_of_index(tiles), np.empty(0, np.int64), question, 0):
+    for batch in batches(read, span_of_index(tiles), cancelled, question, 0):
         yield from zip(*(column.to_pylist() for column in batch.labels), strict=True)

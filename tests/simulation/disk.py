@@ -6,7 +6,9 @@ import functools
 import math
 import os
 from dataclasses import dataclass
+from pathlib import Path
 
+from elastic_cp.cluster.storage.erasing_room import ErasingRoom
 from tests.simulation import inputs
 from tests.simulation.loop import settle
 
@@ -41,6 +43,8 @@ class Platter:
         self.files, self.bookmark = {}, b""
         self.latency_s = 0.005
         self.full = self.broken = False
+        self.limit_bytes = 0
+        """Up to so many in all, a full disk still takes the files for which a node holds room back."""
         self.held_up = None
         """While the disk hangs, the work that waits for it."""
         self._world, self._place = world, place
@@ -66,7 +70,7 @@ class Platter:
         return resume
 
     def put(self, name, data):
-        if self.full or self.broken:
+        if (self.full and not self._has_room_for(name, data)) or self.broken:
             return _error(errno.EIO if self.broken else errno.ENOSPC)
         file = self.files.get(name)
         if file is None or file.unreadable or file.content() != data:
@@ -74,6 +78,13 @@ class Platter:
             self._world.written[name].append(file)
         self._world.happen("write", name, self._place, file)
         return file
+
+    def used_bytes(self):
+        return sum(len(file.data) for file in self.files.values())
+
+    def _has_room_for(self, name, data):
+        is_for_it = self.limit_bytes and ErasingRoom.is_for(Path(name))
+        return is_for_it and self.used_bytes() + len(data) <= self.limit_bytes
 
     def sync(self, file):
         file.durable_at = min(file.durable_at, self._world.now)

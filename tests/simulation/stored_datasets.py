@@ -28,7 +28,8 @@ def names_of(world):
 
 
 def held_by(place):
-    return {name for name in place.platter.files if name.startswith("dataset-") and "/records/" not in name}
+    names = (name for name in place.platter.files if name.startswith("dataset-"))
+    return {name for name in names if name.split("/")[1] not in ("records", "erasures")}
 
 
 def on_disks(world):

@@ -18,7 +18,7 @@ from elastic_cp.tensor.source import InputOptions
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.checkers.datasets import version_files
-from tests.simulation.dataset_users import Taps
+from tests.simulation.dataset_users import Taps, stored_rows
 from tests.simulation.scenarios import finished, followers, holders, scenario
 from tests.simulation.stored_datasets import NAME, add, erase, held_by, names_of, record_of, state_of
 from tests.simulation.test_dataset_upkeep import notes
@@ -65,6 +65,7 @@ class Backup:
             await asyncio.sleep(self._draw.choice([0, 10]))
             if place:
                 self.disks[place.id] = contents(place)
+                self._erased = self._taps.checker.versions[-1].erased
             else:
                 self.ledger = {key: each.value for key, each in world.ledger.entries.items()}
 
@@ -107,11 +108,10 @@ class Backup:
 
         world.run(whole)
 
-    def _less_later_erasures(self, version):
-        """Its rows by day, without the riders who were erased up to each later version."""
-        own, *later = self._taps.checker.versions[version:]
-        for erased in {each.erased for each in later} - {own.erased}:
-            yield Counter(day_of(row.time.date()) for *_, row in own.rows if row.rider not in erased)
+    def _rows_of(self, version):
+        """Less the riders whose erasure was confirmed before the last machine's backup."""
+        rows = (row for *_, row in self._taps.checker.versions[version].rows if row.rider not in self._erased)
+        return Counter((row.rider, row.station, str(row.time.date())) for row in rows)
 
     async def check(self, world):
         record = world.datasets.records.get(NAME)
@@ -119,7 +119,14 @@ class Backup:
             restored = record
             if (job := world.records.get(record.changes[-1].job)) and REPEATS_NOTE in job.spec.notes:
                 restored = self._restored[record.version - 1]
-                assert record.rows_by_day in self._less_later_erasures(restored.version)
+            lacked = self._erased - self._taps.checker.versions[restored.version].erased
+            assert (restored is not record) == bool(lacked)
+            stored = (stored_rows(world, record, own, with_cancelled=False) for own in record.tile_files)
+            rows = Counter((rider, stop, str(day)) for own in stored for rider, stop, day in own)
+            assert rows == self._rows_of(restored.version)
+            assert record.rows_by_day == Counter(
+                day_of(date.fromisoformat(day)) for *_, day in rows.elements()
+            )
             assert (version_files(restored).keys(), restored.rows_by_day) == self.versions[restored.version]
             assert not rest.lost(world, version_files(record))
             state = await state_of(world)

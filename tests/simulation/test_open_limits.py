@@ -5,8 +5,7 @@ import asyncio
 import pytest
 
 from tests.simulation import stored_datasets, users
-from tests.simulation.dataset_users import Taps
-from tests.simulation.scenarios import finished, followers, holders, play, spoil_a_copy_at_rest
+from tests.simulation.scenarios import followers, holders, play, spoil_a_copy_at_rest
 from tests.simulation.world import World
 
 
@@ -41,20 +40,3 @@ def test_a_dataset_outlives_machines_that_go_faster_than_a_file_is_copied():
         return holders(world, name)[0]
 
     World(0, 8).run(story)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both versions must be whole at the commit")
-def test_an_erasure_needs_no_room():
-    """Simulated disks hold none back, like real ones whose room is too small for the erasure."""
-
-    async def story(world):
-        await users.assembled(world)
-        await finished(world, await taps.add([path := min(taps.feed.files)]))
-        for place in world.places:
-            place.platter.full = True
-        job = await taps.erase([taps.feed.files[path][0].rider])
-        await users.until(world, lambda: world.records[job].ended)
-        return world.records[job].reason
-
-    taps = Taps(world := World(0))
-    assert world.run(story) is None

@@ -6,9 +6,12 @@ from datetime import date
 import pytest
 
 from elastic_cp.protocol.access.backups import keep_files
+from elastic_cp.protocol.access.datasets import delete_dataset
 from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.core import consenting
+from elastic_cp.protocol.core.datasets import Change
 from tests.simulation import users
+from tests.simulation.checkers import rest
 from tests.simulation.dataset_users import Taps
 from tests.simulation.scenarios import finished, scenario
 from tests.simulation.stored_datasets import NAME, add, erase, on_disks, state_of
@@ -18,23 +21,22 @@ from tests.simulation.test_going_back import Backup
 from tests.simulation.test_operators_steps import go_back_unseen_over
 from tests.simulation.world import World
 
+NEW_DISKS = {"one new": 1, "all new": 4}
 
-def carried_over(files):
-    """As the manual's script does."""
-    for name, data in files.items():
-        dataset, folder, own = name.split("/")
-        if folder in ("records", "undone") or own == "notes":
-            yield f"{dataset}/undone/{own}{f'-{folder}' * (own == 'notes')}", data
+
+def receipts_on(place):
+    return {name: data for name, data in contents(place).items() if "/erasures/" in name}
 
 
 class Restore:
     def __init__(self, seed):
         self.world = World(seed, 4, 1)
         self.taps = Taps(self.world)
+        self.before = {}
         self.paths = sorted(self.taps.feed.files)[:4]
         self.riders = sorted({row.rider for row in self.taps.feed.files[self.paths[0]]})[:2]
 
-    async def play(self, disks="carried", stop_after_s=10):
+    async def play(self, disks="carried", stop_after_s=10, then=None):
         """An add, the backup, two erasures around a drop, and the restore."""
         world, taps = self.world, self.taps
         await users.assembled(world)
@@ -46,13 +48,18 @@ class Restore:
         await finished(world, await taps.erase(self.riders[:1]))
         await finished(world, await taps.drop(date(2025, 3, 4)))
         await finished(world, await taps.erase(self.riders[1:]))
+        if then:
+            await then(self)
         await asyncio.sleep(stop_after_s)
-        for place in world.places:
+        for at, place in enumerate(world.places):
             place.kill()
-            if disks == "carried":
-                put_back(place, saved[place] | dict(carried_over(contents(place))))
+            self.before[place] = contents(place)
+            if at < NEW_DISKS.get(disks, 0):
+                put_back(place, saved[place] | {f"{record.id}/erasures/new-disk": b""})
+            elif disks == "carried" or disks in NEW_DISKS:
+                put_back(place, saved[place] | receipts_on(place))
             elif disks == "meant":
-                put_back(place, saved[place] | contents(place) | {f"{record.id}/undone/meant": b""})
+                put_back(place, saved[place] | contents(place) | {f"{record.id}/erasures/meant": b""})
         backup.restore_ledger()
         world.datasets.records[NAME] = record
         taps.checker.go_back_to(record.version, self.riders)
@@ -72,11 +79,11 @@ class Restore:
         assert taps.checker.versions[-1].erased == set(self.riders)
         await asyncio.sleep(40)
         assert (await state_of(world)).erasure is None
-        assert not any("/undone/" in name for place in world.places for name in place.platter.files)
+        assert [len(receipts_on(place)) for place in world.places] == [1] * 4 and not rest.litter(world)
 
 
 @pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("disks", ["carried", "kept"])
+@pytest.mark.parametrize("disks", ["carried", "kept", "one new"])
 def test_an_erasure_outlives_the_restore_of_an_earlier_backup_and_a_drop_does_not(disks, seed):
     async def story(world):
         await restore.play(disks)
@@ -118,6 +125,24 @@ def test_a_mistaken_erasure_is_undone_on_the_operators_word():
     (restore := Restore(0)).world.run(story)
 
 
+def test_no_old_disk_has_an_undone_erasure_repeated_however_late_it_comes():
+    async def story(world):
+        await restore.play("meant")
+        restore.start()
+        await asyncio.sleep(60)
+        await finished(world, await restore.taps.add(restore.paths))
+        for place in world.places[:3]:
+            place.kill()
+            old = {name: data for name, data in restore.before[place].items() if "/erasures/" in name}
+            put_back(place, contents(place) | old, is_marked=False)
+            place.start()
+            await asyncio.sleep(40)
+        assert (await finished(world, await restore.taps.fit())).layout.dataset.version == 2
+        assert not restore.taps.record.erased_in and all(len(receipts_on(own)) == 1 for own in world.places)
+
+    (restore := Restore(0)).world.run(story)
+
+
 @scenario()
 async def test_an_erasure_lists_the_files_that_the_ledger_does_not_know(world):
     await go_back_unseen_over(world, add, bookmarks=False)
@@ -130,7 +155,6 @@ async def test_an_erasure_lists_the_files_that_the_ledger_does_not_know(world):
     assert not (await state_of(world)).jobs_before_erasure
 
 
-@pytest.mark.xfail(strict=True, reason="the erasure is confirmed before its record is on the disks")
 def test_an_erasure_just_before_the_machines_stopped_is_repeated():
     async def story(world):
         await restore.play(stop_after_s=0)
@@ -138,5 +162,74 @@ def test_an_erasure_just_before_the_machines_stopped_is_repeated():
         await asyncio.sleep(60)
         await finished(world, await restore.taps.add(restore.paths))
         assert restore.taps.checker.versions[-1].erased == set(restore.riders)
+
+    (restore := Restore(0)).world.run(story)
+
+
+async def delete(restore):
+    salt = restore.taps.record.salt
+    await delete_dataset(restore.world.control, NAME)
+    await asyncio.sleep(40)
+    assert not any(salt in data for place in restore.world.places for data in contents(place).values())
+
+
+def test_an_erasure_outlives_the_deletion_of_its_dataset():
+    async def story(world):
+        await restore.play(then=delete)
+        fit = await restore.taps.fit()
+        restore.start()
+        await restore.assert_gone(fit)
+
+    (restore := Restore(0)).world.run(story)
+
+
+async def begin_again(restore):
+    await delete(restore)
+    await finished(restore.world, await restore.taps.add(restore.paths[:2]))
+    await finished(restore.world, await restore.taps.erase(restore.riders))
+
+
+@pytest.mark.parametrize(
+    ("disks", "then", "word"),
+    [("all new", None, "erase"), ("all new", None, "reopen"), ("carried", begin_again, "reopen")],
+)
+def test_where_the_disks_cannot_tell_no_fit_begins_until_the_operator_does(disks, then, word):
+    async def story(world):
+        await restore.play(disks, then=then)
+        fit = await (taps := restore.taps).fit()
+        restore.start()
+        await asyncio.sleep(40)
+        (leader := world.leader).kill()
+        leader.start()
+        await asyncio.sleep(40)
+        assert (await state_of(world)).erasure and not world.records[fit].pin
+        assert "dataset reopen taps" in (why := (await world.control.progress(fit)).failure)
+        assert why in await notes(world)
+        reopen = Change(dataset=NAME, reopens=True)
+        said = taps.erase(restore.riders) if word == "erase" else taps._submit((), {}, change=reopen)
+        await finished(world, await said)
+        assert (await finished(world, fit)).layout.dataset.version == taps.record.version
+        await asyncio.sleep(40)
+        assert not (await state_of(world)).erasure and not await notes(world)
+        assert not any("new-disk" in name for place in world.places for name in receipts_on(place))
+
+    (restore := Restore(0)).world.run(story)
+
+
+def test_an_erasure_is_not_confirmed_without_its_receipt():
+    async def story(world):
+        await users.assembled(world)
+        await finished(world, await (taps := restore.taps).add(restore.paths[:1]))
+        job = await taps.erase(restore.riders)
+        await world.when(lambda _: taps.record.erased_in, lambda _: fill(True))
+        await asyncio.sleep(20)
+        assert world.records[job].state == "stalled" and "receipt" in world.records[job].reason
+        fill(False)
+        await finished(world, job)
+        assert sum(bool(receipts_on(place)) for place in world.places) >= 2
+
+    def fill(is_full):
+        for place in restore.world.places:
+            place.platter.full = is_full
 
     (restore := Restore(0)).world.run(story)

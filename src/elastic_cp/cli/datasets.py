@@ -204,6 +204,19 @@ def erase(
 
 
 @app.command()
+def reopen(
+    name: _Name,
+    cluster: p.ClusterPath,
+    stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
+    as_json: p.Json = False,
+) -> None:
+    """Say that no rider was erased after the backup from which a dataset was restored."""
+    with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
+        changed = connected.dataset(name).reopen(stall_timeout=stall_timeout, on_status=on_status)
+    _announce(name, changed, as_json)
+
+
+@app.command()
 def delete(name: _Name, cluster: p.ClusterPath) -> None:
     """Remove a dataset from every node, also from nodes that return later."""
     with showing_stalls(cluster) as connected:

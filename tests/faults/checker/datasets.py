@@ -47,7 +47,8 @@ def lacking(record, disks):
 
 
 def litter(record, disks):
-    names = {name for own in disks for name in own if name.startswith("dataset-") and "/records/" not in name}
+    names = {name for own in disks for name in own if name.startswith("dataset-")}
+    names = {name for name in names if name.split("/")[1] not in ("records", "erasures")}
     return sorted(names - _kept(record).keys())
 
 

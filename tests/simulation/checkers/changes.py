@@ -67,7 +67,8 @@ class ChangeChecker:
         return Tensor(self.versions[version].window(options.since, options.until))
 
     def _after(self, contents, job):
-        spec = self._submitted[job][0]
+        if (spec := self._submitted[job][0]).change.clears:
+            return contents
         return contents.after(
             self._feed, spec.inputs, spec.change.before, self.erasures.get(spec.settings.seed, ())
         )
@@ -82,7 +83,7 @@ class ChangeChecker:
             complain(
                 f"D3: version {record.version} has {record.rows} rows, not {days.total()}, or other days"
             )
-        version = max(record.erased_in, record.deleted_in)
+        version = max(record.erased_in, record.deleted_in, record.cleared_in)
         if self._purged_in < version == record.purged_in and not record.unpurged:
             self._purged_in = version
             self._check_purged(set().union(*self._files[:version]) - self._files[version])

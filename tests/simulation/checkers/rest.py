@@ -1,5 +1,6 @@
 """What must come true once the faults have stopped. Each function says what is still wrong, or None."""
 
+import re
 from collections import Counter
 
 from tests.simulation.checkers.records import FINISHED, folder_files, is_sound, kept_files
@@ -59,9 +60,19 @@ def litter(world):
         f"{each.id}/records/{each.version:010d}-" for each in world.datasets.records.values() if each.schema
     )
     for place in running(world):
-        if extra := [name for name in place.platter.files.keys() - kept if not name.startswith(records)]:
+        extra = [name for name in place.platter.files.keys() - kept if not name.startswith(records)]
+        if extra := [name for name in extra if not _is_a_needed_receipt(world, name)]:
             return f"cleanup: {place} still has {min(extra)}"
     return None
+
+
+def _is_a_needed_receipt(world, name):
+    """That of a dataset's latest erasure, or one from before its deletion."""
+    found = re.fullmatch("(.*)/erasures/([0-9]+)-.*", name)
+    return found and any(
+        each.id == found[1] and (int(found[2]) == each.erased_in or int(found[2]) < each.deleted_in)
+        for each in world.datasets.records.values()
+    )
 
 
 def wanting_copies(world):

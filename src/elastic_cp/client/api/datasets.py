@@ -155,6 +155,11 @@ class Dataset:
         except InputError as error:
             raise InputError(erasures.with_labels(str(error), [*itertools.chain(*lists.values())])) from None
 
+    def reopen(self, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None) -> Changed:
+        """Says that no rider was erased after the backup from which it was restored."""
+        self._record()
+        return self._change(Change(dataset=self.name, reopens=True), stall_timeout, on_status)
+
     def delete(self) -> None:
         """Removes it from every node, also from those that return later. Jobs that read it go on."""
         self._run(delete_dataset(self._control, self.name))

@@ -335,9 +335,11 @@ async def status_of(
             "add"
             if record.spec.inputs
             else "erase"
-            if change.erases
+            if change.erases or change.clears
             else "unload"
             if change.unloads
+            else "reopen"
+            if change.reopens
             else "drop"
         )
         status = replace(status, dataset=change.dataset, change=kind)

@@ -29,7 +29,7 @@ import msgspec
 
 from elastic_cp.cluster.storage import erasing_room, files, reserve
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.backup_folders import KEPT, RECORDS
+from elastic_cp.protocol.core.backup_folders import KEPT, RECEIPTS, RECORDS
 from elastic_cp.protocol.core.ports import Member
 
 T = TypeVar("T")
@@ -163,7 +163,7 @@ class FolderDisk:
             self._room.adjust()
 
     def _write_temporary(self, path: Path, data: bytes | memoryview) -> Path:
-        usual = 0 if path.parent.name in (KEPT, RECORDS) else self._reserve_bytes  # For backups.
+        usual = 0 if path.parent.name in (KEPT, RECEIPTS, RECORDS) else self._reserve_bytes  # For backups.
         size, reserve_bytes = memoryview(data).nbytes, usual
         while True:
             try:

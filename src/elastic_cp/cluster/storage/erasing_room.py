@@ -13,7 +13,7 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from elastic_cp.protocol.core.backup_folders import ID_PREFIX, RECORDS, REMOVES_ROWS
+from elastic_cp.protocol.core.backup_folders import ID_PREFIX, RECEIPTS, RECORDS, REMOVES_ROWS
 
 NAME = "room-for-erasures"
 MOST_OF_DISK = 0.1
@@ -40,7 +40,7 @@ class ErasingRoom:
 
     @staticmethod
     def is_for(file: Path) -> bool:
-        return file.parent.name.endswith(REMOVES_ROWS) or file.parent.name == RECORDS
+        return file.parent.name.endswith(REMOVES_ROWS) or file.parent.name in (RECEIPTS, RECORDS)
 
     @contextlib.contextmanager
     def following(self, path: Path) -> Iterator[None]:

@@ -20,6 +20,7 @@ from elastic_cp.protocol.changes import (
     ordering,
     origins,
     overlaps,
+    receipts,
     rereading,
     spellings,
     undone,
@@ -72,6 +73,8 @@ class Changing:
         changing = cls(view, change, dataset := await claims.claim(view, change.dataset))
         if not claims.committed(dataset, view.epoch.job):
             await changing._look()
+        elif change.erases:
+            changing._notes = await notes_of.load(view, dataset, needs_files=False)
         return changing
 
     async def finish(self) -> None:
@@ -81,8 +84,14 @@ class Changing:
             changed = view.writer.record.changed or Changed(job=view.epoch.job, version=0)
             changed = replace(changed, version=dataset.version, rows=dataset.rows)
             declares = await self._options_differ() or await self._have_files_changed()
-            if self.inputs or self._erases() or drops or self._kept() is not dataset or declares:
-                changed = await self._make_version(changed)
+            removes = self._erases() or drops or (change.clears and dataset.has_struck_rows)
+            if self.inputs or removes or self._kept() is not dataset or declares:
+                changed, dataset = await self._make_version(changed)
+            elif change.reopens and dataset.may_lack_erasures:
+                changed = replace(changed, version=dataset.version + 1)
+                await claims.commit(view, dataset, replace(dataset, reopened_in=changed.version), changed)
+        if change.erases and dataset.erased_in:
+            await receipts.leave(view, dataset, self._notes.erased)
 
         def ended(record: JobRecord) -> JobRecord:
             text = f"dataset {dataset.name} has {changed.rows:,} rows in version {changed.version}"
@@ -123,8 +132,8 @@ class Changing:
             return erased
         view = self._view
         listings = await saved_records.list_disks(view.down, view.cluster.members, self._dataset.id)
-        found = await undone.find(view.cluster, view.down, self._dataset, listings)
-        return await self._compute(lambda: undone.joined(erased, found.erased))
+        found = await undone.find(view.cluster, self._dataset, listings, erased, known="")
+        return await self._compute(lambda: receipts.joined(erased, found.erased))
 
     def _erases(self) -> bool:
         has_new_labels = self._notes.erased != self._stored_notes.erased
@@ -150,7 +159,7 @@ class Changing:
             return False
         return (await self._options_after(columns)).adds_facts
 
-    async def _make_version(self, changed: Changed) -> Changed:
+    async def _make_version(self, changed: Changed) -> tuple[Changed, DatasetRecord]:
         view, dataset, inputs, notes = self._view, self._dataset, self.inputs, self._notes
         listed = dataset.options.unknown
         columns = schemas.as_stored(inputs.schema, dataset.schema, listed) if inputs else dataset.schema
@@ -229,8 +238,7 @@ class Changing:
             rows=new.rows,
         )
         await _await_third_copies(view, dataset.claim_folder)
-        await claims.commit(view, dataset, new, changed)
-        return changed
+        return changed, await claims.commit(view, dataset, new, changed)
 
     def _plan(
         self, columns: Schema, grid: Grid, before: date | None, read: Sequence[Added], recognized: Recognized

@@ -47,6 +47,8 @@ class Rewrite(Request[Rewritten], frozen=True):
     replaced: tuple[LocatedTiles, ...]
     others: tuple[LocatedTiles, ...]
     """Against which the new rows are held."""
+    struck: tuple[LocatedTiles, ...] = ()
+    """In which the rows of erased labels are cancelled."""
 
 
 class GetCancelled(Request[Cancelled], frozen=True):

@@ -2,11 +2,12 @@
 
 import asyncio
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import messages as m
@@ -21,7 +22,7 @@ from elastic_cp.protocol.windows import progress
 from elastic_cp.protocol.windows.parts import PORTION_ROWS, Cancelled, LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.scatter.receipts import Receipts
-from elastic_cp.tensor.scatter.row_format import Coding
+from elastic_cp.tensor.stored import striking
 from elastic_cp.tensor.stored.columns import columns_of
 from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.reading import OpenFile, Portion, steps
@@ -41,11 +42,11 @@ class Rewriting:
 
     async def find_erased(self, request: m.FindErased) -> m.FoundErased:
         plan = await received(self._session, request.plan, Plan)
-        erased = await self._session.threads.compute(
-            lambda: {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
+        erased, columns, listed = (
+            await self._erased(plan),
+            columns_of(plan.form),
+            striking.erased_columns(plan),
         )
-        columns = columns_of(plan.form)
-        listed = [at for at, column in enumerate(columns) if column.role == "label" and column.name in erased]
         ends, ids = bounds(request.block, plan.form.grid.blocks), erased.get(plan.long_column.name)
         met = {name: Met() for name in erased}
 
@@ -54,7 +55,7 @@ class Rewriting:
             lists += [(plan.long_column, cut.labels) for cut in (portion.cuts(*ends) if portion else ())]
             found = False
             for column, labels in lists:
-                own = labels.as_text() if column.coding == Coding.TEXTS else labels
+                own = striking.as_erased(column, labels)
                 found |= bool(erased[column.name].judged(own, met[column.name])[0].any())
             return found
 
@@ -64,6 +65,25 @@ class Rewriting:
             return await self._session.threads.compute(partial(has_any, file, portion))
 
         return m.FoundErased([located.file.name for located in request.files if await has_one(located)], met)
+
+    async def _erased(self, plan: Plan) -> dict[str, Erased]:
+        return await self._session.threads.compute(
+            lambda: {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
+        )
+
+    async def _strike(self, request: m.Rewrite, plan: Plan) -> tuple[dict[str, Array], Counter[int]]:
+        """The rows to cancel by file, and their number by day."""
+        erased, cancelled, by_day = await self._erased(plan) if request.struck else {}, {}, Counter[int]()
+        ends, columns = bounds(request.block, plan.form.grid.blocks), striking.columns_read(plan)
+        for located in request.struck:
+            file = await self._parts.open(located, columns)
+            cuts = (await self._parts.portion(located, file, columns, *ends)).cuts(*ends)
+            rows, own = await self._session.threads.compute(
+                partial(striking.strike, plan, erased, file, cuts)
+            )
+            cancelled[located.file.name] = rows
+            by_day.update(own)
+        return {name: rows for name, rows in cancelled.items() if len(rows)}, by_day
 
     async def rewrite(self, request: m.Rewrite) -> m.Rewritten:
         plan = await received(self._session, request.plan, Plan)
@@ -133,11 +153,14 @@ class Rewriting:
             saved += await saving
         finally:
             abandon(saving)
-        cancelled = {located[at].file.name: rows for at, rows in rewriter.cancelled().items()}
+        (cancelled, struck), counts = await self._strike(request, plan), rewriter.counts()
+        cancelled |= {located[at].file.name: rows for at, rows in rewriter.cancelled().items()}
+        (by_day := Counter(counts.rows_by_day)).subtract(struck)
+        counts = replace(counts, rows_by_day=dict(by_day), erased=counts.erased + struck.total())
         for name, own in cancelled.items():
             self._cancelled[name].append(own)
         receipts = draft.receipts if draft else Receipts.none(0)
-        return m.Rewritten(saved, list(cancelled), rewriter.counts(), receipts.rows, receipts.unsent)
+        return m.Rewritten(saved, list(cancelled), counts, receipts.rows, receipts.unsent)
 
     async def get_cancelled(self, request: m.GetCancelled) -> Cancelled:
         return await self._session.threads.compute(

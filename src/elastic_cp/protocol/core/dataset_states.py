@@ -43,7 +43,7 @@ class Copies(msgspec.Struct, frozen=True):
 
 
 class Pending(msgspec.Struct, frozen=True):
-    """What an erasure waits for. With neither, it ends within seconds, unless files are kept for a backup."""
+    """What an erasure waits for. With neither, it ends by itself, unless files are kept for a backup."""
 
     jobs: tuple[str, ...]
     """Unfinished ones that may read an earlier version."""
@@ -77,7 +77,7 @@ def pending(
 ) -> Pending | None:
     """Of the latest erasure or deletion."""
     if not record.is_purging:
-        return None
+        return Pending((), ()) if record.has_struck_rows else None
     version, running = record.to_purge, {node.id for node in alive}
     if record.purged_in < version:
         machines = {node.machine for node in known if node.id not in running}

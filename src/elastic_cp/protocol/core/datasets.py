@@ -65,6 +65,8 @@ class TileFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The list of its rows that later adds have superseded."""
     inputs: tuple[int, int] = (0, 1 << 31)
     """Its rows are from this range of the added files."""
+    is_struck: bool = False
+    """Some of its cancelled rows are of erased labels, so it is yet to be rewritten."""
 
     @property
     def monday(self) -> date:
@@ -99,6 +101,10 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     """Columns, each with `erasures.digests` of labels."""
     salt: bytes = b""
     """The dataset's, with which those were made."""
+    clears: int = 0
+    """Rewrites struck files, up to one in so many of the dataset's bytes."""
+    reopens: bool = False
+    """The operator says that it lacks no erasure since its restore."""
     moved: tuple[tuple[str, str], ...] = ()
     """Folders from which files were added, each with where it is now."""
     beside: tuple[int, ...] = ()
@@ -205,12 +211,18 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """By day, the rows that such a week had, until one of those files is read."""
     erased_in: int = 0
     """The version that the latest erasure made."""
+    cleared_in: int = 0
+    """The latest that has retired a struck file."""
     deleted_in: int = 0
     purged_in: int = 0
     unpurged: tuple[str, ...] = ()
     """The latest erasure or deletion whose files the record has let go, and the nodes that may have some."""
     restored_in: int = 0
     """The version that a backup last brought back."""
+    era: int = 0
+    """Rises when the operator has erasures undone. The receipts of earlier eras are void."""
+    reopened_in: int = 0
+    """The version that the operator's latest word made, that it lacks no erasure."""
     marked: tuple[str, ...] = ()
     """The nodes that may still have that restore's mark, which is then no sign of another."""
     keeps_files: bool = False
@@ -238,8 +250,12 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def may_lack_erasures(self) -> bool:
-        """Whether it has been restored, with no erasure since."""
-        return self.restored_in >= max(1, self.erased_in)
+        """Whether it has been restored, with no erasure and no word of the operator's since."""
+        return self.restored_in >= max(1, self.erased_in, self.reopened_in)
+
+    @property
+    def has_struck_rows(self) -> bool:
+        return any(each.is_struck for each in self.tile_files)
 
     @property
     def exists(self) -> bool:
@@ -265,8 +281,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def to_purge(self) -> int:
-        """The version that the latest erasure or deletion made."""
-        return max(self.erased_in, self.deleted_in)
+        """The version that the latest erasure, or step of one, or deletion made."""
+        return max(self.erased_in, self.cleared_in, self.deleted_in)
 
     @property
     def is_purging(self) -> bool:
@@ -296,6 +312,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         """`new` as the next version. That ends the claim, and retires the files which it lacks."""
         version, kept = self.version + 1, {each.name for each in new.current_files()}
         gone = (Retired(each, version) for each in self.current_files() if each.name not in kept)
+        if any(each.is_struck and each.file.name not in kept for each in self.tile_files):
+            new = replace(new, cleared_in=version)
         return replace(new, version=version, retired=(*self.retired, *gone), claimed_by=None)
 
     def with_holders(self, mended: Mapping[str, Stored]) -> "DatasetRecord":
@@ -330,5 +348,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def emptied(self) -> "DatasetRecord":
         """What is left of a deleted dataset."""
-        kept = {name: getattr(self, name) for name in ("name", "id", "claim", "changes", "keeps_files")}
+        kept = {
+            name: getattr(self, name) for name in ("name", "id", "claim", "changes", "keeps_files", "era")
+        }
         return self.followed_by(DatasetRecord(deleted_in=self.version + 1, marked=self.marked, **kept))

@@ -1,33 +1,35 @@
 """The leader repeats the erasures that a restore has undone. Until then, no job begins to read that dataset.
 
+Where the disks cannot tell which those are, it waits for the operator instead.
 Nor does a job read or change a dataset whose disks show a restore, until the sweep has chosen its version.
 See journal/bugs/a-restore-brings-back-erased-riders.md.
 """
 
 import asyncio
+import functools
 from collections.abc import Callable
+from itertools import chain
 
-from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.changes import undone
-from elastic_cp.protocol.core import traces
-from elastic_cp.protocol.core.backup_folders import MEANT, UNDONE
+from msgspec.structs import replace
+
+from elastic_cp.protocol.changes import receipts, undone
+from elastic_cp.protocol.core.backup_folders import RECEIPTS
 from elastic_cp.protocol.core.dataset_states import Pending
 from elastic_cp.protocol.core.datasets import PREFIX, Change, DatasetRecord
-from elastic_cp.protocol.core.job_ids import new_job_id
 from elastic_cp.protocol.core.peers import Caller
-from elastic_cp.protocol.core.records import Event, JobRecord, Spec
+from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import Scope, every, first
 from elastic_cp.protocol.epochs.view import QUEUE_PHASE, Cluster
+from elastic_cp.protocol.jobs import own_changes
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.messages import Progress
 from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.storage.messages import RESTORED
+from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
 from elastic_cp.protocol.storage.saved_records import Listings
-from elastic_cp.tensor.source import InputOptions
 
 GLANCE_S = 1.0
 """For a disk to answer while a job waits, unless there is a sign of a restore."""
-FIRST_RETRY_S, RAREST_RETRY_S = 15.0, 3600.0
 
 
 class ErasingAgain:
@@ -36,14 +38,25 @@ class ErasingAgain:
         self._down, self._scope = down, scope
         self._lacks: dict[str, tuple[bytes, undone.Undone]] = {}
         """By dataset, with its salt."""
+        self._own: dict[str, tuple[object, dict[str, bytes], receipts.Packed | None]] = {}
+        """By dataset: what they were read from, its digests, and its receipt."""
         self._seen_on_all: set[str] = set()
         self._awaits_sweep: dict[str, bool] = {}
         self._glances: dict[str, tuple[int, asyncio.Task[None]]] = {}
         """With the generation of the membership."""
 
     def why_unready(self, name: str) -> str | None:
-        if name not in self._lacks or self._lacks[name][0] != self._catalog.datasets[name].salt:
+        salt, found = self._lacks.get(name, (None, undone.Undone()))
+        if salt != self._catalog.datasets[name].salt:
             return None
+        if not found.erased:
+            return (
+                f"dataset {name} is not read, since it may have riders who were erased after its backup: "
+                f"{found.doubt}. Repeat those erasures with `elastic-cp dataset erase {name} --labels "
+                f"MODE=FILE`, or if there were none, run `elastic-cp dataset reopen {name}`"
+                if self._catalog.datasets[name].may_lack_erasures
+                else None
+            )
         state = "that begins once its files and machines are back"
         if jobs := self._jobs(self._catalog.datasets[name]):
             state = f"see `elastic-cp status {jobs[-1].id}`"
@@ -97,7 +110,7 @@ class ErasingAgain:
             record = self._catalog.datasets[name]
             listings = await saved_records.list_disks(self._down(), self._members, record.id, GLANCE_S)
             has_sign = record.is_as_restored or any(
-                f"{record.id}/{UNDONE}" in own for own in listings.values()
+                f"{record.id}/{RESTORED}" in own for own in listings.values()
             )
             if len(listings) < len(self._members.alive()) and (has_sign or not listings):
                 listings = await saved_records.list_disks(self._down(), self._members, record.id)
@@ -111,39 +124,68 @@ class ErasingAgain:
                 self._glances[name] = self._members.generation, self._scope.spawn(look())
             await asyncio.wait([self._glances[name][1]])
 
-    async def look(self, record: DatasetRecord, listings: Listings) -> set[str]:
-        """Returns the files that must not be swept yet."""
-        found = await undone.find(self._cluster, self._down(), record, listings)
+    async def note_era(self, record: DatasetRecord, listings: Listings) -> None:
+        """Before the sweep takes the operator's word off the disks."""
+        if (era := undone.era_of(record, listings, self._cluster.host.wall_clock())) > record.era:
+            await self._catalog.update_dataset(record.name, lambda old: replace(old, era=max(era, old.era)))
+
+    async def look(self, record: DatasetRecord, listings: Listings) -> undone.Undone:
+        erased, own = await self._receipt_of(record, listings)
+        found = await undone.find(self._cluster, record, listings, erased, own and own.name)
         if are_all := saved_records.are_all(listings, self._members):
             self._seen_on_all.add(record.name)
-        if found.erased or (found.is_unread and not are_all):
+        if found.erased or found.doubt:
             self._lacks[record.name] = record.salt, found
-            return found.files
-        if are_all or found.files:
+        elif are_all or self._are_settled(record, found.era):
             self._lacks.pop(record.name, None)
-        return {name for name in found.files if not are_all or name.endswith(MEANT)}
+        return found
+
+    def _are_settled(self, record: DatasetRecord, era: int) -> bool:
+        """Whether those that were last found are repeated or void. Their machine may have gone since."""
+        _, last = self._lacks.get(record.name, (b"", undone.Undone()))
+        return last.era < era or not undone.has_more(last.erased, self._own[record.name][1])
+
+    async def keep_receipts(self, record: DatasetRecord, listings: Listings, spared: set[str]) -> set[str]:
+        """Gives the record's own to each machine that lacks it. Returns the files that must not be swept."""
+        copies = saved_records.copies_in(record, listings, RECEIPTS)
+        erased, own = await self._receipt_of(record, listings)
+        if own and (erased or (record.era and record.exists)):
+            served = {node.machine for node, names in copies.items() if own.name in names}
+            wanting = [
+                node for node in self._members.usable() if node in copies and node.machine not in served
+            ]
+            if len(served) + await receipts.hand_out(self._down(), record, own, wanting) < SAVED_AT_COPIES:
+                spared = spared.union(*copies.values())
+            spared = spared | {own.name}
+        return {f"{record.id}/{RECEIPTS}/{name}" for name in spared.intersection(chain(*copies.values()))}
+
+    async def _receipt_of(
+        self, record: DatasetRecord, listings: Listings
+    ) -> tuple[dict[str, bytes], receipts.Packed | None]:
+        """With its digests. There is none while some of those cannot be read."""
+        source = [each.name for each in record.note_files()], record.erased_in, record.options.unlisted
+        key = *source, record.era, record.salt
+        read_from, erased, own = self._own.get(record.name, (None, {}, None))
+        if read_from != key or own is None:
+            erased, is_all = await receipts.erased_in(self._cluster, record, listings)
+            pack = functools.partial(receipts.packed, record, erased)
+            own = (await self._cluster.host.threads.compute(pack) if erased else pack()) if is_all else None
+            self._own[record.name] = key, erased, own
+        return erased, own
 
     async def repeat(self, record: DatasetRecord) -> None:
         """Submits the job, if one is due."""
         salt, found = self._lacks.get(record.name, (b"", undone.Undone()))
-        jobs, time = self._jobs(record), self._cluster.host.wall_clock()
-        if not found.erased or salt != record.salt or not all(job.ended for job in jobs):
-            return
-        if jobs and abs(time - jobs[-1].submitted_at) < min(FIRST_RETRY_S * len(jobs) ** 2, RAREST_RETRY_S):
-            return
-        spec = Spec(
-            inputs=(),
-            options=InputOptions.for_new_job({"unlisted": found.unlisted}),
-            settings=Settings(rank=1, loss="gaussian"),
-            change=Change(dataset=record.name, erases=tuple((own, b"") for own in found.erased), salt=salt),
-            notes={undone.REPEATS_NOTE: str(record.version)},
-        )
-        event = Event(time, "note", "submitted by the cluster, to repeat the erasures that a restore undid")
-        job = JobRecord(id=new_job_id(time), submitted_at=time, spec=spec).with_event(event)
-        self._cluster.learn(await self._cluster.registry.create_job(job))
+        if found.erased and salt == record.salt:
+            await own_changes.submit_if_due(
+                self._cluster,
+                record,
+                self._jobs(record),
+                Change(dataset=record.name, erases=tuple((own, b"") for own in found.erased), salt=salt),
+                note=undone.REPEATS_NOTE,
+                purpose="repeat the erasures that a restore undid",
+                unlisted=found.unlisted,
+            )
 
     def _jobs(self, record: DatasetRecord) -> list[JobRecord]:
-        """Those that repeat its erasures now, or have tried to for this version."""
-        changes = traces.changes_of(record.name, self._catalog.records.values())
-        noted = ((job, job.spec.notes.get(undone.REPEATS_NOTE)) for job in changes if job.spec)
-        return [job for job, note in noted if note and (note == str(record.version) or not job.ended)]
+        return own_changes.tries(record, self._catalog.records.values(), undone.REPEATS_NOTE)

@@ -16,18 +16,19 @@ from collections.abc import Container, Iterator, Mapping
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core.backup_folders import RECORDS
+from elastic_cp.protocol.core.backup_folders import RECEIPTS, RECORDS
 from elastic_cp.protocol.core.dataset_states import pinning
 from elastic_cp.protocol.core.datasets import ID_PREFIX, DatasetRecord
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tasks import Scope, every
+from elastic_cp.protocol.epochs.view import Cluster
+from elastic_cp.protocol.jobs import own_changes
 from elastic_cp.protocol.jobs.backups import Backups
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.duties import Duties, Rota
 from elastic_cp.protocol.jobs.erasing_again import ErasingAgain
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, TURN_S, Upkeep
-from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.storage.inventory import folders_of
 from elastic_cp.protocol.storage.messages import Remove
@@ -40,7 +41,7 @@ REMOVE_TIMEOUT_S = 120.0
 class Purging:
     def __init__(
         self,
-        members: Membership,
+        cluster: Cluster,
         catalog: Catalog,
         upkeep: Upkeep,
         backups: Backups,
@@ -48,8 +49,8 @@ class Purging:
         duties: Duties,
     ) -> None:
         self._backups, self._erasing = backups, erasing
-        self._members, self._catalog, self._upkeep = members, catalog, upkeep
-        self._rota = Rota(duties, lambda: members.clock, AGAIN_S)
+        self._cluster, self._members, self._catalog, self._upkeep = cluster, cluster.members, catalog, upkeep
+        self._rota = Rota(duties, lambda: self._members.clock, AGAIN_S)
 
     async def purge(self, scope: Scope) -> None:
         """A turn that takes long goes on within `scope`."""
@@ -103,7 +104,8 @@ class Purging:
         if has_removed := bool(littered) and not self._catalog.keeps_files:
             listed, littered = await self._sweep(name)
         waits = self._catalog.keeps_files or self._erasing.why_unready(name)
-        if littered or len(listed) < len(self._members.alive()) or waits:
+        is_unfinished = littered or self._catalog.datasets[name].has_struck_rows
+        if is_unfinished or len(listed) < len(self._members.alive()) or waits:
             return AGAIN_S
         # If a late copy of a removed file arrives, the audit finds the same as before.
         return AUDIT_EVERY_S if has_removed else math.inf
@@ -143,6 +145,8 @@ class Purging:
             await self._backups.make_whole(record, listings, present)
             if catalog.datasets[name].version != record.version:
                 return set(), set()
+        if not keeps_files:
+            await self._erasing.note_era(catalog.datasets[name], listings)
         spared = await self._mind_erasures(catalog.datasets[name], listings, present)
         if keeps_files:
             copies = await saved_records.save(down, record, saved, members.usable()) if is_whole else None
@@ -165,6 +169,9 @@ class Purging:
                 )
                 for node, names in litter.items()
             )
+        is_roomiest = is_whole and not (litter or record.retired or keeps_files)
+        if is_roomiest and record.has_struck_rows and self._is_decided(record, listings):
+            await own_changes.clear_struck_rows(self._cluster, record, catalog.records.values())
         listed, littered = {node.id for node in listings}, {node.id for node in litter}
 
         def note_purged(old: DatasetRecord) -> DatasetRecord:
@@ -180,18 +187,20 @@ class Purging:
         self, record: DatasetRecord, listings: Listings, present: Container[str]
     ) -> set[str]:
         """Returns the files to spare. An erasure would sweep a later version that may yet be taken up."""
-        spared = await self._erasing.look(record, listings)
+        found = await self._erasing.look(record, listings)
         self._erasing.note_sweep(record.name)
-        is_decided = saved_records.are_all(listings, self._members) or not self._backups.may_be_behind(
-            record, listings
-        )
         if (
-            spared
-            and is_decided
+            found.erased
+            and self._is_decided(record, listings)
             and all(file.name in present for own in record.tile_files for file in own.named())
         ):
             await self._erasing.repeat(record)
-        return spared
+        return await self._erasing.keep_receipts(record, listings, found.spared)
+
+    def _is_decided(self, record: DatasetRecord, listings: Listings) -> bool:
+        """Whether no later version can yet be taken up from the disks."""
+        are_all = saved_records.are_all(listings, self._members)
+        return are_all or not self._backups.may_be_behind(record, listings)
 
 
 def _litter(
@@ -210,7 +219,7 @@ def _litter(
         is_open = record.claimed_by is not None and path == record.claim_folder
         if is_open or (record.has_yet_to_reach(path) and not record.is_purging):
             continue
-        if path in folders:
+        if path in folders or path == f"{record.id}/{RECEIPTS}":  # Another receipt may be on its way.
             yield from (file for name in names if (file := f"{path}/{name}") not in files)
         else:
             yield path

@@ -66,12 +66,6 @@ def is_of(name: str, record: DatasetRecord) -> bool:
     return record.exists and name.rpartition("-")[0] == _stem(record.version, record.changes[-1].job)
 
 
-def leads_to(name: str, record: DatasetRecord) -> bool:
-    """Whether it is of this version or of an earlier one, as far as the record remembers."""
-    stems = {_stem(each.version, each.job) for each in record.changes}
-    return name.rpartition("-")[0] in stems or all(version_in(name) < each.version for each in record.changes)
-
-
 async def save(caller: Caller, record: DatasetRecord, copies: Copies, usable: Sequence[Member]) -> int:
     """Returns how many nodes have it. Full disks must not hold up the sweep that would empty them."""
     kept = [node for node in usable if any(is_of(name, record) for name in copies.get(node, ()))]
@@ -120,11 +114,9 @@ def _names(copies: Copies, is_wanted: Callable[[int], bool]) -> list[str]:
     )
 
 
-async def read(
-    caller: Caller, record: DatasetRecord, name: str, copies: Copies, folder: str = RECORDS
-) -> DatasetRecord | None:
+async def read(caller: Caller, record: DatasetRecord, name: str, copies: Copies) -> DatasetRecord | None:
     for node in (node for node, names in copies.items() if name in names and version_in(name)):
-        request = Get(f"{record.id}/{folder}/{name}", int(name.rpartition("-")[2], 16))
+        request = Get(f"{record.id}/{RECORDS}/{name}", int(name.rpartition("-")[2], 16))
         if (data := await ask(caller, node.address, request, TIMEOUT_S)) is not None:
             return registry.decode(Entry(data.tobytes(), 0), DatasetRecord)
     return None
@@ -139,6 +131,7 @@ def taken_up(saved: DatasetRecord, version: int, record: DatasetRecord) -> Datas
     if record.version != version:
         return record
     restored = replace(saved.restored(), restored_in=saved.version)  # Even if nothing is left of it.
+    restored = replace(restored, era=max(saved.era, record.era))
     return replace(restored, claim=max(saved.claim, record.claim), claimed_by=None, marked=record.marked)
 
 
