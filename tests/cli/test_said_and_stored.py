@@ -126,7 +126,6 @@ def open_bug(name):
     return pytest.mark.xfail(strict=True, reason=f"journal/bugs/{name}.md")
 
 
-@open_bug("a-late-marker-misses-times-and-dropped-rows")
 @pytest.mark.parametrize(
     ("column", "cell", "marker"),
     [("time", "1970-01-01 00:00:00", "1970-01-01 00:00:00"), ("station", "NA", "")],
@@ -157,14 +156,12 @@ def test_a_dating_column_that_chooses_no_rows_costs_none(cluster, tmp_path):
     assert verify(result, path).agrees
 
 
-@open_bug("eight-digit-dates-give-no-period")
 def test_a_dating_column_of_eight_digits_gives_a_period(cluster, tmp_path):
     taps = week(0, cards=20)
     path = written(tmp_path / "a.csv", taps.assign(day=taps.time.dt.strftime("%Y%m%d")))
     assert len(fit(path, 1, cluster=cluster, modes=MODES, dated_by="day").summary.dates) == 7
 
 
-@open_bug("a-fit-refuses-the-stored-header")
 def test_a_header_may_have_another_order_than_the_modes(feed, cluster, tmp_path):
     (dataset := cluster.dataset(tmp_path.name)).add(feed[0], modes=STORED[::-1], value="paid")
     assert outcome(dataset, cluster, {"columns": [*STORED, "paid"]}) != "refused"
@@ -174,7 +171,6 @@ def test_a_datasets_fit_may_repeat_the_header(feed, cluster):
     assert outcome(feed[1], cluster, {"columns": [*STORED, "paid"]}) != "refused"
 
 
-@open_bug("outages-excuse-any-order-of-dates")
 def test_a_list_that_needs_no_order_of_dates_excuses_none(feed, cluster):
     options = {
         "date_order": "mdy",

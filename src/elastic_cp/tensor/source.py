@@ -1,6 +1,6 @@
 """Input files and their entries, as the readers describe them."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
 from itertools import starmap, zip_longest
@@ -9,6 +9,7 @@ from typing import Any, ClassVar, Literal
 import msgspec
 import numpy as np
 import pyarrow as pa
+import xxhash
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import text_array
@@ -29,6 +30,7 @@ MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "nul
 FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
 
 _MOST_SHOWN = 24
+_MOST_HEADERS = 64
 _DATED = " between --since and --until"
 
 NO_MODE = ""
@@ -42,6 +44,14 @@ VALUE_KEY = b"elastic_cp.value"
 """Parquet schema metadata that names the column which was a pandas Series."""
 PART_KEY = b"elastic_cp.part"
 """Parquet schema metadata that numbers the files into which one table in memory was cut."""
+
+
+def header_digest(names: Iterable[str]) -> int:
+    return xxhash.xxh3_64_intdigest("\n".join(names).lower().encode()) >> 1
+
+
+def latest_headers(*schemas: "Schema | None") -> tuple[int, ...]:
+    return tuple(dict.fromkeys(each for own in schemas if own for each in own.headers))[-_MOST_HEADERS:]
 
 
 class Filter(msgspec.Struct, frozen=True, kw_only=True):
@@ -364,6 +374,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The columns that all files have and that are not fitted, in lower case. Stored indices are left out."""
     unstored: tuple[str, ...] = ()
     """Of a dataset: the `others` of any of its adds."""
+    headers: tuple[int, ...] = ()
+    """The `header_digest`s of some of the text files. A dataset notes none for an earlier release's adds."""
     numbering: tuple[str, ...] = ()
     """Those that number one text file's rows. If they do so in every file, they are stored indices."""
     is_one_table: bool = False

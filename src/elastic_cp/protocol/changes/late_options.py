@@ -1,5 +1,6 @@
 """Refuses a fit's or later add's new option, if the stored rows would have been read otherwise under it."""
 
+import shlex
 from collections.abc import Iterator, Sequence
 from functools import partial
 
@@ -17,12 +18,14 @@ from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.protocol.windows.versions import as_said, tile_files
-from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.arrays import as_arrow, as_numpy
+from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.cells import missing_cells
-from elastic_cp.tensor.labelling.numerals import OF_THE_VALUE
-from elastic_cp.tensor.source import InputOptions, Numerals
+from elastic_cp.tensor.labelling.numerals import OF_MARKER, OF_THE_VALUE
+from elastic_cp.tensor.source import INSTANT, InputOptions, Numerals
 from elastic_cp.tensor.stored.columns import VALUE, VOID, as_values, columns_of, each, stored_form
 from elastic_cp.tensor.stored.keys import keys_of
+from elastic_cp.tensor.stored.marked_times import MarkedTimes, marked_instants
 from elastic_cp.tensor.stored.matching import compared_columns
 from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion
 
@@ -43,7 +46,9 @@ async def refuse_of_fit(view: View, inputs: Inputs) -> None:
         own = {
             field: getattr(said, field) for field in ("missing", "thousands") if field not in said.borrowed
         }
-        options = replace(inputs.dataset.options, **{field: word for field, word in own.items() if word})
+        options = replace(
+            inputs.dataset.options, **{field: word for field, word in own.items() if word is not None}
+        )
         await _refuse(view, options, inputs.dataset, tile_files(inputs.sources))
 
 
@@ -56,12 +61,29 @@ async def _refuse(
     mark = None if stored.thousands else options.thousands
     if mark and Numerals(OF_THE_VALUE, style=ord(mark)) in dataset.seen.numerals:
         raise _too_late(dataset, f"values in which {mark!r} was read as the decimal mark", "--thousands")
-    if {*options.markers} - {*stored.markers, ""}:
+    if lost := [each for each in _dropped_for(dataset) if each not in options.markers]:
+        words = shlex.quote(",".join(filter(None, (*options.markers, *lost))))
+        has = "has" if stored.spelling_edition >= 7 else "was begun by an earlier release, and may have"
+        raise InputError(
+            f"dataset {dataset.name} {has} dropped rows for a cell like {lost[0]!r}, which would not count "
+            f"as missing; say --missing {words}, or add the files to a new dataset"
+        )
+    if new := tuple(each for each in options.markers if each not in (*stored.markers, "")):
         form = stored_form(dataset.schema, dataset.long_mode, len(nodes))
-        request = partial(FindMarkers, options=replace(options, unknown=None, where=(), leave_out=()))
+        request = partial(
+            FindMarkers, options=replace(options, missing=new, unknown=None, where=(), leave_out=())
+        )
         found = await ask_ranges(view, files, form, request, nodes)
         for name in sorted(name for names in found for name in names):
             raise _too_late(dataset, f"rows whose {name} would count as missing", "--missing")
+
+
+def _dropped_for(dataset: DatasetRecord | VersionRead) -> list[str]:
+    """The markers. Readers before the seventh edition noted none."""
+    stored = dataset.options
+    may_be_any = stored.drop_incomplete and stored.spelling_edition < 7
+    markers = filter(None, stored.markers)
+    return [each for each in markers if may_be_any or Numerals(OF_MARKER + each) in dataset.seen.numerals]
 
 
 def _too_late(dataset: DatasetRecord | VersionRead, what: str, flag: str) -> InputError:
@@ -74,29 +96,41 @@ async def find_markers(session: Session, parts: Parts, request: FindMarkers) -> 
     schema, columns, found = request.form.schema, columns_of(request.form), set[str]()
     listed = [at for at, own in enumerate(columns) if own.role == "label"]
     keyed = compared_columns(columns, has_key=True) if schema.key else []
-    wanted = sorted({VALUE, VOID, *listed, *keyed})
+    quarters = {own.name: at for at, own in enumerate(columns) if own.role == "quarter"}
+    marked = {quarters[own.name]: MarkedTimes(own, request.options) for own in schema.modes if own.time_part}
+    timed = {at: own for at, own in marked.items() if own}
+    instants = {own: marked_instants(own, request.options) for own in schema.key if own.time_part == INSTANT}
+    wanted = sorted({VALUE, VOID, *listed, *keyed, *timed, *(at + 1 for at in timed)})
     files = await every(parts.open(own, wanted) for own in request.files)
 
-    def cells_of(file: OpenFile, cut: Cut) -> Iterator[tuple[str, pa.Array]]:
-        """Of the rows that count."""
+    def has_marker(cells: pa.Array) -> bool:
+        return len(cells) > 0 and missing_cells(cells, request.options, nan_is_empty=False) is not None
+
+    def verdicts(file: OpenFile, cut: Cut) -> Iterator[tuple[str, bool]]:
+        """Whether each column has a marker in the rows that count."""
         counts = each(cut.numbers(VOID), cut.size) == 0
         rows = np.flatnonzero(counts if cut.is_live is None else counts & cut.is_live)
         places = np.repeat(np.arange(len(cut.labels)), cut.lengths)
         coded = [(schema.modes[request.form.grid.slice_mode].name, cut.labels, places)]
         coded += ((columns[at].name, file.lists[at], each(cut.numbers(at), cut.size)) for at in listed)
         for name, labels, codes in coded:
-            yield name, labels.take(np.unique(codes[rows])).to_arrow()
-        if schema.key:
-            for column, cells in zip(schema.key, keys_of(request.form, cut), strict=True):
-                yield column.name, cells.take(as_arrow(rows))
+            yield name, has_marker(labels.take(np.unique(codes[rows])).to_arrow())
+        for at, times in timed.items():
+            seconds = file.lists[at].values.take(each(cut.numbers(at), cut.size)) * QUARTER_S
+            yield columns[at].name, times.are_among((seconds + cut.numbers(at + 1))[rows])
+        for column, cells in zip(schema.key, keys_of(request.form, cut) if schema.key else (), strict=True):
+            if column in instants:
+                yield column.name, bool(np.isin(as_numpy(cells)[rows], instants[column]).any())
+            else:
+                yield column.name, has_marker(cells.take(as_arrow(rows)))
         if schema.value:
-            yield schema.value, as_arrow(as_values(each(cut.numbers(VALUE), cut.size)[rows], cut.value_type))
+            values = as_values(each(cut.numbers(VALUE), cut.size)[rows], cut.value_type)
+            yield schema.value, has_marker(as_arrow(values))
 
     def look(portions: Sequence[Portion], low: int, high: int) -> None:
         for file, portion in zip(files, portions, strict=True):
-            for name, cells in (own for cut in portion.cuts(low, high) for own in cells_of(file, cut)):
-                if len(cells) and missing_cells(cells, request.options, nan_is_empty=False) is not None:
-                    found.add(name)
+            for cut in portion.cuts(low, high):
+                found.update(name for name, is_marked in verdicts(file, cut) if is_marked)
 
     async for step in stored_steps(session, parts, request, files, wanted):
         await session.threads.compute(partial(look, *step))

@@ -19,7 +19,7 @@ from elastic_cp.tensor.input.files import full_hash, refuse_twins, suspected_twi
 from elastic_cp.tensor.input.formats import open_table
 from elastic_cp.tensor.input.formats.partitioned import PartitionedTable
 from elastic_cp.tensor.input.formats.table import Table
-from elastic_cp.tensor.source import Batch, Evidence, InputFile, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import Batch, Evidence, InputFile, InputOptions, Mode, Schema, header_digest
 
 __all__ = [
     "FirstBad",
@@ -168,12 +168,16 @@ def _with_others(
     )
     if dating.looks_at_unfitted(schema, options):
         schema = replace(schema, unfitted_dates=tuple(dates_among(table, others, options)))
-    for column in dates_among(table, dating.named_among(schema, others, options), options):
+    for column in dates_among(table, dating.named_among(schema, others, options), options, are_named=True):
         schema = replace(schema, dating_column=column)
     cells = cells or (_first_cells(table) if others else {})
     numbering = (name.lower() for name, own in cells.items() if samples.counts_rows(own, table.stored.files))
     return replace(
-        schema, others=others, numbering=tuple(numbering), is_one_table=table.stored.is_cut_from_memory
+        schema,
+        others=others,
+        headers=(header_digest(table.stored.untyped),) if table.stored.untyped else (),
+        numbering=tuple(numbering),
+        is_one_table=table.stored.is_cut_from_memory,
     )
 
 

@@ -23,6 +23,8 @@ OF_THE_VALUE = "--value"
 """The name of the signs whose style is the code of one of `cells.marks_of_values`."""
 OF_DATES = "--timezone "
 """Before a column's name: signs whose style is 1 for a batch of moved midnights, and 0 for any other."""
+OF_MARKER = "--missing "
+"""Before a marker: the sign that an add has dropped a row for it."""
 _OF_KEY = "--key "
 
 

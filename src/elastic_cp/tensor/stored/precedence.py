@@ -11,7 +11,6 @@ Rules:
   from them all of the dataset's. Those hold for later files, but for no dataset, since each has its own.
 """
 
-import re
 from collections.abc import Collection, Sequence
 from datetime import date
 
@@ -22,7 +21,7 @@ from elastic_cp.tensor.days.calendar import TIME_PARTS, day_of
 from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.input.unknown import gathering
 from elastic_cp.tensor.input.unknown.matching import matched
-from elastic_cp.tensor.source import INSTANT, Filter, InputOptions, Schema
+from elastic_cp.tensor.source import INSTANT, Filter, InputOptions, Schema, header_digest
 from elastic_cp.tensor.stored import unlisting
 from elastic_cp.tensor.stored.schemas import usual_mode
 
@@ -39,8 +38,6 @@ _OF_ONE_JOB = ("leave_out", "keeps_times", "unlisted")
 _BORROWED = ("dated_by", "day_starts", "key", "timezone")
 _OF_THE_CELLS = (*_SAID_WHEN_NEEDED, "columns")
 _GATHERED = ("closed", "unknown", "dated_by", "emptied", "unlisted")
-_LIKE_A_TIME = re.compile(r"\d[-/:]\d|\d[-/. ]\w+[-/. ]\d|^\d{8}")
-"""Stored times are not searched for such a marker, since their spelling is gone."""
 HANDED_ON = (
     *_SAID_WHEN_NEEDED,
     *("timezone", "drop_incomplete", "exact_labels", "strip_zeros", "key", "multiline", "trust_quotes"),
@@ -140,7 +137,7 @@ def refuse_other_reading(name: str, given: InputOptions, stored: InputOptions, c
     `late_options.py` holds a new marker or mark of thousands against the rows.
     An earlier release's job does not tell its own words from those of its warm start.
     """
-    idle = {*given.borrowed}
+    idle = {*given.borrowed, "missing"}
     if columns.value is None or not stored.thousands:
         idle.add("thousands")
     orders = {mode.date_order for mode in (*columns.modes, *columns.key)}
@@ -149,20 +146,18 @@ def refuse_other_reading(name: str, given: InputOptions, stored: InputOptions, c
     read = {_has_day_first(each) for each in orders if each} or {False}
     if not stored.time_format and read == {_has_day_first(given.time_format or "")}:
         idle.add("time_format")
-    own, theirs = {*given.markers} - {""}, {*stored.markers} - {""}
-    wants_dropped_rows = stored.drop_incomplete and (theirs - own if stored.missing else own < theirs)
-    if not (wants_dropped_rows or any(map(_LIKE_A_TIME.search, own - theirs))):
-        idle.add("missing")
-    names = [source.lower() for mode in columns.modes for source in mode.sources]
-    if (
-        not stored.columns
-        and [each for each in map(str.lower, given.columns or ()) if each in names] == names
-    ):
-        idle.add("columns")  # In another order, they may be meant to swap two columns.
+    if given.columns and not stored.columns and _may_be_the_header(given.columns, columns):
+        idle.add("columns")
     if given.unknown and not given.unknown.is_handed_on:
-        idle.update(["date_order", "time_format"])
+        idle.update(given.unknown.written_by)
     if given.reader_edition >= 7:
         _refuse_differences(name, given, stored, {*_OF_THE_CELLS} - idle)
+
+
+def _may_be_the_header(names: Sequence[str], columns: Schema) -> bool:
+    if columns.headers:
+        return header_digest(names) in columns.headers
+    return {name.lower() for mode in columns.modes for name in mode.sources} <= {*map(str.lower, names)}
 
 
 def _has_day_first(order_or_format: str) -> bool:

@@ -14,7 +14,7 @@ from elastic_cp.tensor.input.columns.agreement import Found, merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.formats.table import Chunk, Table
 from elastic_cp.tensor.input.unknown.declared import Unknown
-from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema, latest_headers
 
 _ASKED = ("modes", "leave_out", "where", "keeps_times", "reader_edition")
 _SOME_TIME_S = 1_700_000_001
@@ -65,7 +65,11 @@ def as_stored(schema: Schema, earlier: Schema | None = None, listed: Unknown | N
     }
     unstored = tuple(sorted({*new, *(earlier.unstored if earlier else ())}))
     return Schema(
-        modes=tuple(map(column, schema.modes)), value=schema.value, key=schema.key, unstored=unstored
+        modes=tuple(map(column, schema.modes)),
+        value=schema.value,
+        key=schema.key,
+        unstored=unstored,
+        headers=latest_headers(earlier, schema),
     )
 
 

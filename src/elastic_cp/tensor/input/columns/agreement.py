@@ -14,7 +14,7 @@ from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
 from elastic_cp.tensor.input.formats.delimited import NAME_THE_COLUMNS
 from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS, same_number
-from elastic_cp.tensor.source import INSTANT, Evidence, InputFile, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import INSTANT, Evidence, InputFile, InputOptions, Mode, Schema, latest_headers
 
 Found = Sequence[tuple[InputFile, Schema]]
 _Views = list[tuple[InputFile, Mode]]
@@ -105,6 +105,7 @@ def merge_schemas(
         value=first.value,
         key=tuple(key),
         others=tuple(sorted(others)),
+        headers=latest_headers(*(own for _, own in found)),
         numbering=tuple(sorted(numbering)),
         unfitted_dates=tuple(dated[name] for name in sorted(others & dated.keys()) if fitted is None),
         dating_column=_merge_mode(named, options) if named else None,

@@ -8,6 +8,7 @@ from decimal import Decimal
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text, text_array
 from elastic_cp.tensor.labelling.float_ids import (
@@ -87,6 +88,15 @@ def missing_cells(column: pa.Array, options: InputOptions, *, nan_is_empty: bool
             marked = as_numpy(pc.is_in(column, text_array([marker]).cast(kind)))
             empty = marked if empty is None else empty | marked
     return empty if empty is not None and empty.any() else None
+
+
+def markers_among(missing: pa.Array, options: InputOptions) -> set[str]:
+    """Those without which one of these `missing_cells` might not be so."""
+    distinct = pc.unique(decoded(missing))
+    if (blank := empty_cells(distinct, (), nan_is_empty=options.missing is None)) is not None:
+        distinct = distinct.filter(as_arrow(~blank))
+    alone = ((each, replace(options, missing=(each,))) for each in options.markers if len(distinct))
+    return {each for each, own in alone if missing_cells(distinct, own, nan_is_empty=False) is not None}
 
 
 def _in_full(markers: Sequence[str]) -> list[str]:

@@ -17,6 +17,7 @@ from elastic_cp.tensor.input.columns import counts, doubts, samples
 from elastic_cp.tensor.input.columns.cells import BadCell, unusable
 from elastic_cp.tensor.input.columns.meanings import meanings_of
 from elastic_cp.tensor.input.columns.timestamps import (
+    can_be_dates,
     check_time_options,
     fits_format,
     has_clock,
@@ -115,12 +116,19 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     return schema
 
 
-def dates_among(table: Table, names: Sequence[str], options: InputOptions) -> Iterator[Mode]:
-    """Those of the columns that hold dates or timestamps. Nobody asked for them, so none is refused."""
+def dates_among(
+    table: Table, names: Sequence[str], options: InputOptions, *, are_named: bool = False
+) -> Iterator[Mode]:
+    """Those of the columns that hold dates or timestamps. None is refused.
+
+    Digits alone could be an id, unless the columns `are_named` as dates.
+    """
     sample = (samples.first_rows(table, list(map(table.find, names))) if names else None) or {}
     for name in names if sample else ():
         with suppress(InputError, BadCell, pa.ArrowException):
-            mode = _mode(table, _Asked(name), name, sample, replace(options, keeps_times=True), 0)
+            is_dated = are_named and can_be_dates(samples.filled(sample[table.find(name)], options), options)
+            asked = _Asked(name, "date" if is_dated else None)
+            mode = _mode(table, asked, name, sample, replace(options, keeps_times=True), 0)
             if mode.time_part and not mode.undated:
                 yield replace(mode, evidence=None, whole_days=False)
 

@@ -30,7 +30,7 @@ from elastic_cp.tensor.input.columns.timestamps import (
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labelling.labels import TRIAL_LABELS, coded_if_repeated
-from elastic_cp.tensor.labelling.numerals import OF_DATES, OF_THE_VALUE, of_key, signs_in
+from elastic_cp.tensor.labelling.numerals import OF_DATES, OF_MARKER, OF_THE_VALUE, of_key, signs_in
 from elastic_cp.tensor.labelling.spellings import (
     is_bare,
     tidied,
@@ -131,6 +131,8 @@ class _Rows:
         self._zoned: dict[str, bool] = {}
         self._midnights: dict[str, bool | None] = {}
         self._bare: set[str] = set()
+        self._markers: set[str] = set()
+        """In an add: those for which rows were dropped."""
         self._flawed: np.ndarray | None = None
         """After an error, the rows that have that flaw, if they are known."""
         self.unfitted: dict[str, pa.Array] = {}
@@ -171,6 +173,7 @@ class _Rows:
             seen |= Seen(dark_rows=self._leave_out_dark(schema))
         if self._count and not options.keeps_times:
             seen |= self._dates_seen(schema)
+        seen |= Seen(numerals=frozenset(Numerals(OF_MARKER + each) for each in self._markers))
         dropped = rows_read - self._count, self._kept
         if not self._count:
             seen |= self._signs_of_dates(schema)
@@ -370,6 +373,8 @@ class _Rows:
             for name in sorted(gaps.keys() - {value}):
                 if self._table.find(name) not in self._table.untyped:
                     self._refuse_markers(name, gaps[name])
+        for name, rows in gaps.items() if self._options.keeps_times else ():
+            self._markers |= cells.markers_among(self._columns[name].filter(as_arrow(rows)), self._options)
         self._keep(~np.logical_or.reduce(list(gaps.values())))
 
     def _refuse_markers(self, name: str, gaps: np.ndarray) -> None:

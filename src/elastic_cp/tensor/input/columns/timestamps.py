@@ -40,6 +40,7 @@ _EXCEL_EPOCH_DAYS = 25569
 _EARLIEST_UNIX_S = 10**8
 """In 1973. Seconds that are read as milliseconds fall before it."""
 _FRACTION = r"^[^:]*(?::[0-9]+:[0-9]{1,2}(?:[.,:](?P<fraction>[0-9]{1,9}))?)?"
+_NUMBER = r"^[0-9.,e+]+$"
 _SAY_HOW = "write it like 2024-01-31 08:15, or say how it is written with --time-format"
 _NOT_A_TIME = f"is not a date and time; {_SAY_HOW}"
 
@@ -168,6 +169,11 @@ def on_service_days(seconds: np.ndarray, options: InputOptions) -> np.ndarray:
     return np.asarray(seconds + ((seconds - start_s) // DAY_S - seconds // DAY_S) * DAY_S)
 
 
+def off_service_days(seconds: np.ndarray, options: InputOptions) -> np.ndarray:
+    """Undoes `on_service_days`."""
+    return np.asarray(seconds + (seconds % DAY_S < options.day_starts_s) * DAY_S)
+
+
 def time_labels(seconds: np.ndarray, part: str) -> pa.Array:
     """Integers, from midnight or Monday as 0; or for a date, a week or a month, a dictionary of ISO dates."""
     if TIME_PARTS[part] is None:
@@ -200,6 +206,13 @@ def has_times_of_day(cells: pa.Array, order: DateOrder | None, options: InputOpt
         both = _seconds(cells, "date", order, options)[0], local_seconds(cells, "date", order, options)
         return all((seconds % DAY_S).any() for seconds in both)
     return is_text(cells.type) and has_clock(cells)  # Only other files may show the order of day and month.
+
+
+def can_be_dates(cells: pa.Array, options: InputOptions) -> bool:
+    """Whether the first cell is read as a date if the user asks for that, as 20240131 is."""
+    with suppress(BadCell, pa.ArrowException):
+        return bool(len(cells) and len(written_seconds(cells[:1], options.date_order, options)[0]))
+    return False
 
 
 def holds_timestamps(column: pa.Array) -> bool:
@@ -282,6 +295,22 @@ def shown_date_order(
     return None
 
 
+def follows_order(cells: pa.Array, options: InputOptions) -> bool:
+    """Whether some are like 01/02/2024, and show no other order than `--date-order`."""
+    if not (is_text(cells.type) and _numeric_days(cells)):
+        return False
+    return shown_date_order(cells, [cells], options) in (None, options.date_order)
+
+
+def follows_format(cells: pa.Array, options: InputOptions) -> bool:
+    """Whether the first cell is written in `--time-format`."""
+    if not options.time_format or pa.types.is_temporal(cells.type):
+        return False
+    is_number = options.time_format in spellings.NUMBER_FORMATS
+    pattern = _NUMBER if is_number else spellings.spelling_of(options.time_format, wary=True).pattern
+    return _matches(cells[:1].cast(pa.string()), pattern)
+
+
 def _numeric_days(texts: pa.Array) -> list[str]:
     starts = pc.unique(pc.utf8_slice_codeunits(texts, 0, len("01/02/2024"))).drop_null().to_pylist()
     return [found[0] for start in starts if (found := re.match(spellings.NUMERIC_DAY, start))]
@@ -294,7 +323,7 @@ def _orders(options: InputOptions) -> list[DateOrder]:
 def _seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> _Seconds:
     kind, needs_time = column.type, part in CLOCK_PARTS
     numeric = pa.types.is_integer(kind) or pa.types.is_floating(kind) or pa.types.is_decimal(kind)
-    if options.time_format in spellings.NUMBER_FORMATS and (numeric or _matches(column, r"^[0-9.,e+]+$")):
+    if options.time_format in spellings.NUMBER_FORMATS and (numeric or _matches(column, _NUMBER)):
         return _counted_seconds(column, options.time_format)
     if numeric or is_text(kind):
         return _text_seconds(column.cast(pa.string()), part, order, options)

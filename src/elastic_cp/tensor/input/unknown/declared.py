@@ -62,6 +62,8 @@ class Unknown(msgspec.Struct, frozen=True):
     """From the result of another input, so that it may be out of date."""
     pruned: str = ""
     """Of a dataset: a sieve of fixed size, in which `gathering.py` marks the outages that drops took out."""
+    written_by: tuple[str, ...] = ()
+    """Of a command's list: those of its options `date_order` and `time_format` that its times may follow."""
 
     @staticmethod
     def of(rows: Rows, *, is_inherited: bool = False) -> "Unknown":

@@ -68,7 +68,7 @@ def of_job(
     own = (beside_dataset(name, given, first_day) if stored else given).rows()
     own = own.from_origin(np.where(own.origins == 0, SAID, own.origins))
     if stored is None:
-        return replace(given, packed=Unknown.of(own).packed)
+        return replace(given, packed=Unknown.of(own).packed, written_by=())
     rows = _stacked(stored.rows().from_origin(_origin_of(name)), own)
     is_given = np.arange(len(rows.weights)) >= stored.count
     rows = _without_remarks(rows, is_given != given.is_handed_on, columns, options)

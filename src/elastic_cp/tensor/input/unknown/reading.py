@@ -81,7 +81,21 @@ class _List:
         columns = self._others
         if any(map(self._may_hold_labels, self._unnamed)):
             columns, labels, codes = (*columns, UNNAMED), [*labels, ["?"]], np.pad(codes, ((0, 1), (0, 0)))
-        return Unknown.of(Rows(columns, labels, codes, *self._times(), self._weights()).from_origin(SAID))
+        listed = Rows(columns, labels, codes, *self._times(), self._weights()).from_origin(SAID)
+        return replace(Unknown.of(listed), written_by=self._written_by())
+
+    def _written_by(self) -> tuple[str, ...]:
+        """A list that has no outage this week may have any spelling."""
+        if _START not in self._special:
+            return ()
+        options, columns = self._options, [self._filled(self._special[name])[0] for name in (_START, _END)]
+        some = [own.filter(as_arrow(rows)) for own in columns for rows in _alike(own)]
+        follows = {"date_order": timestamps.follows_order, "time_format": timestamps.follows_format}
+        return tuple(
+            name
+            for name, test in follows.items()
+            if getattr(options, name) and (not self._count or any(test(own, options) for own in some))
+        )
 
     def _may_hold_labels(self, name: str) -> bool:
         """Unless it is empty, or numbers the rows."""
