@@ -84,3 +84,37 @@ def test_a_row_that_is_left_out_needs_no_time(cluster, flaw, weeks):
     rows = TAPS.astype({"time": str}).reset_index(drop=True)
     rows.loc[5000, "time"] = flaw
     assert fit(rows, cluster).summary.weekdays == [weeks] * 7
+
+
+def busy_until(day, rows):
+    return pd.concat([taps_on("Busy", range(day)), taps_on("Busy", [day])[:rows]])
+
+
+ENDS = {
+    "whole days": (busy_until(6, 100), 7),
+    "a stray row": (busy_until(7, 1), 7),
+    "a stray row in a short week": (busy_until(6, 1), 6),
+    "a cut day": (pd.concat([busy_until(6, 50)] * 4), 6),
+}
+
+
+@pytest.mark.parametrize("ends", ENDS)
+def test_an_emptied_end_is_in_the_period_if_it_was_whole(cluster, tmp_path, ends):
+    busy, days = ENDS[ends]
+    taps = pd.concat([busy, taps_on("Quiet", [1, 2, 4])], ignore_index=True)
+    taps.assign(time=taps.time + pd.to_timedelta(taps.index // 100, "s")).to_csv(
+        path := tmp_path / "taps.csv", index=False
+    )
+    whole, chosen = (cluster.dataset(tmp_path.name + name) for name in "ab")
+    whole.add(path, modes=["card", "station", "time"])
+    chosen.add(path, modes=["card", "station", "time"], where="station=Quiet")
+    for source in (path, whole, chosen):
+        assert fit(source, cluster, "hour").summary.weekdays == [1] * days + [0] * (7 - days)
+
+
+def test_an_outage_of_an_emptied_end_is_no_day_of_zeros(cluster):
+    taps = pd.concat([taps_on("Busy", range(7)), taps_on("Quiet", range(6))])
+    dark = [{"station": "Quiet", "start": "2025-03-09", "end": "2025-03-10"}]
+    result = fit(taps, cluster, "hour", unknown=dark)
+    assert len(result.summary.dates) == 7 and per_week(result) == pytest.approx(700, rel=1e-3)
+    assert elastic_cp.verify(result, taps).agrees

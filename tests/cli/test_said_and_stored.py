@@ -138,6 +138,44 @@ def test_a_late_marker_of_times_or_dropped_rows_is_refused(cluster, tmp_path, co
         dataset.add(written(tmp_path / "b.csv", week(1, cards=20)), missing=[marker])
 
 
+TIMES = {
+    "zoned": ("1970-01-01T00:00:00Z", {"time": "%FT%TZ"}, {"timezone": "Asia/Tokyo", "day_starts": "10:00"}),
+    "in a format": ("01Jan1970 0000", {"time": "%d%b%Y %H%M"}, {"time_format": "%d%b%Y %H%M"}),
+    "a date beside a clock": ("01/01/1970", {"day": "%d/%m/%Y", "clock": "%T"}, {"date_order": "dmy"}),
+    "a clock beside a date": ("00:00:00", {"clock": "%T", "day": "%F"}, {}),
+    "of the key": ("1970-01-01 00:00:00", {"sent": "%F %T", "time": "%F %T"}, {"key": ["card", "sent"]}),
+}
+
+
+@pytest.mark.parametrize("kind", TIMES)
+def test_a_marker_is_refused_only_in_a_week_that_has_that_time(cluster, tmp_path, kind):
+    marker, formats, options = TIMES[kind]
+    dataset, modes = (
+        cluster.dataset(tmp_path.name),
+        [*STORED[:2], "time" if "time" in formats else "day+clock"],
+    )
+    for number in (0, 1):
+        taps = week(number, cards=20)
+        taps = taps.assign(**{name: taps.time.dt.strftime(form) for name, form in formats.items()})
+        if number:
+            assert fit(dataset, 1, cluster=cluster, missing=[marker]).summary.total == len(week(0, cards=20))
+            taps.loc[5, next(iter(formats))] = marker
+        dataset.add(written(tmp_path / f"{number}.csv", taps), modes=modes, **options)
+    with pytest.raises(InputError, match="would count as missing"):
+        fit(dataset, 1, cluster=cluster, missing=[marker])
+
+
+def test_a_late_marker_must_come_with_those_that_dropped_rows(cluster, tmp_path):
+    first, later = week(0, cards=20).replace("Stop 00", "NA"), week(1, cards=20).replace("pass", "-")
+    paths = [written(tmp_path / f"{number}.csv", own) for number, own in enumerate((first, later))]
+    (dataset := cluster.dataset(tmp_path.name)).add(paths[0], modes=STORED, drop_incomplete=True)
+    for command in (partial(fit, dataset, 1, cluster=cluster), partial(dataset.add, paths[1])):
+        with pytest.raises(InputError, match="say --missing -,NA,"):
+            command(missing=["-"])
+    dataset.add(paths[1], missing=["-", "NA"])
+    assert verify(fit(dataset, 1, cluster=cluster), paths).agrees
+
+
 @open_bug("an-id-with-marks-erases-nobody")
 def test_a_card_in_groups_of_four_is_erased(cluster, tmp_path):
     taps = week(0, cards=20)
@@ -160,11 +198,34 @@ def test_a_dating_column_of_eight_digits_gives_a_period(cluster, tmp_path):
     taps = week(0, cards=20)
     path = written(tmp_path / "a.csv", taps.assign(day=taps.time.dt.strftime("%Y%m%d")))
     assert len(fit(path, 1, cluster=cluster, modes=MODES, dated_by="day").summary.dates) == 7
+    integers = pd.read_csv(path, parse_dates=["time"])
+    result = fit(integers, 1, cluster=cluster, modes=MODES, dated_by="day", **period(1, 3))
+    assert result.summary.total == taps.time.between(at(1), at(4), "left").sum()
+
+
+@pytest.mark.parametrize("day", [2, 6])
+def test_a_day_whose_dating_column_is_empty_is_in_the_period(cluster, tmp_path, day):
+    taps = week(0, cards=20)
+    days = taps.time.dt.strftime("%F").mask(taps.time.dt.day_of_week == day, "")
+    path = written(tmp_path / "a.csv", taps.assign(day=days))
+    assert len(fit(path, 1, cluster=cluster, modes=MODES, dated_by="day").summary.dates) == 7
+
+
+@pytest.mark.parametrize(("stored", "fitted"), [("06:00", "03:00"), ("06:00", "00:00"), (None, "06:00")])
+def test_a_datasets_filter_keeps_its_days_in_a_fit_with_others(cluster, tmp_path, stored, fitted):
+    path, dataset = written(tmp_path / "a.csv", week(0, cards=60)), cluster.dataset(tmp_path.name)
+    dataset.add(path, modes=STORED, day_starts=stored, where="time:hour-of-week!=20..30")
+    listed = outages({"station": "Stop 00", "end": str(at(1, 12)), "weight": 0.5})
+    modes = ["card", "station", "time:hour"]
+    result = fit(dataset, 1, cluster=cluster, modes=modes, day_starts=fitted, unknown=listed)
+    assert verify(result, path).agrees and verify(result, dataset, cluster=cluster).agrees
+    assert fit(path, warm_start=result, cluster=cluster).summary.total == result.summary.total
 
 
 def test_a_header_may_have_another_order_than_the_modes(feed, cluster, tmp_path):
     (dataset := cluster.dataset(tmp_path.name)).add(feed[0], modes=STORED[::-1], value="paid")
     assert outcome(dataset, cluster, {"columns": [*STORED, "paid"]}) != "refused"
+    assert outcome(dataset, cluster, {"columns": [*STORED[::-1], "paid"]}) == "refused"
 
 
 def test_a_datasets_fit_may_repeat_the_header(feed, cluster):
@@ -177,6 +238,17 @@ def test_a_list_that_needs_no_order_of_dates_excuses_none(feed, cluster):
         "unknown": outages({"station": "Stop 01", "start": str(at(15)), "end": str(at(16))}),
     }
     assert outcome(feed[1], cluster, options) == "refused"
+
+
+@pytest.mark.parametrize("option", [{"date_order": "mdy"}, {"time_format": "%m/%d/%Y"}], ids="-".join)
+def test_a_list_may_be_written_otherwise_than_the_stored_rows(feed, cluster, tmp_path, option):
+    plain = outages({"station": "Stop 01", "start": "2025-03-12", "end": "2025-03-19"})
+    spelled = outages({"station": "Stop 01", "start": "03/12/2025", "end": "03/19/2025"})
+    wanted = outcome(feed[1], cluster, {"unknown": plain})
+    assert outcome(feed[1], cluster, {"unknown": spelled, **option}) == wanted != "refused"
+    assert outcome(feed[1], cluster, {"unknown": plain, **option}) == "refused"
+    (empty := tmp_path / "none.csv").write_text("station,start,end\n")
+    assert outcome(feed[1], cluster, {"unknown": empty, **option}) != "refused"
 
 
 def test_how_a_warm_starts_files_were_written_binds_no_dataset(cluster, tmp_path):

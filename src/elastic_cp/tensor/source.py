@@ -70,6 +70,8 @@ class Filter(msgspec.Struct, frozen=True, kw_only=True):
     """It was applied when a dataset's rows were added."""
     is_veiled: bool = False
     """An add named its labels, which are tokens or gone, as `stored/veiling.py` says."""
+    day_starts: str | None = None
+    """That dataset's, by which it goes whatever a job's are."""
 
     @staticmethod
     def packed(labels: Sequence[str], is_exact: bool) -> str:
@@ -206,6 +208,11 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
         return bool(
             self.drop_incomplete or self.leave_out or self.where or self.since or self.until or self.unknown
         )
+
+    @property
+    def may_empty_an_end(self) -> bool:
+        """Whether `--where` may leave out all the rows of an end that is not named."""
+        return bool(self.where) and not (self.since and self.until)
 
     @property
     def day_starts_s(self) -> int:
@@ -456,6 +463,13 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """For the dated column, and then each of `dating.other_times`: the rows that have their date there."""
     day_hours: DayHours = ()
     """Those of the kept rows, by a dated column that is no mode."""
+    unfiltered: DayHours = ()
+    """Those of the rows before `--where` chose among them, if an end of the period is not named."""
+
+    @property
+    def has_counts(self) -> bool:
+        """Otherwise joining it twice changes nothing."""
+        return bool(self.dark_rows or self.rows_on_their_date or self.day_hours or self.unfiltered)
 
     @property
     def served_days(self) -> frozenset[int]:
@@ -468,9 +482,12 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
                 return tuple(map(sum, zip_longest(own, theirs, fillvalue=0)))
             return own + theirs if isinstance(own, int) else own | theirs
 
-        *fields, _ = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
-        hours = joined_hours(self.day_hours + other.day_hours) if other.day_hours else self.day_hours
-        return msgspec.structs.replace(Seen(*starmap(joined, fields)), day_hours=hours)
+        def hours(own: DayHours, theirs: DayHours) -> DayHours:
+            return joined_hours(own + theirs) if own and theirs else own or theirs
+
+        *fields, kept, every = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
+        sets = Seen(*starmap(joined, fields))
+        return msgspec.structs.replace(sets, day_hours=hours(*kept), unfiltered=hours(*every))
 
 
 NOTHING_SEEN = Seen()

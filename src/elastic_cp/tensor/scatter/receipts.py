@@ -32,7 +32,7 @@ class Unsent(msgspec.Struct, frozen=True, array_like=True):
     seen: Seen = NOTHING_SEEN
 
     def __add__(self, other: "Unsent") -> "Unsent":
-        is_known = other.seen == self.seen and not other.seen.dark_rows  # Each block adds every piece's.
+        is_known = other.seen == self.seen and not other.seen.has_counts  # Each block adds every piece's.
         seen = self.seen if is_known else self.seen | other.seen
         return Unsent(self.dropped + other.dropped, self.superseded + other.superseded, seen)
 

@@ -17,7 +17,7 @@ from datetime import date
 from msgspec.structs import asdict, replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.days.calendar import TIME_PARTS, day_of
+from elastic_cp.tensor.days.calendar import PARTS_OF_A_DAY, TIME_PARTS, day_of
 from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.input.unknown import gathering
 from elastic_cp.tensor.input.unknown.matching import matched
@@ -116,7 +116,7 @@ def options_of_job(
 
     where = [each for each in said if not repeats(each)]
     repeated = (at for each in (*said, *lists.values()) for at in repeats(each))
-    if unknown and options.day_starts_s == stored.day_starts_s:  # Times that were left out weigh nothing.
+    if unknown:  # Times that were left out weigh nothing.
         times = {"+".join(column.sources).lower() for column in columns.modes if column.time_part}
         where += (each for each in applied if each.time_part and _split(each.name)[0] in times)
     return replace(
@@ -215,7 +215,17 @@ def _filters_of(stored: InputOptions, columns: Schema) -> list[Filter]:
         if column := columns.mode_called(name):
             name = "+".join(column.sources) + ":date" * bool(column.time_part)
         filters.append(Filter(name=name, keeps=False, listed=listed))
-    return [replace(each, is_inherited=True, is_of_dataset=True) for each in filters]
+
+    def day_starts(own: Filter) -> str | None:
+        column = columns.mode_called(_split(own.name)[0].partition("+")[0])
+        is_unmoved = column and (column.whole_days or bool(stored.day_starts_s) > column.has_service_days)
+        return (
+            None if is_unmoved or own.time_part in (None, *PARTS_OF_A_DAY) else stored.day_starts or "00:00"
+        )
+
+    return [
+        replace(own, is_inherited=True, is_of_dataset=True, day_starts=day_starts(own)) for own in filters
+    ]
 
 
 def is_among(own: Filter, others: Sequence[Filter]) -> bool:

@@ -15,8 +15,8 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.bindings import PADDING_BYTES, RANGES_WORDS, call
 from elastic_cp.tensor.days import two_columns
-from elastic_cp.tensor.days.calendar import day_of
-from elastic_cp.tensor.days.hours import QUARTER_S
+from elastic_cp.tensor.days.calendar import DayHours, day_of, joined_hours
+from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.input.columns import dating, selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
@@ -53,6 +53,15 @@ class Question(msgspec.Struct, frozen=True, dict=True):
     def stored(self) -> Schema:
         return self.dataset.schema
 
+    @property
+    def dated(self) -> Mode | None:
+        return self.schema.dated_mode or self.stored.dated_mode
+
+    @functools.cached_property
+    def counted(self) -> int | None:
+        """The column by which the rows are counted before any is left out."""
+        return self.column_of(self.dated) if self.dated and self.options.may_empty_an_end else None
+
     @functools.cached_property
     def columns(self) -> tuple[Column, ...]:
         return columns_of(stored_form(self.stored, self.dataset.long_mode))
@@ -60,12 +69,9 @@ class Question(msgspec.Struct, frozen=True, dict=True):
     @functools.cached_property
     def sifted(self) -> set[int | None]:
         """The columns by which rows may be left out."""
-        dated = (
-            (self.schema.dated_mode or self.stored.dated_mode)
-            if self.options.since or self.options.until
-            else None
-        )
-        listed = (self.schema.mode_called(name) for name, _ in self.options.leave_out)
+        options = self.options
+        dated = self.dated if options.since or options.until or options.where else None
+        listed = (self.schema.mode_called(name) for name, _ in options.leave_out)
         return {self.column_of(mode) for mode in (*self.schema.filters, *listed, dated) if mode}
 
     @functools.cached_property
@@ -88,7 +94,7 @@ class Question(msgspec.Struct, frozen=True, dict=True):
         return self._after_the_dated(two_columns.compared_times(self.schema, self.options))
 
     def _after_the_dated(self, modes: Sequence[Mode]) -> list[int]:
-        dated = self.schema.dated_mode or self.stored.dated_mode
+        dated = self.dated
         return [self.column_of(mode) or 0 for mode in (dated, *modes)] if dated and modes else []
 
     def doubt(self) -> InputError:
@@ -117,7 +123,7 @@ class Question(msgspec.Struct, frozen=True, dict=True):
         """The columns of the quarters and of the seconds within them, if ranges of time are dark."""
         if not (self.options.unknown and darkness_of(self.schema, self.options).is_timed):
             return ()
-        dated = self.schema.dated_mode or self.stored.dated_mode
+        dated = self.dated
         return (quarters, quarters + 1) if dated and (quarters := self.column_of(dated)) else ()
 
     def column_of(self, mode: Mode) -> int | None:
@@ -138,12 +144,16 @@ class Window:
         """By file and column: for each of the file's own codes the common one, or LEFT_OUT."""
         self._seconds: list[dict[int, Array]] = [{} for _ in files]
         """Likewise its time, for the columns of dates that are compared."""
+        self._unfiltered: list[tuple[Array, Array]] = []
+        """By file: the quarters of the `counted` column, and their rows."""
         for index in question.read_columns:
             if (column := question.columns[index]).role in ("label", "quarter"):
                 labels, (_, *codes) = common_codes(
                     [column.no_labels(), *(file.lists[index] for file in files)]
                 )
                 self.lists[index] = labels = self._on_its_calendar(column, labels)
+                if index == question.counted:
+                    self._unfiltered = [(labels.values[own], np.zeros(len(own), np.int64)) for own in codes]
                 if index in (*question.rivals, *question.unfitted, *question.other_times):
                     for tables, own in zip(self._seconds, codes, strict=True):
                         tables[index] = labels.values[own] * QUARTER_S
@@ -193,11 +203,13 @@ class Window:
         if cut.is_live is None and not (
             has_void or None in question.sifted or self._darkness or self._seconds[file]
         ):
+            self._count_unfiltered(file, cut, slice(None))
             return None, cut.size
         is_kept = np.ones(cut.size, np.bool_) if cut.is_live is None else cut.is_live
         if has_void:
             is_kept &= each(cut.numbers(VOID), cut.size) == 0
         live = int(np.count_nonzero(is_kept))
+        self._count_unfiltered(file, cut, is_kept)
         if None in question.sifted:
             is_kept &= np.repeat(
                 self._wanted(question.stored.modes[question.dataset.long_mode].name, cut.labels), cut.lengths
@@ -216,6 +228,20 @@ class Window:
                 question.schema, [seconds[at][rows] for at in question.other_times]
             )
         return is_kept, live
+
+    def _count_unfiltered(self, file: int, cut: Cut, live: Array | slice) -> None:
+        if (column := self.question.counted) is not None:
+            _, rows = self._unfiltered[file]
+            rows += np.bincount(each(cut.numbers(column), cut.size)[live], minlength=len(rows))
+
+    def take_unfiltered(self) -> DayHours:
+        """Those since the last call."""
+        days = joined_hours(
+            day for own, rows in self._unfiltered for day in hours_of_quarters(own, rows, rows.astype(float))
+        )
+        for _, rows in self._unfiltered:
+            rows[:] = 0
+        return days
 
     def _compare_periods(self, seconds: dict[int, Array], is_kept: Array) -> None:
         question, options = self.question, self.question.options
@@ -306,7 +332,7 @@ class Window:
         mode = replace(next(own for own in question.stored.modes if own.name == name), clock_column=None)
         cells = as_arrow(labels.values * QUARTER_S) if mode.time_part else labels.to_arrow()
         is_kept, seen = selection.kept(mode, cells, question.schema, options)
-        dated = question.schema.dated_mode or question.stored.dated_mode
+        dated = question.dated
         blocks_cannot_tell = options.where or (
             options.since and options.until and not question.schema.dated_mode
         )

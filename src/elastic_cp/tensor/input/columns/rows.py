@@ -260,7 +260,8 @@ class _Rows:
         options, dated = self._options, schema.dated_mode or schema.dating_column
         timed = (mode for mode, own in zip(schema.filters, options.where, strict=True) if own.time_part)
         self._drop_incomplete([name for mode in timed for name in mode.sources], None)
-        seen, is_kept = self._days_seen(dated, schema) if dated else Seen(), np.ones(self._count, np.bool_)
+        seen = self._days_seen(dated, schema, counts=options.may_empty_an_end) if dated else Seen()
+        is_kept = np.ones(self._count, np.bool_)
         for number, mode in enumerate(schema.filters):
             own = self._passing(number, mode)
             seen, is_kept = seen | own.seen, is_kept & own.is_kept
@@ -273,7 +274,7 @@ class _Rows:
         self._keep(is_kept)
         return seen
 
-    def _days_seen(self, dated: Mode, schema: Schema) -> Seen:
+    def _days_seen(self, dated: Mode, schema: Schema, *, counts: bool = False) -> Seen:
         """A flawed time is refused later, and only if its row is kept."""
         if not self._count:
             return Seen()
@@ -281,12 +282,13 @@ class _Rows:
         if empty is None and dated.clock_column:
             empty = cells.missing_cells(self._columns[dated.clock_column], self._options, nan_is_empty=True)
         if empty is not None and empty.any():
-            return self._apart(dated, ~empty)._days_seen(dated, schema)
+            return self._apart(dated, ~empty)._days_seen(dated, schema, counts=counts)
         try:
             times = self._times(replace(dated, time_part="date"))
         except InputError:
             return Seen()
-        return selection.days_seen(times, dated, schema, self._options)
+        seen = selection.days_seen(times, dated, schema, self._options)
+        return replace(seen, unfiltered=two_columns.hours_of_rows(times)) if counts else seen
 
     def _within_period(self, dated: Mode, schema: Schema) -> np.ndarray:
         is_kept = selection.within_period(self._times(replace(dated, time_part="date")), self._options)
@@ -345,7 +347,10 @@ class _Rows:
             apart._keep(~empty)
         is_kept, seen = np.full(self._count, not self._options.where[number].keeps), Seen()
         if apart._count:
-            labels = apart._labels(mode)
+            labels, chosen = apart._labels(mode), self._options.where[number]
+            if mode.time_part and chosen.day_starts:
+                seconds = selection.on_its_days(apart._times(mode), mode, chosen, self._options)
+                labels = time_labels(seconds, mode.time_part)
             with apart._column(mode.source):
                 own, seen = selection.passing(number, mode, labels, self._options)
             is_kept[slice(None) if empty is None else ~empty] = own
@@ -410,10 +415,12 @@ class _Rows:
         if name := dating.may_be_empty(schema, self._options):
             empty = cells.missing_cells(self._columns[name], self._options, nan_is_empty=True)
             if empty is not None and empty.any():
+                seen = Seen(day_hours=two_columns.hours_of_rows(self._times(dating.stand_in(others))[empty]))
                 if empty.all():
-                    return Seen()
+                    return seen
                 own = self._apart(dated, ~empty)._times(dated)
-                return two_columns.dates_seen(schema, [own, *(self._times(mode)[~empty] for mode in others)])
+                filled = [own, *(self._times(mode)[~empty] for mode in others)]
+                return seen | two_columns.dates_seen(schema, filled)
         return two_columns.dates_seen(schema, [self._times(mode) for mode in (dated, *others)])
 
     def _keep(self, wanted: np.ndarray) -> None:

@@ -8,12 +8,19 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text, text_array
 from elastic_cp.tensor.days.calendar import MORNING, day_of
 from elastic_cp.tensor.input.columns import cells, listed_dates, near_misses
-from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, time_labels
+from elastic_cp.tensor.input.columns.timestamps import (
+    DAY_S,
+    HOUR_S,
+    off_service_days,
+    on_service_days,
+    time_labels,
+)
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS, fractions_in
 from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema, Seen
@@ -34,10 +41,12 @@ def kept(column: Mode, stored: pa.Array, schema: Schema, options: InputOptions) 
     of its dated mode's column, or without one of that which dates the dataset.
     """
 
-    def labels_of(mode: Mode | None) -> pa.Array | None:
+    def labels_of(mode: Mode | None, own: Filter | None = None) -> pa.Array | None:
         if mode is None or _column_of(mode) != _column_of(column):
             return None
-        return time_labels(as_numpy(stored), mode.time_part) if mode.time_part else stored
+        if not mode.time_part:
+            return stored
+        return time_labels(on_its_days(as_numpy(stored), mode, own, options), mode.time_part)
 
     is_kept, seen = np.ones(len(stored), np.bool_), Seen()
     if not len(stored):
@@ -46,7 +55,7 @@ def kept(column: Mode, stored: pa.Array, schema: Schema, options: InputOptions) 
         is_kept &= within_period(as_numpy(stored), options)
     try:
         for number, own in enumerate(schema.filters):
-            if (labels := labels_of(own)) is not None:
+            if (labels := labels_of(own, options.where[number])) is not None:
                 found = passing(number, own, labels, options)
                 is_kept, seen = is_kept & found.is_kept, seen | found.seen
         for name, hashes in options.leave_out:
@@ -56,6 +65,19 @@ def kept(column: Mode, stored: pa.Array, schema: Schema, options: InputOptions) 
     except cells.BadCell as bad:
         raise InputError(f"column {column.source!r}: {bad}") from None
     return Selected(is_kept, seen)
+
+
+def on_its_days(seconds: np.ndarray, mode: Mode, own: Filter | None, options: InputOptions) -> np.ndarray:
+    """A job's times of the filter's `mode`, as the dataset had them whose filter it is."""
+    if not (own and own.day_starts):
+        return seconds
+    theirs = replace(options, day_starts=own.day_starts)
+    if theirs.day_starts_s == options.day_starts_s:
+        return seconds
+    if mode.has_service_days:
+        return on_service_days(off_service_days(seconds, options), theirs)
+    is_timed = not options.day_starts_s and (seconds % DAY_S).any()
+    return on_service_days(seconds, theirs) if is_timed else seconds
 
 
 def tells_the_date(column: Mode, schema: Schema, options: InputOptions) -> bool:
