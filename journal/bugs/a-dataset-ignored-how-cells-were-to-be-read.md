@@ -7,7 +7,7 @@ Found by independent testing of datasets (model-run). `--missing UNKNOWN --drop-
 
 **Cause.** A job could not tell its command's word from its warm start's, so it overruled both. An add did not look at the stored rows.
 
-**Fix.** A warm start marks such options as `borrowed`, and a command's own are refused where they differ. An add with a new marker searches the stored labels and values. Refusing every later `--missing` would have broken what the manual allows. What it misses is in `a-late-marker-misses-times-and-dropped-rows.md`.
+**Fix.** A warm start marks such options as `borrowed`, and a command's own are refused where they differ. An add with a new marker searches the stored labels and values. Refusing every later `--missing` would have broken what the manual allows. What it missed is in `a-late-marker-misses-times-and-dropped-rows.md`.
 
 **Tests.** `tests/cli/test_said_and_stored.py`.
 

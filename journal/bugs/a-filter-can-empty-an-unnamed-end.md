@@ -1,12 +1,16 @@
-# A last day that `--where` has emptied is not in an unnamed period
+# A last day that `--where` had emptied was not in an unnamed period
 
-Status: open.
+Status: fixed.
 Cases: none
 
-**Found by** a review of this journal (model-run). A fit of one station, which has no rows on Sunday, has a period of six days. With `--until` it has seven.
+**Found by** a review of this journal (model-run). A fit of one station, which has no rows on Sunday, had a period of six days. With `--until` it had seven.
 
-**Cause.** Of the rows that a filter leaves out, the readers keep only the dates, so a served day looks like one with a stray row.
+**Cause.** Of the rows that a filter left out, the readers kept only the dates, so a served day looked like one with a stray row. With neither end named, a dataset's fit did not even keep those.
 
-**Tried.** We let those dates extend the period. Sunday then counted, but one stray row of another station made an eighth day of zeros, which lowers every daily figure by an eighth. A sound fix needs each date's count before the filter, from files and from a dataset's tiles. It was not built.
+**What failed.** We let those dates extend the period. Sunday then counted, but one stray row of another station made an eighth day of zeros, which lowers every daily figure by an eighth.
 
-**Test.** An expected failure in `tests/cli/test_what_input_cannot_tell.py`. The stray row has a test beside it.
+**Fix.** The readers of files and of tiles count each date's rows and hours before the filter. An emptied end counts, as a named one would, if by those counts it is a whole day and has a twentieth of a usual day's rows. Outages are folded over that period. A dataset with filters of its own keeps its adds' counts.
+
+**Tests.** `test_a_last_day_that_a_filter_has_emptied_is_in_the_period` and the next in `tests/cli/test_what_input_cannot_tell.py`, and the last two in `tests/cli/test_emptied_dates.py`.
+
+**Cost.** One more pass over the dated column, for a filter without both ends named. It was not timed. The days that an earlier release's add emptied have no counts, so at an end they still need `--since` or `--until`.

@@ -1,12 +1,14 @@
-# A fit refuses the stored header
+# A fit refused the stored header
 
-Status: open.
+Status: fixed.
 Cases: none
 
-Found by independent testing of the fixes to options and dates (model-run). A dataset's fit refuses `--columns` that repeat the header, which e85b66e took.
+Found by independent testing of the fixes to options and dates (model-run). A dataset's fit refused `--columns` that repeat the header, which e85b66e took.
 
-**Cause.** The header's order is not stored.
+**Cause.** The header was not stored.
 
-**Fix.** In part: the names are taken if the stored modes are among them in their order. Another order is still refused, since it may be a swap.
+**Fix.** A dataset keeps digests of its text files' latest 64 headers, and takes names that are one of them. Any others would have been refused for the files. Where it has none, as after an earlier release's adds or with Parquet alone, it takes any names that include its columns, as e85b66e did.
 
-**Tests.** `test_a_datasets_fit_may_repeat_the_header` and the test before it in `tests/cli/test_said_and_stored.py`.
+**What failed.** The first fix took the names if the stored modes were among them in their order. But `--modes` may have any order.
+
+**Tests.** `test_a_header_may_have_another_order_than_the_modes` and the next in `tests/cli/test_said_and_stored.py`.
