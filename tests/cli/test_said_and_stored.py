@@ -207,8 +207,12 @@ def test_a_dating_column_of_eight_digits_gives_a_period(cluster, tmp_path):
 def test_a_day_whose_dating_column_is_empty_is_in_the_period(cluster, tmp_path, day):
     taps = week(0, cards=20)
     days = taps.time.dt.strftime("%F").mask(taps.time.dt.day_of_week == day, "")
-    path = written(tmp_path / "a.csv", taps.assign(day=days))
-    assert len(fit(path, 1, cluster=cluster, modes=MODES, dated_by="day").summary.dates) == 7
+    path = written(tmp_path / "a.csv", taps.assign(day=days, issued="2024-05-01"))
+    modes = MODES if day == 2 else ["issued", "station", "time:date"]
+    assert len(fit(path, 1, cluster=cluster, modes=modes, dated_by="day").summary.dates) == 7
+    written(path, taps.assign(day=days, issued="2024-05-01")[days != ""])
+    written(path.with_name("b.csv"), taps.assign(day="", issued="2024-05-01")[days == ""])
+    assert len(fit(tmp_path, 1, cluster=cluster, modes=MODES, dated_by="day").summary.dates) == 7
 
 
 @pytest.mark.parametrize(("stored", "fitted"), [("06:00", "03:00"), ("06:00", "00:00"), (None, "06:00")])

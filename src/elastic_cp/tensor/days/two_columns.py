@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, DayHours
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS, DayHours
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.input.columns.dating import other_times
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
@@ -25,6 +25,23 @@ def dates_seen(schema: Schema, seconds: Sequence[Array]) -> Seen:
     days = [own // DAY_S for own in seconds]
     seen = Seen(rows_on_their_date=tuple(int(np.count_nonzero(own == days[0])) for own in days))
     return seen if schema.dated_mode else replace(seen, day_hours=hours_of_rows(seconds[0]))
+
+
+def dates_seen_with_gaps(schema: Schema, own: Array, is_empty: Array, seconds: Sequence[Array]) -> Seen:
+    """Where the dated column is no mode, and `own` has the times of only its filled cells.
+
+    The other rows go by the mode that has that date in most rows. Without a filled cell they go by the only
+    column of times, or else by the only one whose hours or weekdays are fitted.
+    """
+    modes, seen = other_times(schema), dates_seen(schema, [own, *(each[~is_empty] for each in seconds)])
+    if len(own):
+        name = with_same_dates(schema, seen).near_dates
+        near = [mode for mode in modes if mode.name == name]
+    else:
+        near = [mode for mode in modes if TIME_PARTS[mode.time_part or "date"]] or modes
+    if len({mode.sources for mode in near}) != 1:
+        return seen
+    return seen | Seen(day_hours=hours_of_rows(seconds[modes.index(near[0])][is_empty]))
 
 
 def hours_of_rows(seconds: Array) -> DayHours:

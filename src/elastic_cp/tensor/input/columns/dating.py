@@ -75,11 +75,6 @@ def may_be_empty(schema: Schema, options: InputOptions) -> str | None:
     return schema.dating_column.source if schema.dating_column and not _asker(options) else None
 
 
-def stand_in(times: Sequence[Mode]) -> Mode:
-    """The one that dates a row whose cell in that column is empty. Hours and weekdays come first."""
-    return next((mode for mode in times if TIME_PARTS[mode.time_part or "date"]), times[0])
-
-
 def looks_at_unfitted(schema: Schema, options: InputOptions) -> bool:
     """Whoever fits a column's hours or weekdays has said that the rows happen then."""
     own = schema.dated_mode

@@ -415,12 +415,8 @@ class _Rows:
         if name := dating.may_be_empty(schema, self._options):
             empty = cells.missing_cells(self._columns[name], self._options, nan_is_empty=True)
             if empty is not None and empty.any():
-                seen = Seen(day_hours=two_columns.hours_of_rows(self._times(dating.stand_in(others))[empty]))
-                if empty.all():
-                    return seen
-                own = self._apart(dated, ~empty)._times(dated)
-                filled = [own, *(self._times(mode)[~empty] for mode in others)]
-                return seen | two_columns.dates_seen(schema, filled)
+                own = np.zeros(0, np.int64) if empty.all() else self._apart(dated, ~empty)._times(dated)
+                return two_columns.dates_seen_with_gaps(schema, own, empty, list(map(self._times, others)))
         return two_columns.dates_seen(schema, [self._times(mode) for mode in (dated, *others)])
 
     def _keep(self, wanted: np.ndarray) -> None:
