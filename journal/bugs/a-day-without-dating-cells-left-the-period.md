@@ -7,10 +7,8 @@ Found by following a lead from the fixes to options and dates (model-run). With 
 
 **Cause.** Such rows are kept where the column chooses none, but only the filled cells gave dates.
 
-**Fix.** A row with an empty cell there is dated by the fitted time that has the same date in most of the rows read with it. If none of those has a date, it is the only fitted column of times, or the only one with hours or weekdays.
+**Fix.** A row with an empty cell there is dated by the fitted time that has the same date in most of the rows read with it. If none of those has a date, it is the only fitted column of times, or the only one with hours or weekdays. If that leaves two, the fit is refused and names them.
 
 **What failed.** Taking the first fitted time gave a period of 303 dates beside a mode of days of issue.
-
-**Not covered.** A whole file without a dating cell, where two columns are fitted and both or neither have hours or weekdays. Its days are still not counted.
 
 **Tests.** `test_a_day_whose_dating_column_is_empty_is_in_the_period` in `tests/cli/test_said_and_stored.py`.

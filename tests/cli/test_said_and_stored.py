@@ -215,6 +215,14 @@ def test_a_day_whose_dating_column_is_empty_is_in_the_period(cluster, tmp_path, 
     assert len(fit(tmp_path, 1, cluster=cluster, modes=MODES, dated_by="day").summary.dates) == 7
 
 
+def test_rows_without_a_dating_cell_and_with_two_dates_are_refused(cluster, tmp_path):
+    taps = week(0, cards=20).assign(issued="2024-05-01")
+    written(tmp_path / "a.csv", taps[:300].assign(day=taps.time[:300].dt.strftime("%F")))
+    taps[300:].assign(day="").to_parquet(tmp_path / "b.parquet", index=False)
+    with pytest.raises(InputError, match="--dated-by issued or --dated-by time"):
+        fit(tmp_path, 1, cluster=cluster, modes=["issued:date", "station", "time:date"], dated_by="day")
+
+
 @pytest.mark.parametrize(("stored", "fitted"), [("06:00", "03:00"), ("06:00", "00:00"), (None, "06:00")])
 def test_a_datasets_filter_keeps_its_days_in_a_fit_with_others(cluster, tmp_path, stored, fitted):
     path, dataset = written(tmp_path / "a.csv", week(0, cards=60)), cluster.dataset(tmp_path.name)

@@ -39,8 +39,13 @@ def dates_seen_with_gaps(schema: Schema, own: Array, is_empty: Array, seconds: S
         near = [mode for mode in modes if mode.name == name]
     else:
         near = [mode for mode in modes if TIME_PARTS[mode.time_part or "date"]] or modes
-    if len({mode.sources for mode in near}) != 1:
+    if not near:
         return seen
+    if len(names := dict.fromkeys("+".join(mode.sources) for mode in near)) > 1:
+        raise InputError(
+            f"the column of --dated-by is empty in a whole run of rows, which could go by the dates in "
+            f"{' or in '.join(map(repr, names))}; fill it, or say --dated-by {' or --dated-by '.join(names)}"
+        )
     return seen | Seen(day_hours=hours_of_rows(seconds[modes.index(near[0])][is_empty]))
 
 
