@@ -1,14 +1,16 @@
-# A file that is cut within a busy minute is refused
+# A file that is cut within a busy minute was refused
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** independent testing of the fix (model-run).
 
-**How it shows.** A dataset keeps stations and whole minutes. One file ends within 07:30, and the next has the rest of that minute, with other cards. The add is refused for 235 equal rows, and asks for `--allow-overlap`.
+**How it showed.** A dataset keeps stations and whole minutes. One file ends within 07:30, and the next has the rest of that minute, with other cards. The add was refused for 235 equal rows.
 
-**Cause.** Chance is measured five minutes later, where nothing is stored yet. So it explains no equal row, and [whole rows](distinct-late-rows-were-refused.md) are never compared.
+**Cause.** Chance was measured five minutes later, where nothing is stored yet. So it explained no equal row, and [whole rows](distinct-late-rows-were-refused.md) were never compared.
 
-**Tried.** Nothing was built. If whole rows excused every equal row, a second export with new ids would count twice. A fix needs a measure of chance within the minute itself.
+**Fix.** For such rows, chance is the share of their own minute's stored rows that equal another. That excuses nothing by itself: whole rows must also prove the files distinct. If whole rows alone were enough, a second export with new ids would count twice.
 
-**Test.** `test_a_file_that_is_cut_within_a_busy_minute_passes_if_its_cards_differ`, a strict expected failure.
+**Test.** `test_a_file_that_is_cut_within_a_busy_minute_passes_if_its_cards_differ`, which also has 30 true repeats at the cut.
+
+**Cost.** As in other crowded minutes, rows of the cut minute that are sent again with new random ids count as distinct. Without a column that tells rows apart, the add still asks.

@@ -1,11 +1,9 @@
 # A file from which an erased rider was removed is refused as changed
 
-Status: open.
+Status: fixed.
 Cases: the second lead of the datasets' test
 
 **Found by** independent testing of datasets (model-run).
-
-It is fixed, except for some files with a key.
 
 **How it showed.** The manual asks users to remove an erased rider from their input files. Every add that names such a file is then refused. Nothing is lost.
 
@@ -23,13 +21,19 @@ The readers leave out erased riders, and without a key also dropped days and unl
 The file is in if they would change nothing: the files that took its keys have every superseded one, and [no other file has a dropped one](a-changed-file-was-skipped-after-an-erasure.md).
 A dropped row that was removed from the file goes unnoticed, like the erased rider's, so what it superseded stays away.
 
-**Still open.** A keyed file is refused as before in these cases:
+The first fix left these refused:
 
-- It has over about 150,000 such rows, by calculation, or fewer if the add has over 16 nodes. The tables are bounded.
-- It has a key twice. The sums do not tell which of the two lines is the last.
-- A row that superseded one of its own was dropped, or the rows concerned are in an unloaded week.
+| Case | Now |
+|---|---|
+| Over about 150,000 such rows | A table also counts its rows, and the keys are compared in as many shares as that takes |
+| A key twice | The count gives up such keys too. The readers list their rows in order, and the last must be the stored one |
+| A row that superseded one of its own was dropped or unloaded | Its key is sought in the later files that the add names |
+| Its own rows are in an unloaded week | They are stored as they are now, as without a key |
+| A trimmed `.gz` is unpacked | Its plain digest was that of the untrimmed file, and is now taken anew |
 
-**Tests.** `tests/cli/test_trimmed_files.py`, whose last is expected to fail, and `test_a_keyed_file_with_dropped_rows_may_lose_an_erased_rider` in `tests/cli/test_untidy_feeds.py`.
+**What nothing can tell.** If a key is neither stored nor in a named later file, the row looks like one that was added to the file, so it is refused. While a week is unloaded its keys are unknown, so a file with dropped rows waits until the week is back.
+
+**Tests.** `tests/cli/test_trimmed_files.py`, `test_a_keyed_file_with_dropped_rows_may_lose_an_erased_rider` and `test_a_trimmed_file_is_known_in_every_packing`.
 
 **Cost.** Comparing a file of six million rows took 0.6 to 0.8 s on three cores, and adding it 0.9 to 1.1 s.
-A keyed file whose sums differ is read twice more, and dropped rows' keys are sought in the whole dataset. That was not timed.
+A keyed file whose sums differ is read twice more for each 80,000 such rows, or fewer on over 16 nodes, and dropped rows' keys are sought in the whole dataset. That was not timed.

@@ -11,6 +11,7 @@ And where its key has a time of day, a later file that writes `6:07:04` for `06:
 **Why the first cannot be mended.** The dataset has only the number 3.5, and the file may be gone. Refusing every such value would stop all feeds with three decimals.
 
 **The second is fixed** where all stored times are like `06:07:04`: the add then pads the hours of its keys, and the dataset remembers that (`Mode.pads_hours`). The first such add reads the stored keys once more.
-Where the release stored `6:07:04`, a later `06:07:04` is still refused: the signs do not tell whether it has both spellings. That needs every stored key to be rewritten, which was not built. A new dataset has neither bug.
+Where the release stored `6:07:04`, the signs do not tell whether it has `07:00:00` too, so the stored keys are searched once. If none is padded, later adds take the zero off (`Mode.unpads_hours`).
+If it stored both spellings, new keys stay as they are written, and one that is stored in the other spelling is refused. A new dataset has neither bug.
 
 **Test.** `tests/upgrade/test_readers_of_datasets.py`, where the first is an expected failure.

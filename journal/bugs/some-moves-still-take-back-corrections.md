@@ -1,14 +1,25 @@
-# Some moves still take back corrections unasked
+# Some moves still took back corrections unasked
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** reading the fixes for archived files (model-run).
 
-**How it shows.** A file is rewritten, renamed and moved to `processed/` in one step. Or a correction whose rows were dropped moves to `archive/`, and the file that it corrects comes late. Either way the corrections are lost, and nothing is asked. The dataset equals a fit of the files at their present paths.
+**How it showed.** A file is rewritten, renamed and moved to `processed/` in one step. Or a correction whose rows were dropped moves to `archive/`, and the file that it corrects comes late. Either way the corrections were lost, and nothing was asked.
 
-**Cause.** In the first, neither bytes nor name tie the file to the stored one. In the second, only files that now sort after the late one are read again, so the two never meet.
+**Cause.** In the first, neither bytes nor name tied the file to the stored one. In the second, only files that now sort after the late one were read again, so the two never met.
 
-**Tried.** Nothing.
+**Fix.** The nodes count the keys that each pair of files shares. A new file counts as moved from stored files that are gone if it has left their series with most of their keys, or if it has just their rows, by the [sums of a trimmed file](a-file-without-its-erased-rider-is-refused.md). That includes files that were merged (`protocol/changes/origins.py`).
+A file with dropped rows is also read again if it sorted after a new one before its move.
 
-**Tests.** The two strict expected failures in `tests/cli/test_archived_files.py`.
+| Option, by reasoning | Why not |
+|---|---|
+| Any shared key with a file that is gone | It stops every `fixes/` folder beside a feed whose files are deleted |
+| Most keys, in the same folder too | It stops rolling exports, and every corrected export of a day |
+| Compare whole rows while keys are matched | Every keyed add would read all stored columns |
+
+**What nothing can tell.** A file that is renamed within its series with other rows than before is, byte for byte, a corrected export. Its rows count. So do those of a rewritten file there whose every row had been superseded.
+
+**Tests.** In `tests/cli/test_archived_files.py`: `test_a_file_that_is_rewritten_and_renamed_takes_back_no_correction_unasked`, `test_a_late_file_beats_no_archived_correction_that_was_dropped`, and those after each, for ordinary feeds.
+
+**Cost.** A new file that replaces one that is gone is read once or twice more, which was not timed. A whole corrected export in another folder needs `--allow-overlap` once, if the first is gone and had corrections.
