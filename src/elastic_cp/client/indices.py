@@ -62,7 +62,9 @@ def _refuse_another_start(result: ResultFolder, paths: list[str], options: Input
             if (table := open_table(file.path, options)).first_index is not None:
                 own = min((first for first, _ in table.ranges().values()), default=table.first_index)
     if own not in (None, start):
+        columns = ",".join([*result.modes, result.summary.value or "value"])
         raise InputError(
-            f"{paths[0]} counts its indices from {own}, but the input of {result.location} counted from "
-            f"{start}. Give the tensor in memory, or write the file with indices from {start}"
+            f"{paths[0]} is read as a file that counts its indices from {own}, but the input of "
+            f"{result.location} counted from {start}. Give the tensor in memory, or as Parquet with the "
+            f"columns {columns} and indices from {start}"
         )

@@ -111,7 +111,7 @@ def merge_schemas(
         dating_column=_merge_mode(named, options) if named else None,
         is_one_table=all(own.is_one_table for _, own in found),
     )
-    return dating.settled(merged, options)
+    return dating.settled(merged, options, is_later=fitted is not None and not is_refit)
 
 
 def _refuse_two_calendars(modes: Sequence[Mode], moved: set[tuple[str, ...]]) -> None:

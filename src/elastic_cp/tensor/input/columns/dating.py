@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.days.calendar import TIME_PARTS
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, TIME_PARTS
 from elastic_cp.tensor.input.columns.selection import within_period
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.source import NO_MODE, InputOptions, Mode, Schema, Seen
@@ -49,8 +49,11 @@ def choices(schema: Schema) -> str:
     return " or ".join(f"--dated-by {name}" for name in dated_columns(schema))
 
 
-def settled(schema: Schema, options: InputOptions) -> Schema:
-    """Of files. Readers before the seventh edition went by the first column."""
+def settled(schema: Schema, options: InputOptions, *, is_later: bool = False) -> Schema:
+    """Of files. Readers before the seventh edition went by the first column.
+
+    So does input that `is_later` than a result, whose own dates are that column's, if it alone gives hours.
+    """
     if name := options.dated_by:
         is_idle = name.strip().lower() in schema.others and not (options.keeps_times or _asker(options))
         if is_idle or schema.dating_column:
@@ -59,6 +62,9 @@ def settled(schema: Schema, options: InputOptions) -> Schema:
             return dated_by(schema, name)
     if options.reader_edition < 7 or options.keeps_times or not (is_in_doubt(schema) and _asker(options)):
         return schema
+    clocked = {mode.source for mode in schema.modes if mode.time_part in CLOCK_PARTS}
+    if is_later and schema.dated_mode and clocked == {schema.dated_mode.source}:
+        return replace(schema, dated_by=schema.dated_mode.name)
     require_one(schema, replace(options, since=None, until=None))
     return replace(schema, rival_dates=tuple(mode.name for mode in dated_columns(schema).values())[1:])
 
