@@ -39,6 +39,40 @@ def test_an_erasure_waits_for_a_dead_clients_upload():
     play(story)
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("skew_s", [0, -600])
+def test_an_erasure_waits_for_an_upload_that_another_add_or_clock_precedes(skew_s, is_deleted):
+    async def story(world, taps):
+        send, gates, paths = Uploader.send_input, {}, list(taps.feed.files)
+
+        async def send_and_wait(uploader, job, *arguments):
+            upload = await send(uploader, job, *arguments)
+            await gates.setdefault(job, asyncio.Event()).wait()
+            return upload
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Uploader, "send_input", send_and_wait)
+            clients, clock = [], world.control.wall_clock
+            for count in (4, 5):
+                clients.append(asyncio.create_task(taps.add(paths[:count], upload=True)))
+                await asyncio.sleep(5)
+            first, second = gates
+            patch.setattr(world.control, "wall_clock", lambda: clock() + skew_s)
+            await finished(world, erasure := await taps.erase([taps.feed.files[paths[0]][0].rider]))
+            if is_deleted:
+                await world.control.delete(erasure)
+            gates[first].set()
+            await finished(world, await clients[0])
+            await asyncio.sleep(60)
+            assert (pending := (await state_of(world)).erasure) and pending.jobs == (second,)
+            gates[second].set()
+            await finished(world, await clients[1])
+        await asyncio.sleep(60)
+        assert (await state_of(world)).erasure is None
+
+    play(story)
+
+
 def test_an_add_that_is_cancelled_during_its_upload_keeps_no_file():
     async def story(world, taps):
         send, names = Uploader.send_input, []

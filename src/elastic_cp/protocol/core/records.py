@@ -515,7 +515,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def erased(self) -> "JobRecord":
         """What is left of a deleted job."""
-        kept = {name: getattr(self, name) for name in ("id", "submitted_at", "run", "epoch")}
+        kept = {name: getattr(self, name) for name in ("id", "submitted_at", "turn", "run", "epoch")}
         kept |= {"has_long_lists": self.has_long_lists, "timing": self.timing}
         if self.spec and self.layout and self.state == "converged":
             settings, problem = self.spec.settings, self.layout.problem

@@ -10,7 +10,6 @@ A warm start's rows and lists                   Before they are sent. If that wa
 The nodes' logs                                 They get no event that may name a label
 """
 
-import math
 from collections.abc import Collection
 
 from msgspec.structs import replace
@@ -77,11 +76,24 @@ def for_the_log(job: JobRecord, event: str) -> str:
 
 
 def _earlier_adds(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRecord]:
-    """Than the latest erasure. If nothing tells when that was, all are."""
+    """Those submitted before the latest erasure. If nothing tells when that was, all are.
+
+    An add that uploads lets others pass, so it may commit after an erasure that was submitted later.
+    """
     if not dataset.erased_in:
         return []
-    known = {each.job for each in dataset.changes if each.version == dataset.erased_in}
     changes = changes_of(dataset.name, jobs)
-    known.update(job.id for job in changes if job.changed and job.changed.version >= dataset.erased_in)
-    erased_at = min((job.submitted_at for job in jobs if job.id in known), default=math.inf)
-    return [job for job in changes if job.spec and job.spec.inputs and job.submitted_at < erased_at]
+    known = {each.job for each in dataset.changes if each.version == dataset.erased_in}
+    for job in (job for job in changes if job.spec and not job.spec.inputs):
+        if job.changed and job.changed.version >= dataset.erased_in:
+            known.add(job.id)
+    # Once the dataset has forgotten the erasure's job, so many changes have passed that the oldest will do.
+    known = known or {each.job for each in dataset.changes[:1] if each.version > dataset.erased_in}
+    marks = [job for job in jobs if job.id in known]
+    adds = (job for job in changes if job.spec and job.spec.inputs)
+    return [job for job in adds if all(_is_before(job, mark) for mark in marks)]
+
+
+def _is_before(one: JobRecord, other: JobRecord) -> bool:
+    """Clients' clocks differ, so they decide only for the records of releases without turns."""
+    return one.turn < other.turn if one.turn and other.turn else one.submitted_at < other.submitted_at
