@@ -14,6 +14,7 @@ from elastic_cp.client.results import remote
 from elastic_cp.client.results.erasing import Erasure
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import Replaced
+from elastic_cp.client.results.staging import sync_removal
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.tensor.labelling import left_out
 
@@ -62,6 +63,8 @@ def erase(
             break
     if not dry_run:
         _require_nothing_left(location)
+        if was_cut_short and not objects.is_url(location):
+            sync_removal(Path(location).resolve())
     return Erased(location, erasure.is_needed or was_cut_short, erasure.held, was_cut_short)
 
 

@@ -110,12 +110,24 @@ def _staged(folder: Path, overwrite: bool, replaces: bytes | None) -> Iterator[P
             with turn_at(folder):
                 check_destination(folder, overwrite)
                 _require(replaces, folder, folder)
-                if overwrite and folder.exists():
+                if is_replaced := overwrite and folder.exists():
                     _require(replaces, set_aside(folder, staging), folder)  # The drive may have no locks.
                 draft.rename(folder)  # It replaces only an empty folder, so of two racing exports one fails.
             _sync(folder.parent)
     except OSError as error:
         raise ElasticError(f"{folder}: cannot write the result: {error.strerror or error}") from error
+    if is_replaced:
+        sync_removal(folder)
+
+
+def sync_removal(folder: Path) -> None:
+    """Of what lay beside the result. Otherwise a power cut would bring back the people whom it named."""
+    try:
+        _sync(folder.parent)
+    except OSError as error:
+        raise ElasticError(
+            f"{folder}: cannot remove the earlier result: {error.strerror or error}"
+        ) from error
 
 
 def _require(summary: bytes | None, found: Path, place: Path) -> None:
