@@ -138,5 +138,3 @@ None of these has a script that repeats.
 - An add took 10 s for 0.4 beside one slow disk, although its zone had another.
 - etcd stays paused while its `node` is paused too, and fsyncs of 9 s get a warning that blames the network. Once no pause came in 70 s of lost large packets.
 - One random fit with a filter under two different `--day-starts` differed from DuckDB.
-- `track` names a label that had ten riders, then none, and then one. A copy's earlier factor can have the row of a label that then had one rider.
-- A compressed file that is trimmed, added and then unpacked in place is refused.

@@ -1,12 +1,30 @@
-# A card that a filter named stays in the ledger's log after its erasure
+# A card that a filter named stayed in the ledger's log after its erasure
 
-Status: open.
+Status: open in part. Fixed for an add's filters, and for all that a local cluster's ledger held.
 Cases: none
 
-**Found by** independent testing of erasures (model-run). An add said `--where card!=C00007`, and that card was then erased. No value of the ledger had it any more, but `ledger.sqlite-wal` did, also after `cluster down`. etcd's log was not searched, and probably has it too.
+**Found by** independent testing of erasures (model-run). An add said `--where card!=C00007`, and that card was then erased. No value of the ledger had it any more, but `ledger.sqlite-wal` did, also after `cluster down`. etcd's log had it too.
 
 **Cause.** Both ledgers keep replaced values in their logs until those are reused. Only labels that a command has named get there, and no rows.
 
-**No fix was tried.** SQLite's log can be truncated, but that holds the write lock through a sync, which `sqlite_ledger.py` avoids. etcd has no such call. Sealing those labels with a key that lies in the dataset's files, and that an erasure replaces, would serve both.
+**Fix.** An add no longer writes the riders of its filters. Its record has a token of each label's hashes, so a misspelled one is still refused, and the client puts the label back into the message. The dataset keeps such a filter as it keeps a list. After the add, the client names the labels of all columns but the long one, so that reports still show `operator=Tram`.
 
-**Test.** `tests/cluster/test_replaced_values.py` is expected to fail.
+A local ledger that has datasets also empties its log every ten seconds and at `cluster down`, and overwrites freed pages. It syncs before it takes the write lock, and waits for no reader. It does not do so with under 8 MB free, where the log needs its room.
+
+**Still open.** etcd's log can keep a label that was in a fit's `--where`, a list of `--unknown`, a refusal's message, a filter of a second column of ids, or an earlier release's add. It also keeps the filters' hashes, against which a guessed id can be tried.
+
+**What failed.** `experiments/etcd_scrubbing.py` tries to get one replaced value out of a member of etcd 3.4.23 that keeps only one old log file (one run, on busy cores):
+
+| Step | Seconds | Still in |
+|---|---|---|
+| Compact | 0.0 | The log and the database |
+| Defragment | 0.0 | The log |
+| Write 70 MB, to begin another log file | 11 | The log |
+| Write 5,001 entries, to force a snapshot | 43 | The log |
+| Wait for etcd's purge | 35 | Nothing |
+
+So each erasure and each deleted job would send 70 MB through the ledger, where [one long list already stops it on thin links](a-long-list-stops-a-ledger-on-thin-links.md). It was not taken. Sealing all such labels with a key in the dataset's files was not built.
+
+**Cost.** Results of a new dataset show a filter of its long column as `card!=...`. A local ledger with datasets syncs three more times in ten seconds.
+
+**Tests.** `tests/cluster/test_replaced_values.py` and `tests/cluster/test_riders_in_etcd.py`. The latter's `test_the_rider_of_a_deleted_fits_filter_leaves_etcd` is expected to fail.

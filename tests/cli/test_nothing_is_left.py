@@ -98,7 +98,8 @@ class History:
             [*self.results, *self.urls - {LATEST}],
         )
         new = [label.encode() for own in labels.values() for label in own if label not in self.erased]
-        assert places_of(new, self.folder / "cluster").keys() == set(new)
+        # Only the filter names the staff's card, and an add does not write that down.
+        assert places_of(new, self.folder / "cluster").keys() >= set(new) - {STAFF.encode()}
         assert places_of(new, self.objects()).keys() >= set(new) & self.fitted != set()
         self.dataset.erase(labels)
         self.erased.update(*labels.values())

@@ -176,7 +176,6 @@ def test_a_late_marker_must_come_with_those_that_dropped_rows(cluster, tmp_path)
     assert verify(fit(dataset, 1, cluster=cluster), paths).agrees
 
 
-@open_bug("an-id-with-marks-erases-nobody")
 def test_a_card_in_groups_of_four_is_erased(cluster, tmp_path):
     taps = week(0, cards=20)
     taps = taps.assign(card=123456780000 + taps.card.str[1:].astype(int))

@@ -112,7 +112,7 @@ def require_read_alike(
                     "seem to be missing; compare with a fit that has this filter, or omit it"
                 )
         elif not earlier and own.filter in (applied or ()):  # The dataset lacks the rows that it took.
-            if own.filter.keeps or own.filter.labels:
+            if own.filter.keeps or own.filter.labels or own.filter.is_veiled:
                 raise InputError(
                     f"{where} was fitted without {own}, which the dataset has and which cannot be tried on "
                     f"that result's input; compare with a fit that has this filter, or {_CONSENT}"

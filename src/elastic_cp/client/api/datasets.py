@@ -1,6 +1,6 @@
 """Rows that a cluster keeps, so that later fits need not read their files again."""
 
-import itertools
+import contextlib
 from collections.abc import Callable, Iterable, Mapping
 from datetime import date
 from typing import Any, Unpack
@@ -16,13 +16,15 @@ from elastic_cp.client.input_names import paths_in
 from elastic_cp.client.options import Location, Options, checked, checked_date, with_list_read
 from elastic_cp.client.status import OnStatus
 from elastic_cp.client.tables import as_paths
-from elastic_cp.errors import STALL_TIMEOUT_S, InputError
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.datasets import dataset_record, dataset_state, delete_dataset
+from elastic_cp.protocol.access.datasets import dataset_record, dataset_state, delete_dataset, name_filters
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import PREFIX, Change, Changed, DatasetRecord, checked_name, named_by
+from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import Spec
+from elastic_cp.tensor import veiling
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored import erasures, unlisting
@@ -95,10 +97,18 @@ class Dataset:
         with as_paths(data) as paths:
             if named_by(tuple(paths)):
                 raise InputError("a dataset is made from files or tables, and not from another dataset")
-            spec = self._spec(change, InputOptions.for_new_job(values))
+            spec = self._spec(change, veiling.veiled(given := InputOptions.for_new_job(values)))
             spec = replace(spec, inputs=tuple(paths), notes={"from_memory": "yes"} if is_table else {})
             job = self._submit(replace(spec, **party), is_table or upload, stall_timeout)
-        return _outcome(job, stall_timeout, on_status)
+        try:
+            changed = _outcome(job, stall_timeout, on_status)
+        except InputError as error:
+            error.args = (veiling.unveiled(str(error), given),)
+            raise
+        if spec.options != given:
+            with contextlib.suppress(LedgerUnavailable, Stalled):  # The add is in all the same.
+                self._run(name_filters(self._control, self.name, given.where))
+        return changed
 
     def drop(
         self,
@@ -140,20 +150,23 @@ class Dataset:
         """
         given, record = labels_to_erase(labels), self._record()
         assert record.schema
-        lists: dict[str, list[str]] = {}
+        as_listed: dict[str, dict[str, str]] = {}
         for name, own in (each for each in given.items() if each[1]):
             column = erasures.column_called(self.name, record.schema, name)
-            own = erasures.as_stored(own, column, record.options)
-            lists[column.name] = sorted({*lists.get(column.name, ()), *own})
+            pairs = zip(erasures.as_stored(own, column, record.options), own, strict=True)
+            as_listed.setdefault(column.name, {}).update(pairs)
+        lists = {name: sorted(own) for name, own in as_listed.items()}
         erases = tuple(
-            (name, erasures.digests(own, record.salt, are_exact=exact_labels)) for name, own in lists.items()
+            (name, erasures.digests(own, record.salt, as_listed[name], are_exact=exact_labels))
+            for name, own in lists.items()
         )
         unlisted = unlisting.digests(lists, record.options, record.salt)
         try:
             change = Change(dataset=self.name, erases=erases, salt=record.salt)
             return self._change(change, stall_timeout, on_status, unlisted=unlisted)
         except InputError as error:
-            raise InputError(erasures.with_labels(str(error), [*itertools.chain(*lists.values())])) from None
+            listed = [as_listed[name][label] for name, own in lists.items() for label in own]
+            raise InputError(erasures.with_labels(str(error), listed)) from None
 
     def reopen(self, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None) -> Changed:
         """Says that no rider was erased after the backup from which it was restored."""

@@ -29,7 +29,8 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.factor_files import GROUP_ROWS, LABEL
 from elastic_cp.tensor.input.unknown.declared import Unknown
-from elastic_cp.tensor.labelling.forms import as_hex_digits, canonical, loosest, ungrouped
+from elastic_cp.tensor.labelling import marks
+from elastic_cp.tensor.labelling.forms import as_hex_digits, canonical, loosest
 from elastic_cp.tensor.labelling.spellings import trimmed
 from elastic_cp.tensor.source import Mode
 from elastic_cp.tensor.stored.erasures import as_stored
@@ -111,10 +112,10 @@ class Erasure:
 
     def _loose_forms(self, labels: pa.Array) -> pa.Array:
         """Several rounds of them. Any column may have held bytes, unless the result says which did."""
-        rounds = [texts := labels.cast(pa.string()), ungrouped(texts)]
+        rounds = [loosest(texts := labels.cast(pa.string())), *marks.sought(texts)]
         if self._result.summary.typed_modes is None:
-            rounds.append(pc.coalesce(as_hex_digits(texts), texts))
-        return loosest(pa.concat_arrays(rounds))
+            rounds.append(loosest(pc.coalesce(as_hex_digits(texts), texts)))
+        return pa.concat_arrays(rounds)
 
     def _files(self, mode: str) -> list[Path]:
         earlier = [previous_file(self._result.path, mode, kind) for kind in ("", FIRST)]
@@ -132,10 +133,10 @@ class Erasure:
         rows = np.flatnonzero(self._are_listed(mode, labels := self._labels_in(path)))
         near = labels.take(as_arrow(rows))
         doubtful = near.filter(as_arrow(~self._are_spelled_alike(mode, near)))
-        for label, form in zip(doubtful.to_pylist(), loosest(doubtful).to_pylist(), strict=True):
+        found = self._listed_as(mode, doubtful).tolist()
+        for label, form, at in zip(doubtful.to_pylist(), loosest(doubtful).to_pylist(), found, strict=True):
             if not _UUID.fullmatch(form):
-                own, at = self._lists[mode.lower()], self._loosest[mode.lower()].index(form).as_py()
-                listed = own[at % len(own)].as_py()
+                listed = self._lists[mode.lower()][at].as_py()
                 raise InputError(
                     f"{self._result.location} has the {mode} {str(label)!r}, which may be the listed "
                     f"{listed!r}; if it is, list it as {label}, and otherwise say --exact-labels"
@@ -148,7 +149,18 @@ class Erasure:
             return np.zeros(len(labels), np.bool_)
         if self._is_exact:
             return self._are_spelled_alike(name, labels)
-        return as_numpy(pc.is_in(loosest(labels), self._loosest[name.lower()]))
+        return self._listed_as(name, labels) >= 0
+
+    def _listed_as(self, name: str, labels: pa.Array) -> np.ndarray:
+        """For each label, the position of a listed one that may be the same, or -1."""
+
+        def places(forms: pa.Array) -> np.ndarray:
+            found = as_numpy(pc.index_in(forms, self._loosest[name.lower()]).fill_null(-1))
+            return np.where(found < 0, -1, found % max(1, len(self._lists[name.lower()])))
+
+        found, (at, forms) = places(loose := loosest(labels)), marks.offered(labels, loose)
+        np.maximum.at(found, at, places(forms))
+        return found
 
     def _are_spelled_alike(self, name: str, labels: pa.Array) -> np.ndarray:
         own, listed = (canonical(each, _TEXT, self._options) for each in (labels, self._lists[name.lower()]))

@@ -27,8 +27,6 @@ from elastic_cp.tensor.labelling.spellings import (
 )
 
 _UUID = r"^\{?([0-9a-f]{8})-([0-9a-f]{4})-([0-9a-f]{4})-([0-9a-f]{4})-([0-9a-f]{12})\}?$"
-_GROUP_MARK = "[, '\u2019\u00a0\u202f]"
-_GROUPED = rf"^[1-9][0-9]{{0,2}}(({_GROUP_MARK}[0-9]{{3}})+|(\.[0-9]{{3}}){{2,}})$"
 _DAY = r"(?:[0-9]{4}-[0-9]{2}-[0-9]{2} )?"
 _TWELVE_HOURS = r"^(0?[1-9]|1[0-2])(:[0-9:.]+) ?([ap])m$"
 
@@ -70,7 +68,7 @@ def canonical(texts: pa.Array, column: _Column, options: _Options) -> pa.Array:
         return as_truths(tidied(texts))
     if column.kind == "integer":
         plain = without_comma_and_zeros(without_odd_zeros(as_read(texts)))
-        plain = _replaced(plain, (r"^(?:\+|(-))?0*([0-9]+)$", r"\1\2"), ("^-0$", "0"))
+        plain = replaced(plain, (r"^(?:\+|(-))?0*([0-9]+)$", r"\1\2"), ("^-0$", "0"))
         return _only(plain, "^-?[0-9]{1,19}$")
     if not options.labels_as_written:
         texts = without_odd_zeros(tidied(texts)) if options.spelling_edition >= 7 else tidied(texts)
@@ -91,31 +89,26 @@ def loosest(labels: pa.Array) -> pa.Array:
         return texts
     texts = pc.ascii_lower(texts) if is_bare(texts) else _loose_numbers(pc.utf8_lower(as_read(texts)))
     if holds_byte(texts, b"-"):
-        texts = _replaced(without_odd_zeros(texts), (r"^-0+([0-9]+)$", r"-\1"), ("^-0$", "0"))
-        texts = _changed(texts, _UUID, lambda ids: pc.ascii_trim(pc.replace_substring(ids, "-", ""), "{}"))
+        texts = replaced(without_odd_zeros(texts), (r"^-0+([0-9]+)$", r"-\1"), ("^-0$", "0"))
+        texts = changed(texts, _UUID, lambda ids: pc.ascii_trim(pc.replace_substring(ids, "-", ""), "{}"))
     if holds_byte(texts, b"x"):
-        texts = _replaced(texts, (r"^[0\\]x((?:[0-9a-f]{2}){4,})$", r"\1"))
+        texts = replaced(texts, (r"^[0\\]x((?:[0-9a-f]{2}){4,})$", r"\1"))
     if holds_byte(texts, b":"):
         texts = _loose_times(texts)
     if text_bytes(texts).max(initial=0) >= ord("f") and pc.min(pc.binary_length(texts)).as_py() <= 5:
-        texts = _replaced(texts, ("^t(rue)?$", "1"), ("^f(alse)?$", "0"))
+        texts = replaced(texts, ("^t(rue)?$", "1"), ("^f(alse)?$", "0"))
     return without_idle_zeros(texts)
-
-
-def ungrouped(texts: pa.Array) -> pa.Array:
-    """Without the marks between thousands, which a spreadsheet may have put into a list of ids."""
-    return _changed(texts.cast(pa.string()), _GROUPED, lambda ids: _replaced(ids, ("[^0-9]", "")))
 
 
 def as_truths(texts: pa.Array) -> pa.Array:
     """`0`, `1` or null."""
-    words = _replaced(pc.utf8_lower(texts), (r"^(t|true|1\.0)$", "1"), (r"^(f|false|0\.0)$", "0"))
+    words = replaced(pc.utf8_lower(texts), (r"^(t|true|1\.0)$", "1"), (r"^(f|false|0\.0)$", "0"))
     return _only(words, "^[01]$")
 
 
 def as_hex_digits(texts: pa.Array) -> pa.Array:
     """Or null."""
-    return _only(_replaced(pc.utf8_lower(texts), (r"^0x|^\\x|[- ]", "")), "^([0-9a-f]{2})+$")
+    return _only(replaced(pc.utf8_lower(texts), (r"^0x|^\\x|[- ]", "")), "^([0-9a-f]{2})+$")
 
 
 def _loose_numbers(texts: pa.Array) -> pa.Array:
@@ -123,13 +116,13 @@ def _loose_numbers(texts: pa.Array) -> pa.Array:
         return text_array([f"{Decimal(word):f}" for word in words.to_pylist()])
 
     if holds_byte(texts, b"+"):
-        texts = _replaced(texts, (r"^\+([0-9]+([.,][0-9]+)?)$", r"\1"))
+        texts = replaced(texts, (r"^\+([0-9]+([.,][0-9]+)?)$", r"\1"))
     if holds_byte(texts, b","):
-        texts = _replaced(without_comma_and_zeros(texts), (r"^(-?[0-9]+),([0-9]*[1-9]0*)$", r"\1.\2"))
+        texts = replaced(without_comma_and_zeros(texts), (r"^(-?[0-9]+),([0-9]*[1-9]0*)$", r"\1.\2"))
     if not holds_byte(texts, b"."):
         return texts
-    return _replaced(
-        _changed(texts, r"^-?[0-9]\.[0-9]+e-[0-9][0-9]?$", in_full),
+    return replaced(
+        changed(texts, r"^-?[0-9]\.[0-9]+e-[0-9][0-9]?$", in_full),
         (r"^(-?)\.([0-9]+)$", r"\10.\2"),
         (r"^(-?)0*([0-9]+)(?:\.0+|(\.[0-9]*[1-9])0*)$", r"\1\2\3"),
     )
@@ -140,8 +133,8 @@ def _loose_times(texts: pa.Array) -> pa.Array:
         found = filter(None, (re.match(_TWELVE_HOURS, clock) for clock in clocks.to_pylist()))
         return text_array([f"{int(own[1]) % 12 + 12 * (own[3] == 'p')}{own[2]}" for own in found])
 
-    return _replaced(
-        _changed(texts, _TWELVE_HOURS, in_24_hours),
+    return replaced(
+        changed(texts, _TWELVE_HOURS, in_24_hours),
         (r"^([0-9]{4}-[0-9]{2}-[0-9]{2})t", r"\1 "),
         (rf"^({_DAY}[0-9]+:[0-9:.]+)(?: ?utc|\+00(?::?00)?)$", r"\1z"),
         (rf"^({_DAY}[0-9]+:[0-9]{{2}}:[0-9]{{2}})(?:\.0+|(\.[0-9]*[1-9])0*)(z?)$", r"\1\2\3"),
@@ -149,13 +142,13 @@ def _loose_times(texts: pa.Array) -> pa.Array:
     )
 
 
-def _replaced(texts: pa.Array, *rules: tuple[str, str]) -> pa.Array:
+def replaced(texts: pa.Array, *rules: tuple[str, str]) -> pa.Array:
     for spelling, meaning in rules:
         texts = pc.replace_substring_regex(texts, spelling, meaning)
     return texts
 
 
-def _changed(texts: pa.Array, pattern: str, change: Callable[[pa.Array], pa.Array]) -> pa.Array:
+def changed(texts: pa.Array, pattern: str, change: Callable[[pa.Array], pa.Array]) -> pa.Array:
     found = pc.match_substring_regex(texts, pattern)
     return pc.replace_with_mask(texts, found, change(texts.filter(found))) if found.true_count else texts
 

@@ -1,14 +1,16 @@
 """Labels that a dataset must never hold again. It keeps only salted digests of them.
 
 A digest is a sieve, which spares nearly all labels the rest, and BLAKE2b of the label keyed by the salt.
-A listed label has three: as the column's text, as an integer, and in its loosest form. The last finds the
-labels that may be the same, and the bits above its sieve say what becomes of those.
+A listed label has two exact ones, as the column's text and as an integer. Then come its loosest form and
+those of `marks.py`. They find the labels that may be the same, and the bits above a sieve say what becomes of
+those.
 """
 
 import enum
 import hashlib
+import itertools
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -18,7 +20,8 @@ import pyarrow.compute as pc
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import text_array
-from elastic_cp.tensor.labelling.forms import canonical, loosest, ungrouped
+from elastic_cp.tensor.labelling import marks
+from elastic_cp.tensor.labelling.forms import canonical, loosest
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.labelling.spellings import trimmed_if_padded
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
@@ -67,14 +70,16 @@ class Met(msgspec.Struct, frozen=True):
     def fates(self, listed: bytes, first: int) -> list[Fate]:
         """`listed` is from `digests`. The erasure has so many labels before its `first`."""
         table = np.frombuffer(listed, DIGEST)
-        lasts, hashes = np.flatnonzero(table["sieve"] >> _SIEVE_BITS).tolist(), table["hash"].tolist()
+        is_loose, hashes = table["sieve"] >> _SIEVE_BITS > 0, table["hash"].tolist()
+        ends = np.flatnonzero(is_loose & ~np.append(is_loose[1:], False)) + 1
+        by_label = (hashes[start:end] for start, end in itertools.pairwise([0, *ends.tolist()]))
         return [
             Fate(
                 f"<label {number}>",
-                not self.found.isdisjoint(hashes[at - 2 : at + 1]),
-                self.near.get(hashes[at]),
+                not self.found.isdisjoint(own),
+                next(filter(None, map(self.near.get, own)), None),
             )
-            for number, at in enumerate(lasts, first)
+            for number, own in enumerate(by_label, first)
         ]
 
 
@@ -88,32 +93,37 @@ def column_called(dataset: str, columns: Schema, name: str) -> Mode:
 def as_stored(labels: Sequence[str], column: Mode, options: InputOptions) -> list[str]:
     """As the column would hold them. One of integers may yet become one of text."""
     texts, of_text = text_array(labels), Mode(name=column.name, kind="text", label_type="string")
-    own = canonical(ungrouped(texts) if column.kind == "integer" else texts, column, options)
+    own = canonical(marks.ungrouped(texts) if column.kind == "integer" else texts, column, options)
     return list(pc.coalesce(own, canonical(texts, of_text, options)).to_pylist())
 
 
-def digests(labels: Sequence[str], salt: bytes, *, are_exact: bool = False) -> bytes:
-    """Of labels `as_stored`, in their order."""
+def digests(
+    labels: Sequence[str], salt: bytes, as_listed: Mapping[str, str] | None = None, *, are_exact: bool = False
+) -> bytes:
+    """Of labels `as_stored`, in their order. `as_listed` has the user's spelling of each."""
     texts = Labels.from_strings(labels)
-    table, loose = (
-        np.empty((len(labels), 3), DIGEST),
-        _loosest(Labels.from_arrow(ungrouped(texts.to_arrow()))),
-    )
-    table["sieve"], table["hash"] = (
-        _sieves(texts, salt)[:, None],
-        np.array(_hashes(texts, salt), "V16")[:, None],
-    )
+    written = text_array([(as_listed or {}).get(label, label) for label in labels])
+    loose, bare, marked = _loosest(texts), *map(Labels.from_arrow, marks.sought(written))
+    forms = texts, texts, loose, bare, marked, bare
+    table, is_due = np.empty((len(labels), len(forms)), DIGEST), np.ones((len(labels), len(forms)), np.bool_)
+    for at, own in enumerate(forms):
+        table["sieve"][:, at] = _sieves(own, salt)
+        table["hash"][:, at] = np.array(_hashes(own, salt, is_loose=at > 1), "V16")
     plain = [at for at, label in enumerate(labels) if _is_plain_integer(label)]
     as_integers = _integer_sieves([labels[at] for at in plain], salt)
     # Where both sieves are one, the second digest is set apart for `Erased._is_anothers`.
     table["sieve"][plain, 1] = as_integers ^ (as_integers == table["sieve"][plain, 0])
-    kinds = [
-        _Kind.APART if are_exact else _Kind.SAME if _UUID.fullmatch(own) else _Kind.NEAR
-        for own in loose.to_list()
-    ]
-    table["sieve"][:, 2] = _sieves(loose, salt) | np.array(kinds, np.int64) << _SIEVE_BITS
-    table["hash"][:, 2] = np.array(_hashes(loose, salt, is_loose=True), "V16")
-    return table.tobytes()
+    numbers = {
+        at: own for at, own in enumerate(bare.to_list()) if own != labels[at] and _is_plain_integer(own)
+    }
+    table["sieve"][list(numbers), 5] = _integer_sieves(list(numbers.values()), salt)
+    is_due[:, 3] = table["hash"][:, 3] != table["hash"][:, 2]
+    is_due[:, 5] = np.isin(np.arange(len(labels)), list(numbers))
+    kinds = np.full((len(labels), len(forms) - 2), _Kind.APART if are_exact else _Kind.NEAR, np.uint32)
+    if not are_exact:
+        kinds[[at for at, own in enumerate(loose.to_list()) if _UUID.fullmatch(own)], 0] = _Kind.SAME
+    table["sieve"][:, 2:] |= kinds << _SIEVE_BITS
+    return table[is_due].tobytes()
 
 
 def with_labels(message: str, labels: Sequence[str]) -> str:
@@ -163,11 +173,19 @@ class Erased:
         for at, digest in (*matches, *self._matches(loose, _Kind.SAME)):
             is_erased[at] = True
             met.found.add(digest)
-        for at, digest in self._matches(loose, _Kind.NEAR) if doubts else ():
+        for at, digest in self._near(labels, loose) if doubts and _Kind.NEAR in self._kinds else ():
             if not is_erased[at]:
                 doubted.append(at)
-                met.near[digest] = _form(labels.slice(at, at + 1).to_list()[0])
+                met.near[digest] = _form(str(labels.slice(at, at + 1).to_list()[0]))
         return is_erased, doubted
+
+    def _near(self, labels: Labels, loose: Labels) -> Iterator[tuple[int, bytes]]:
+        yield from self._matches(labels if labels.text is None else loose, _Kind.NEAR)
+        if labels.text is not None:
+            places, forms = marks.offered(labels.to_arrow(), loose.to_arrow())
+            yield from (
+                (int(places[at]), own) for at, own in self._matches(Labels.from_arrow(forms), _Kind.NEAR)
+            )
 
     def _exact_matches(self, labels: Labels) -> list[tuple[int, bytes]]:
         matches = list(self._matches(labels, _Kind.EXACT))

@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor import veiling
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text, text_array
 from elastic_cp.tensor.days.calendar import MORNING, day_of
 from elastic_cp.tensor.input.columns import cells, listed_dates, near_misses
@@ -160,9 +161,7 @@ def _named(own: Filter, mode: Mode, found: frozenset[object], options: InputOpti
 
     def is_respelled(label: str) -> bool:
         with suppress(cells.BadCell):  # It only resembles one that another of the labels stands for.
-            return bool(
-                listed("--where", mode, Filter.packed([label], options.exact_labels), asked, options).any()
-            )
+            return bool(listed("--where", mode, veiling.hashes_of(label, own, options), asked, options).any())
         return False
 
     return [label for label in own.labels if label in texts or (texts and is_respelled(label))]

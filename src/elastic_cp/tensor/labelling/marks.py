@@ -1,0 +1,78 @@
+"""When a listed id may be a stored one with other marks, as `1234 5678 0001` may be `123456780001`.
+
+Rules:
+- A mark is whatever is no letter, no digit and no number's sign. Those around an id do not count.
+- Ids with the same letters and digits may be the same if one has no marks, or if both have theirs in the same
+  places. So `1-23` is not `12-3`. Marks between thousands, or in a very long number, count as none.
+- Two ids may be the same if a `sought` form of one is the `loosest` or an `offered` form of the other.
+"""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from elastic_cp.tensor.arrays import as_arrow, as_numpy
+from elastic_cp.tensor.labelling.forms import changed, loosest, replaced
+from elastic_cp.tensor.labelling.spellings import text_bytes, tidied
+
+_THOUSANDS = (
+    r"^[1-9][0-9]{0,2}(([ '\x{2019}][0-9]{3})+([.,]0+)?|(,[0-9]{3})+(\.0+)?|(\.[0-9]{3})+(\.[0-9]{3}|,0+))$"
+)
+_FOURS = r"^[0-9]{4}(([ -][0-9]{4}){2,}([ -][0-9]{1,3})?)$"
+_CENTS = r"^([^.]*[0-9])\.0+$|^([^,]*[0-9]),0+$"
+_MAY_BE_THOUSANDS = r"^[1-9][0-9]{0,2}[.,]000$"
+_LONG_NUMBER = "^([0-9] ?){10,}$"
+_LIKE_A_REMARK = r"^#\s"
+
+
+def ungrouped(texts: pa.Array) -> pa.Array:
+    """Those that can only be one whole number come in plain digits."""
+    texts = tidied(texts.cast(pa.string()))
+    return changed(texts, f"{_THOUSANDS}|{_FOURS}", lambda ids: replaced(_without_cents(ids), ("[^0-9]", "")))
+
+
+def sought(listed: pa.Array) -> tuple[pa.Array, pa.Array]:
+    """Each listed id without its marks, and the form by which it meets ids that have some."""
+    groups = _groups(listed := listed.cast(pa.string()))
+    bare = _joined(groups)
+    own = pc.if_else(pc.match_substring(groups, " "), groups, _for_any_marks(bare))
+    is_none = pc.or_(pc.equal(groups, ""), pc.match_substring_regex(listed, _LIKE_A_REMARK))
+    return pc.if_else(is_none, loosest(listed), bare), pc.if_else(is_none, loosest(listed), own)
+
+
+def offered(labels: pa.Array, loose: pa.Array) -> tuple[np.ndarray, pa.Array]:
+    """Forms of the labels that have marks, with each one's position. `loose` is their `loosest`."""
+    at = np.flatnonzero(~as_numpy(pc.utf8_is_alnum(loose)))
+    if not len(at):
+        return at, loose.slice(0, 0)
+    groups = _groups(labels.take(as_arrow(at)).cast(pa.string()))
+    bare = _joined(groups)
+    own = pc.if_else(pc.match_substring(groups, " "), groups, bare)
+    return np.tile(at, 2), pa.concat_arrays([own, _for_any_marks(bare)])
+
+
+def _groups(texts: pa.Array) -> pa.Array:
+    """With one space for each run of marks that counts."""
+    texts = pc.utf8_lower(pc.utf8_normalize(tidied(texts), "NFKC"))
+    own = r"\pL\pN\pM" if text_bytes(texts).min(initial=0) < 0 else "a-z0-9"  # The first is slow.
+    texts = replaced(texts, (f"^(?:(-[0-9])|[^{own}]+)", r"\1"), (f"[^{own}]+$", ""))
+    texts = replaced(_without_cents(ungrouped(texts)), (f"([{own}])[^{own}]+", r"\1 "))
+    return changed(texts, _LONG_NUMBER, lambda ids: pc.replace_substring(ids, " ", ""))
+
+
+def _without_cents(texts: pa.Array) -> pa.Array:
+    def cut(ids: pa.Array) -> pa.Array:
+        return pc.if_else(
+            pc.match_substring_regex(ids, _MAY_BE_THOUSANDS), ids, replaced(ids, (_CENTS, r"\1\2"))
+        )
+
+    return changed(texts, _CENTS, cut)
+
+
+def _joined(groups: pa.Array) -> pa.Array:
+    return loosest(pc.replace_substring(groups, " ", ""))
+
+
+def _for_any_marks(bare: pa.Array) -> pa.Array:
+    """No other form ends in a space."""
+    return pc.binary_join_element_wise(bare, "", " ")

@@ -1,0 +1,94 @@
+"""An id that a list writes with other marks is erased or refused, and never counted as absent."""
+
+import random
+
+import pyarrow as pa
+import pytest
+
+from elastic_cp import InputError, erase
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.source import InputOptions, Mode
+from elastic_cp.tensor.stored import erasures
+from tests.cli.test_erased_spellings import add, dataset  # noqa: F401
+from tests.client.handmade import even_matrices, write_result
+
+SALT = bytes(range(erasures.SALT_BYTES))
+CASES = [
+    *((123456780001, own, "erased") for own in ("1234 5678 0001", "1234-5678-0001", "123,456,780,001")),
+    *((700001, own, "erased") for own in ("700,001.00", " 700,001 ", "700.001,00", "700\u00a0001")),
+    *((700001, own, "refused") for own in ("700.001", "7,00,001", "'700001", '="700001"', "#700001")),
+    *((700001, own, "refused") for own in ("70 00 01", "700001;", "\uff17\uff10\uff10\uff10\uff10\uff11")),
+    (700000, "700.000", "refused"),
+    *(("700001", own, "refused") for own in ("700,001.00", "700.001", "'0700001")),
+    *(("1234 5678 0001", own, "refused") for own in ("123456780001", "1234-5678-0001", "123,456,780,001")),
+    ("07700 900123", "07700 900 123", "refused"),
+    ("700,010", "700010", "refused"),
+    ("C-00007", "c00007", "refused"),
+    ("C00007", "C 00007", "refused"),
+    ("C_7", "C-7", "refused"),
+    ("04a23b1c", "04:A2:3B:1C", "refused"),
+    ("ann@example.org", "<ann@example.org>", "refused"),
+    *((700001, own, "absent") for own in ("# 700001", "R700001", "card", "70001.0")),
+    (700, "7.00", "absent"),
+    ("12-3", "1-23", "absent"),
+    ("-7", "7", "absent"),
+    ("7", "-7", "absent"),
+    ("-", "?", "absent"),
+]
+
+
+def fate(stored, listed):
+    is_integer = isinstance(stored, int)
+    column = Mode(name="card", kind="integer" if is_integer else "text", label_type="auto")
+    (own,) = erasures.as_stored([listed], column, InputOptions.for_new_job({}))
+    digests, met = erasures.digests([own], SALT, {own: listed}), erasures.Met()
+    erasures.Erased(erasures.joined(b"", digests), SALT).judged(Labels.from_arrow(pa.array([stored])), met)
+    (found,) = met.fates(digests, 0)
+    return "refused" if found.near else "erased" if found.is_found else "absent"
+
+
+@pytest.mark.parametrize(("stored", "listed", "outcome"), CASES)
+def test_a_dataset_and_a_result_account_for_a_label_alike(tmp_path, stored, listed, outcome):
+    assert fate(stored, listed) == outcome
+    labels = {"card": [stored, type(stored)(5)], "hour": [0, 1]}
+    result = write_result(tmp_path / "result", labels, even_matrices(labels, 1), [9.0])
+    if outcome == "refused":
+        with pytest.raises(InputError, match="may be the listed"):
+            erase(result, {"card": [listed]})
+    else:
+        assert erase(result, {"card": [listed]}).had_any == (outcome == "erased")
+
+
+def test_no_marks_make_an_id_absent_or_anothers():
+    rng = random.Random(0)
+
+    def marked(label):
+        mark = rng.choice(" -_/:'")
+        return label[0] + "".join(mark * (rng.random() < 0.3) + own for own in label[1:])
+
+    for _ in range(150):
+        number = rng.randrange(10, 10 ** rng.randrange(2, 18))
+        for own, other in ((number, number + 1), (f"k{number}", f"k{number + 1}")):
+            spelled = marked(str(own))
+            assert "absent" not in (fate(own, spelled), fate(spelled, str(own)))
+            assert fate(other, spelled) == fate(spelled, str(other)) == "absent"
+
+
+def test_integers_with_marks_are_erased_or_refused(add, dataset):  # noqa: F811
+    add([123456780001, 700000, 700001, 700])
+    with pytest.raises(InputError, match=r"has 1 of the labels .* '700.000' in the form '999999'"):
+        dataset.erase({"card": ["700.000", "1234 5678 0001"]})
+    changed = dataset.erase({"card": ["700,001.00", "1234 5678 0001", "80-02"]})
+    assert (changed.erased, changed.labels_absent) == (2, 1)
+    with pytest.raises(InputError, match=r"8002.*, which was erased .* in another spelling"):
+        add([700, 8002])
+    dataset.erase({"card": [8002]})
+    assert add([700, 8002]).erased == 1
+
+
+def test_an_erased_id_does_not_come_back_with_marks(add, dataset):  # noqa: F811
+    add(["K1", "K2", "1-23", "12-3"])
+    assert dataset.erase({"card": ["K2", "1-23"]}).erased == 2
+    assert add(["K1", "12-3"]).erased == 0
+    with pytest.raises(InputError, match="'K-2', which was erased"):
+        add(["K1", "K-2"])
