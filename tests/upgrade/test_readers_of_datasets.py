@@ -110,3 +110,11 @@ def test_the_hours_of_a_key_may_be_spelled_otherwise_than_the_release_stored_the
         for number, hour in enumerate([later, stored[0], later], 1):
             write(number, [hour])
             assert dataset.add(files).rows == 60 * (len(stored) + 1)
+        result = fit(dataset, 1, cluster=cluster, modes=["card", "station", "date+time:hour"])
+        assert verify(result, files).agrees
+        write(4, ["06", "7"])
+        with pytest.raises(InputError, match="the same ids") if stored[1:] else contextlib.nullcontext():
+            assert dataset.add(files).rows == 180
+        (files / "5.csv").write_text("card,station,date,time\nC0,S0,2025-03-03,12:00:04 PM\n")
+        with pytest.raises(InputError, match="the same ids"):
+            dataset.add(files / "5.csv")

@@ -256,7 +256,8 @@ def _describe(schema: Schema) -> str:
 def _merge_key(views: _Views, options: InputOptions) -> Mode:
     views = [view for view in views if not _evidence(view[1]).blank] or views
     _refuse_two_spellings(views)
-    _refuse_two_labels_of_one_meaning(views)
+    if not any(mode.pads_hours for _, mode in views):  # The search of all keys finds any other pair.
+        _refuse_two_labels_of_one_meaning(views)
     timed = [file for file, mode in views if mode.time_part == INSTANT]
     for file, mode in views:
         if timed and mode.time_part != INSTANT:
