@@ -17,6 +17,11 @@ def lacks(shown: Shown, wanted: str, machines: list[str]) -> str:
     if shown.marker:
         return f"{path} is not mounted on {where}, or has lost its marker {shown.marker}"
     stamping = f"echo {wanted or 'empty'} > {shlex.quote(os.path.join(path, folder_stamps.NAME))}"
+    if shown.is_hidden:
+        return (
+            f"{path} is hidden on {where} by a later mount above it. Mount it again, on top of that one. "
+            f"If it is as it should be, run there: mkdir -p {shlex.quote(path)} && {stamping}"
+        )
     return (
         f"{path} is not mounted on {where}, or {'has lost its stamp' if wanted else 'is empty'}. Mount it"
         f"{', or remove the folder if that mount is gone for good' * bool(shown.point)}. "

@@ -35,6 +35,8 @@ class Shown(msgspec.Struct, frozen=True):
     point: str = ""
     """For a mount below a data folder, its real path."""
     is_mounted: bool = False
+    is_hidden: bool = False
+    """Something is mounted there, beneath a later mount."""
 
 
 class Listing(msgspec.Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 A path lies in the innermost data folder that holds it once its links are followed. A mount below a data
 folder counts as a folder of the same kind while its mount point exists, so it is missed if it is bare.
+One that a later mount hides is missed too, even if its mount point is hidden with it.
 """
 
 import os
@@ -70,6 +71,7 @@ class Routes:
             for folder in self._declared_below(pattern, root):  # Only other machines may have it.
                 self._named.add(folder)
                 self._reached[_Home(folder, self._real(folder.path))].patterns.add(pattern)
+            places = [*places, *((pattern, point) for point in self._hidden_from(pattern, root))]
         for pattern, place in sorted(places):
             step(pattern)
             for home in self._route(place):
@@ -120,12 +122,23 @@ class Routes:
     def _declared_below(self, pattern: str, root: str) -> list[DataFolder]:
         if objects.is_url(pattern) or os.path.isfile(root):
             return []
+        return [each for each in self._declared.folders if self._may_lead_into(pattern, root, each.path)]
+
+    def _hidden_from(self, pattern: str, root: str) -> list[str]:
+        """The points of the hidden mounts that the search would have entered."""
+        hidden = [] if objects.is_url(pattern) else filter(self._is_hidden, self._mounts)
         return [
-            folder
-            for folder in self._declared.folders
-            for top in {root, self._real(root)}
-            if is_within(folder.path, top) and search.may_lead_into(top + pattern[len(root) :], folder.path)
+            point
+            for point in hidden
+            if is_within(self._real(root), point) or self._may_lead_into(pattern, root, point)
         ]
+
+    def _is_hidden(self, point: str) -> bool:
+        return self._mounts.get(point) == ""
+
+    def _may_lead_into(self, pattern: str, root: str, folder: str) -> bool:
+        tops = (top for top in {root, self._real(root)} if is_within(folder, top))
+        return any(search.may_lead_into(top + pattern[len(root) :], folder) for top in tops)
 
     def _route(self, path: str) -> tuple[_Home, ...]:
         """The homes of the links on the way, and last the path's own."""
@@ -152,7 +165,8 @@ class Routes:
         folder, me, homes = top.folder, self._host.me.machine, [top]
         noted = self._briefing.own_points if folder.on else self._briefing.points
         above = (each for each in (*self._mounts, *noted) if is_within(real, each) and each.isprintable())
-        point = max((each for each in above if len(each) > len(top.real) and os.path.isdir(each)), default="")
+        inside = (each for each in above if len(each) > len(top.real))
+        point = max((each for each in inside if self._is_hidden(each) or os.path.isdir(each)), default="")
         if point and (me in folder.on or not folder.on):
             path = os.path.join(folder.path, os.path.relpath(point, top.real))
             below = _Home(DataFolder(path, folder.on and (me,), is_assumed=folder.is_assumed), point, True)
@@ -178,12 +192,13 @@ class Routes:
         within = (each for each in self._declared.markers if is_within(each, folder.path))
         markers = [each for each in within if _is_directly_in(home, each, apart)]
         marker = max(markers, key=os.path.exists, default="")  # Machines may have no file in common.
-        is_mounted = home.is_a_mount and home.real in self._mounts
+        is_mounted = home.is_a_mount and bool(self._mounts.get(home.real))
         is_due = (me in folder.on if folder.on else not folder.id) and is_mounted == home.is_a_mount
         may_stamp = is_due and (folder.path, me if folder.on else ALL) not in self._briefing.stamped
         # The machines' own copies of a folder of links or mount points serve as well as a shared one.
         leads_on = bool(reached.links) or any(
-            each != home.real and is_within(each, home.real) for each in self._mounts
+            each != home.real and is_within(each, home.real) and not self._is_hidden(each)
+            for each in self._mounts
         )
         leads_to_input = bool(reached.files) or (bool(folder.on) and leads_on)
         return Shown(
@@ -195,6 +210,7 @@ class Routes:
             marker,
             home.real if home.is_a_mount else "",
             is_mounted,
+            self._is_hidden(home.real),
         )
 
 

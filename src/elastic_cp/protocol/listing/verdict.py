@@ -25,7 +25,7 @@ class _Share:
         """`whole` are the machines whose listings met no trouble."""
         listed = {machine: each for machine, each in shown.items() if machine in whole}
         ids = {each.stamp.id for each in shown.values()} - {""}
-        self.told = max(shown.values(), key=lambda each: (each.marker, each.folder.id))
+        self.told = max(shown.values(), key=lambda each: (each.marker, each.folder.id, each.is_hidden))
         """The answer with the fullest declaration, in case the machines' cluster files differ."""
         first = min(ids) if len(ids) == 1 else ""
         self.id = folder_stamps.MARKED if self.told.marker else recorded or self.told.folder.id or first
@@ -181,7 +181,7 @@ class Verdict:
             self.advice.append(advice.unstamped(path, share.having))
         is_new = not (share.id or share.sharers or had_input) and bool(share.empty)
         is_hidden = any(each.trouble and each.trouble.is_fault for each in self._answers.values())
-        is_nowhere = self._unmatched >= _patterns(shown) and not is_hidden
+        is_nowhere = self._unmatched >= _patterns(shown) and not (is_hidden or share.told.is_hidden)
         if is_new and (is_nowhere or any(each.is_mounted for each in shown.values())):
             return  # It is rightly empty, or else the patterns are refused for having no files.
         if not is_seen:
