@@ -207,6 +207,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         shape=list(layout.problem.shape),
         value=layout.schema.value,
         total=layout.problem.totals.total,
+        squares=layout.problem.totals.squares,
         first_index=first.declared[0]
         if first.declared and first.first_index is not None
         else first.first_index,

@@ -35,9 +35,8 @@ class Change:
     filled: float = 0.0
     """How much of the two counts may be the models' filling."""
 
-    @property
-    def matters(self) -> bool:
-        return bool(matters(self.now, self.before, self.scale, self.standard_error, self.filled))
+    def matters(self, worth: float) -> bool:
+        return bool(matters(self.now, self.before, self.scale, self.standard_error, self.filled, worth=worth))
 
     @property
     def by(self) -> float:
@@ -131,7 +130,7 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
     summary, of_days = result.summary, mode_of_days(result)
     nouns = {mode: plural(result, mode) for mode in result.modes}
     now, before = result.weights, np.array(origin.weights)
-    growth = days.scales(result.rank)
+    growth, worth = days.scales(result.rank), summary.event_worth
     turnover = [
         each for mode in compared for each in _turnover(mode, nouns[mode.mode], np.abs(now), np.abs(before))
     ]
@@ -155,21 +154,20 @@ def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison
     ]
     doubtful = [result.components[c.component] for c in summary.changes if c.after is None]
     if counted:
-        groups.append(
-            Group("Other components" if doubtful else "Components", _largest(counted), True, days.is_scaled)
-        )
+        heading = "Other components" if doubtful else "Components"
+        groups.append(Group(heading, _largest(counted, worth), True, days.is_scaled))
     if summary.has_counts and origin.has_counts and both.is_known and both.is_read_alike:
         total = Change("", totals[0], totals[1], filled=both.doubts() @ now)
         for mode in compared:
             if mode.mode == of_days and (hours := mode.hours()) is not None:
                 filled = both.filled(mode, now, np.outer(days.scales_at(hours), before))
-                groups += _by_time(mode, hours, mode.now @ now, mode.before @ before, filled, days)
+                groups += _by_time(mode, hours, mode.now @ now, mode.before @ before, filled, days, worth)
             elif mode.are_all_new:
                 continue
             else:
                 filled = both.filled(mode, now, before * growth)
                 found = _by_label(
-                    mode, mode.now @ now, mode.before @ (before * growth), mode.before @ before, filled
+                    mode, mode.now @ now, mode.before @ (before * growth), mode.before @ before, filled, worth
                 )
                 groups.append(Group(_capital(nouns[mode.mode]), found, is_scaled=days.is_scaled))
             del uncompared[mode.mode]
@@ -193,14 +191,16 @@ def _capital(noun: str) -> str:
     return noun[0].upper() + noun[1:]
 
 
-def _by_label(mode: Comparison, now: Array, before: Array, unscaled: Array, filled: Array) -> list[Change]:
-    rows = np.flatnonzero(matters(now, before, _ratios(before, unscaled), filled=filled))
+def _by_label(
+    mode: Comparison, now: Array, before: Array, unscaled: Array, filled: Array, worth: float
+) -> list[Change]:
+    rows = np.flatnonzero(matters(now, before, _ratios(before, unscaled), filled=filled, worth=worth))
     rows = rows[np.argsort(-np.abs(now - before)[rows])]
     return [Change(named(mode.name(row), mode.mode), now[row], before[row]) for row in rows.tolist()]
 
 
 def _by_time(
-    mode: Comparison, hours: Array, now: Array, before: Array, filled: Array, days: Periods
+    mode: Comparison, hours: Array, now: Array, before: Array, filled: Array, days: Periods, worth: float
 ) -> Iterator[Group]:
     weekdays = hours // HOURS_A_DAY % DAYS_A_WEEK
     amounts = now, before * days.scales_at(hours), before, filled
@@ -208,7 +208,7 @@ def _by_time(
     def largest(names: Sequence[str], places: Array) -> list[Change]:
         now, before, unscaled, filled = (np.bincount(places, each, len(names)) for each in amounts)
         figures = zip(names, now, before, _ratios(before, unscaled), filled, strict=True)
-        return _largest([Change(name, own, old, 0.0, *rest) for name, own, old, *rest in figures])
+        return _largest([Change(name, own, old, 0.0, *rest) for name, own, old, *rest in figures], worth)
 
     def for_one_date(change: Change) -> Change:
         """A weekday that one period lacks keeps its sum."""
@@ -227,8 +227,8 @@ def _ratios(scaled: Array, unscaled: Array) -> Array:
     return np.asarray(np.divide(scaled, unscaled, out=np.ones(len(scaled)), where=unscaled > 0))
 
 
-def _largest(found: list[Change]) -> list[Change]:
-    return sorted((each for each in found if each.matters), key=lambda each: -abs(each.by))
+def _largest(found: list[Change], worth: float) -> list[Change]:
+    return sorted((each for each in found if each.matters(worth)), key=lambda each: -abs(each.by))
 
 
 def _turnover(mode: Comparison, noun: str, weights: Array, old_weights: Array) -> Iterator[Turnover]:

@@ -40,9 +40,11 @@ def matters(
     scale: Array | float,
     error: Array | float = 0.0,
     filled: Array | float = 0.0,
+    *,
+    worth: float,
 ) -> Array:
-    """`scale` is what the earlier count was multiplied by, and its noise with it."""
-    noise = LEAST_DEVIATIONS * np.sqrt(now + before * scale + error**2)
+    """`scale` is what the earlier count was multiplied by, and its noise with it. `worth` is one event's."""
+    noise = LEAST_DEVIATIONS * np.sqrt(worth * (now + before * scale) + error**2)
     return np.asarray(np.abs(now - before) - filled > np.maximum(LEAST_CHANGE * before, noise))
 
 
@@ -135,10 +137,10 @@ def _under(result: ResultFolder, days: Periods, *, is_rescaled: bool = False) ->
     before, after, errors = np.array(counted, np.float64).T
     expected = before * (growth := days.scales(result.rank))
     shifts = 0 if is_rescaled else _calendar_shifts(result, days) * expected
-    both = overlap(result)
+    both, worth = overlap(result), result.summary.event_worth
     shifts = shifts + both.doubts() * np.maximum(expected, after) + _unobserved(result, both, expected, after)
     direction, least = (
-        np.sign(counts - expected) * matters(counts, expected, growth, errors)
+        np.sign(counts - expected) * matters(counts, expected, growth, errors, worth=worth)
         for counts in (after, expected.clip(after - shifts, after + shifts))
     )
     return _Verdict(expected, direction, least == direction)

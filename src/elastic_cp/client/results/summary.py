@@ -208,6 +208,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     shape: list[int]
     value: str | None
     total: float | None = None
+    squares: float | None = None
     first_index: int | None = None
     nnz: int
     repeats: int
@@ -275,6 +276,25 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         if self.unknown_in is None:
             return self.total
         return sum(self.weights) if self.has_counts and not self.omitted_components else None
+
+    @property
+    def value_is(self) -> str | None:
+        """None where only the user can tell."""
+        return self.options.get("value_is") or (
+            "count" if (self.value or "count").lower() == "count" else None
+        )
+
+    @property
+    def event_worth(self) -> float:
+        """A sum of amounts varies as a count of events does that are each worth Σv² / Σv.
+
+        The squares are of cells, which may hold several rows. Earlier releases recorded none.
+        """
+        if self.value_is == "count" or not self.total:
+            return 1.0
+        by_cell = self.squares / self.total if self.squares else self.total / self.nnz
+        worth = by_cell * self.nnz / (self.nnz + self.repeats)
+        return worth if self.value_is else max(worth, 1.0)
 
     @property
     def only_given(self) -> bool:
