@@ -98,11 +98,14 @@ class HeldDataset:
         self.first_day = max(day, self.first_day or day)
         return self._change(count)
 
-    def erase(self, column, labels, count):
+    def erase(self, column, labels, count, *, strikes=False):
         labels = erasures.as_stored(labels, self.record.schema.mode_called(column), self.record.options)
         listed = erasures.digests(labels, SALT)
         self.erased[column] = erasures.joined(self.erased.get(column, b""), listed)
-        return self._change(count, erases=((column, listed),))
+        return self._change(count, erases=((column, listed),), strikes=strikes)
+
+    def clear_struck_rows(self, count):
+        return self._change(count, cleared={own.file.name for own in self.record.tile_files if own.is_struck})
 
     def opened_blocks(self, count, **options):
         inputs, question = self._ask(options)
@@ -189,7 +192,7 @@ class HeldDataset:
         inputs = readable(inputs, self.inventory)
         return inputs, Question(inputs.sources[0].holding, inputs.schema, options, "gaussian")
 
-    def _change(self, count, drafts=None, numbers=(), rows=0, erases=(), again=()):
+    def _change(self, count, drafts=None, numbers=(), rows=0, erases=(), again=(), strikes=False, cleared=()):
         record, self.blocks = self.record.claimed(EPOCH), [ME] * count
         node = Rewriting(self, self._parts, SimpleNamespace(by_block=drafts))
         self._handlers = {m.FindErased: node.find_erased, m.Rewrite: node.rewrite}
@@ -208,8 +211,9 @@ class HeldDataset:
         )
         change = Change(dataset="taps", erases=erases, salt=record.salt)
         names, _ = asyncio.run(writing.find_erased(self, record, plan, change))
+        names, struck = ((), names) if strikes else (names or cleared, ())
         files, replies = asyncio.run(
-            writing.write(self, record, plan, with_erased=names, matches=bool(drafts))
+            writing.write(self, record, plan, with_erased=names, matches=bool(drafts), struck=struck)
         )
         record = rereading.after(
             record, again, self.first_day, max(own.counts.dropped_from for own in replies)

@@ -128,8 +128,10 @@ def check_a_question(rng, dataset, rows, stored_hours):
     assert found == (expected, expected)
 
 
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", range(32))
 def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed):
+    """From seed 24 on, erasures only strike the rows, whose files are rewritten at the end."""
+    strikes = seed >= 24
     small(rng := random.Random(seed))
     files, hours = written_files(tmp_path, rng, 900, 24), rng.choice([0, 0, 4])
     key = ["transaction", "card"] if seed % 4 else None
@@ -146,11 +148,11 @@ def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed):
         if not is_nightly and rng.random() < 0.4:
             dataset.unload(rewriting.week_of(day_of(MONDAY.date())) + rng.randrange(4))
         dataset.add(new if is_nightly else added, rng.randint(1, 4))
-        if rng.random() < 0.3:
+        if rng.random() < (0.6 if strikes else 0.3):
             column = rng.choice(["card", "card", "station"])
             labels = {row[column] for row in rng.sample(files[added[0]], 3) if row[column] is not None}
             erased.update((column, label) for label in labels)
-            dataset.erase(column, list(map(str, labels)), rng.randint(1, 4))
+            dataset.erase(column, list(map(str, labels)), rng.randint(1, 4), strikes=strikes)
         if drops and rng.random() < 0.5:
             first_day = max(first_day, MONDAY.date() + timedelta(rng.randrange(3 * len(added))))
             dataset.drop(day_of(first_day), rng.randint(1, 4))
@@ -162,6 +164,11 @@ def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed):
         assert dataset.record.rows_by_day == Counter(
             day_of(on_service_day(row["time"], hours).date()) for row in rows
         )
+        if strikes:
+            check_a_question(rng, dataset, rows, hours)
+            if waiting:
+                continue
+            dataset.clear_struck_rows(rng.randint(1, 4))
         spelled = all_labels(dataset)
         assert erased.isdisjoint(spelled)
         gone = (row for path in added for row in files[path] if ("card", row["card"]) in erased)

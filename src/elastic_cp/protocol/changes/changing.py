@@ -23,6 +23,7 @@ from elastic_cp.protocol.changes import (
     receipts,
     rereading,
     spellings,
+    struck,
     undone,
     unloading,
     writing,
@@ -181,7 +182,10 @@ class Changing:
         plan = await self._compute(lambda: self._plan(columns, grid, before, read, recognized))
         matches = bool(inputs and (columns.key or not view.spec.options.allow_overlap))
         with_erased, absent = await writing.find_erased(view, kept, plan, self._change)
-        files, replies = await writing.write(view, kept, plan, with_erased=with_erased, matches=matches)
+        with_erased, to_strike = await struck.chosen(view, kept, self._change, with_erased)
+        files, replies = await writing.write(
+            view, kept, plan, with_erased=with_erased, matches=matches, struck=to_strike
+        )
         counts, unsent = [reply.counts for reply in replies], replies[0].unsent
         seen = dataset.seen | Seen(numerals=unsent.seen.numerals) | _former_integers(dataset.schema, columns)
         if inputs and dataset.exists and not (notes.has_all_facts or view.spec.options.exact_labels):

@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from elastic_cp.protocol.core import homes, placement
-from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
+from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
 from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
@@ -20,7 +20,17 @@ STEPS = 16
 SLACK = 1.25
 
 
-async def lacks_room(view: View, dataset: DatasetRecord, files: Sequence[TileFile]) -> bool:
+async def chosen(
+    view: View, dataset: DatasetRecord, change: Change, with_erased: set[str]
+) -> tuple[set[str], set[str]]:
+    """The names of the files to rewrite, and of those to strike."""
+    if change.clears:
+        return {own.file.name for own in _next_step(dataset, change.clears, len(view.blocks))}, set()
+    files = [own for own in dataset.tile_files if own.file.name in with_erased]
+    return (set(), with_erased) if await _lacks_room(view, dataset, files) else (with_erased, set())
+
+
+async def _lacks_room(view: View, dataset: DatasetRecord, files: Sequence[TileFile]) -> bool:
     """For rewriting these at once."""
     if len(files) < 2 or (size := _bytes(files)) * STEPS <= _bytes(dataset.tile_files):
         return False
@@ -31,7 +41,7 @@ async def lacks_room(view: View, dataset: DatasetRecord, files: Sequence[TileFil
     return not has_whole_copies and sum(room.values()) < placement.copy_count(view.usable) * needed
 
 
-def next_step(dataset: DatasetRecord, steps: int, ranges: int) -> list[TileFile]:
+def _next_step(dataset: DatasetRecord, steps: int, ranges: int) -> list[TileFile]:
     """At least one file. The ranges take turns, so that no node gets them all."""
     by_range = defaultdict(list)
     for file in dataset.tile_files:

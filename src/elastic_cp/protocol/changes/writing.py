@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import compaction, dropping, erasing, struck
+from elastic_cp.protocol.changes import compaction, dropping, erasing
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
 from elastic_cp.protocol.core.stored import Named
@@ -33,25 +33,28 @@ async def find_erased(view: View, dataset: DatasetRecord, plan: Plan, change: Ch
 
 
 async def write(
-    view: View, dataset: DatasetRecord, plan: Plan, *, with_erased: Collection[str], matches: bool
+    view: View,
+    dataset: DatasetRecord,
+    plan: Plan,
+    *,
+    with_erased: Collection[str],
+    matches: bool,
+    struck: Collection[str] = (),
 ) -> tuple[list[TileFile], list[m.Rewritten]]:
-    """All files of the next version, and what each of the placed ranges said."""
+    """All files of the next version, and what each of the placed ranges said.
+
+    The files `with_erased` are rewritten. In those that are to be `struck`, such rows are only cancelled.
+    """
     epoch, folder, count = view.epoch, dataset.claim_folder, len(view.blocks)
     plan = replace(plan, stored_rows=dataset.rows, refiles=dropping.refiles(dataset, plan.form.schema))
-    to_strike = [own for own in dataset.tile_files if own.file.name in with_erased]
-    if view.spec.change and view.spec.change.clears:
-        with_erased = {own.file.name for own in struck.next_step(dataset, view.spec.change.clears, count)}
-    elif await struck.lacks_room(view, dataset, to_strike):
-        with_erased = ()
     replaced, kept, others = await view.cluster.host.threads.compute(
         lambda: _sorted_out(view, dataset, plan, with_erased)
     )
-    names = {own.file.name for own in to_strike}
-    kept = [replace(own, is_struck=True) if own.file.name in names else own for own in kept]
+    kept = [replace(own, is_struck=True) if own.file.name in struck else own for own in kept]
     sources = (
         await ranges.located_by_range(view, replaced, count),
         await ranges.located_by_range(view, others if matches else (), count),
-        await ranges.located_by_range(view, [own for own in kept if own.file.name in names], count),
+        await ranges.located_by_range(view, [own for own in kept if own.file.name in struck], count),
     )
     handout = await hand_out(view, view.blocks, plan)
     requests = [
