@@ -1,5 +1,7 @@
 """What was read otherwise is never a change."""
 
+import warnings
+
 import pandas as pd
 import pytest
 
@@ -69,7 +71,17 @@ def test_a_stripped_copy_tells_whether_its_list_has_changed(fitted, tmp_path):
         assert "read differently" in what_changed(later) and not listed_changes(later)
         with pytest.warns(UserWarning, match="read differently"):
             track([copy, later])
-    assert "read differently" not in what_changed(fitted(1, warm_start=copy, where=but(300)))
+    same = fitted(1, warm_start=copy, where=but(300))
+    assert "were read differently" not in what_changed(same) and "--read-alike" in what_changed(same)
+    vouched = fitted(1, warm_start=copy, where=but(300), read_alike=True)
+    assert "read differently" not in what_changed(vouched) and "None of these" in what_changed(vouched)
+    with warnings.catch_warnings(action="error", category=UserWarning):
+        track([copy, vouched])
+
+
+def test_a_list_that_only_the_later_result_omits_is_checked(fitted):
+    later = fitted(1, warm_start=fitted(0, where="card!=C1"), omit=["card"])
+    assert "read differently" not in what_changed(later)
 
 
 @pytest.mark.parametrize("every", [8, 5000])
@@ -102,17 +114,18 @@ def test_a_stripped_filter_is_not_taken_for_another_of_its_size(fitted, tmp_path
     with pytest.raises(InputError, match=r"--where op.*say --read-alike"):
         anomalies(copy, later, ["station"], where="op=A")
     assert not anomalies(copy, later, ["station"], where="op=B", read_alike=True)
-    with pytest.warns(UserWarning, match="--where op, whose labels were stripped"):
-        assert not anomalies(whole, later, ["station"], baselines=[copy])
+    other = fitted(2, before, where="op=A").strip(tmp_path / "other")
+    with pytest.warns(UserWarning, match=r"--where op, whose labels were stripped.*so it is left out"):
+        assert not anomalies(whole, later, ["station"], baselines=[copy, other, other, other])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/readings-that-still-pass-as-alike.md"
-)
 def test_nor_by_a_warm_start(fitted, tmp_path):
     before, later = (week(n).assign(op=lambda own: own.index.map(lambda at: "ABBB"[at % 4])) for n in (0, 1))
     copy = fitted(0, before, where="op=B").strip(tmp_path / "copy")
-    assert not listed_changes(fitted(1, later, warm_start=copy, where="op=A"))
+    other = fitted(1, later, warm_start=copy, where="op=A")
+    assert not listed_changes(other)
+    with pytest.warns(UserWarning, match="may have been read differently"):
+        track([copy, other])
 
 
 def test_a_later_datasets_filter_is_refused_once_the_earlier_input_is_gone(fitted, cluster, tmp_path):
@@ -123,3 +136,15 @@ def test_a_later_datasets_filter_is_refused_once_the_earlier_input_is_gone(fitte
     with pytest.raises(InputError, match=r"without --where fare=student.*say --read-alike"):
         anomalies(result, dataset, BY, cluster=cluster)
     assert not anomalies(alike, dataset, BY, cluster=cluster)
+
+
+def test_so_is_its_list_if_the_earlier_model_has_much_of_it(fitted, cluster, tmp_path):
+    result = fitted(0)
+    (tmp_path / "0.parquet").unlink()
+    week(1).to_parquet(file := tmp_path / "later.parquet")
+    slight, long = (cluster.dataset(f"without-{count}-cards") for count in (3, 600))
+    for dataset, count in ((slight, 3), (long, 600)):
+        dataset.add(file, modes=MODES, leave_out={"card": cards(count)})
+    assert not anomalies(result, slight, BY, cluster=cluster)
+    with pytest.raises(InputError, match=r"may take much.*say --read-alike"):
+        anomalies(result, long, BY, cluster=cluster)

@@ -203,6 +203,9 @@ class FitFlags(InputFlags):
     fix: Annotated[
         str | None, _model(metavar="MODES", help="Modes of the warm start that are held still.")
     ] = None
+    read_alike: Annotated[
+        bool, Option("--read-alike", help="The warm start has the same kinds of rows, whatever its filters.")
+    ] = False
     seed: Annotated[int, _model(help="Of the random start.")] = 0
     time_limit: Annotated[
         float | None, _model(metavar="SECONDS", help="Stop fitting after this long, converged or not.")

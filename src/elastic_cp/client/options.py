@@ -63,6 +63,7 @@ class Options(TypedDict, total=False):
     """A file, or a table in any form that `fit` takes."""
     absent: Literal["zero", "unknown"] | None
     public: Sequence[str] | None
+    read_alike: bool
     method: Method
     grid: Sequence[int] | None
     partition: Literal["hash", "ranges"]

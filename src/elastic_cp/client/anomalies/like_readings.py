@@ -4,9 +4,12 @@ Rules:
 - A list that only one period was read with is tried on the other's rows, and must leave them as they are.
 - Where the earlier rows cannot tell, the list must make no difference to the later ones.
 - An input that lacks the column of an earlier period's list has been cleaned already.
-- Only the user can tell that a `--where` is the one that was stripped from the result.
+- Only the user can tell that a `--where` is the one that was stripped from the result. A baseline with
+  such a list is left out.
+- A dataset's list, whose rows are gone, is tried on the earlier model where the earlier input is gone too.
 """
 
+import itertools
 import warnings
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -19,6 +22,8 @@ from elastic_cp.client.results import readings
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.readings import choices_of, only_of
 from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import Filter, InputOptions
 
@@ -57,15 +62,18 @@ class Rows(NamedTuple):
         return self.summed(replace(self.options, where=where, leave_out=lists))
 
 
-def require_read_alike(
+def is_read_alike(
     result: ResultFolder,
     earlier: Rows | None,
     first: ResultFolder,
     later: Rows,
     options: InputOptions,
     by: Sequence[str],
-) -> None:
-    """The `later` rows have `options` that go back to the `first` result's. `by` lead a margin."""
+) -> bool:
+    """False for a baseline that cannot be checked. One that differs is refused.
+
+    The `later` rows have `options` that go back to the `first` result's. `by` lead a margin.
+    """
     summary, where = result.summary, result.location
     names = readings.differences(readings.reading_of(first.summary), readings.reading_of(summary))
     if later.margin.clock and (times := [name for name in names if name in readings.OF_TIMES]):
@@ -87,7 +95,8 @@ def require_read_alike(
             )
             if result is first:
                 raise InputError(f"{doubt}; use the whole result, or {_CONSENT}")
-            warnings.warn(doubt, stacklevel=3)
+            warnings.warn(f"{doubt}, so it is left out; use the whole result, or {_CONSENT}", stacklevel=3)
+            return False
     for own in only_of(fitted, chosen):
         if own.filter.listed is None and own.option == readings.LEAVE_OUT:
             untried.append(own.option)
@@ -112,12 +121,16 @@ def require_read_alike(
                     "seem to be missing; compare with a fit that has this filter, or omit it"
                 )
         elif not earlier and own.filter in (applied or ()):  # The dataset lacks the rows that it took.
-            if own.filter.keeps or own.filter.labels or own.filter.is_veiled:
+            if (
+                own.filter.keeps
+                or own.filter.labels
+                or own.filter.is_veiled
+                or not _spares(result, own.filter, by)
+            ):
                 raise InputError(
-                    f"{where} was fitted without {own}, which the dataset has and which cannot be tried on "
+                    f"{where} was fitted without {own}, which the dataset has and which may take much of "
                     f"that result's input; compare with a fit that has this filter, or {_CONSENT}"
                 )
-            untried.append(f"the dataset's list of {own.filter.name}")
         elif loss := _loss(later.without(own.filter), later.margin, by):
             raise InputError(
                 f"{where} was fitted without {own}, which keeps {loss} the input and cannot be tried on that "
@@ -126,6 +139,25 @@ def require_read_alike(
     if untried:
         note = f"{where} was read differently from {first.location}, by {', '.join(untried)}"
         warnings.warn(note, stacklevel=3)
+    return True
+
+
+def _spares(result: ResultFolder, own: Filter, by: Sequence[str]) -> bool:
+    """Whether the model shows that leaving out these labels keeps nearly all. It needs their rows."""
+    mode = result.summary.names.called(own.name)
+    if mode is None or mode not in result.exported_modes or not own.listed:
+        return False
+    lost, zeros = np.zeros(result.rank), result.summary.reading().strip_zeros
+    for labels, rows in itertools.chain(*result.groups(mode)):
+        lost += result.weights * rows[left_out.among(labels, own.listed, but_for_zeros=zeros)].sum(axis=0)
+    if mode in by or lost.sum() > (1 - LEAST_OF_ALL) * result.weights.sum():
+        return bool(lost.sum() < LEAST_LOSS)
+    matrices = (result.matrix(each) for each in by if each in result.exported_modes)
+    return not any(_are_hit(own @ result.weights, own @ (result.weights - lost)).any() for own in matrices)
+
+
+def _are_hit(sums: Array, left: Array) -> Array:
+    return np.asarray((left < LEAST_OF_A_LABEL * sums) & (sums - left >= LEAST_LOSS))
 
 
 def _loss(whole: Margin, kept: Margin, by: Sequence[str]) -> str | None:
@@ -136,6 +168,6 @@ def _loss(whole: Margin, kept: Margin, by: Sequence[str]) -> str | None:
         others = tuple({*range(whole.sums.ndim)} - {axis})
         places, sums = whole.labels[axis].positions_in(kept.labels[axis]), whole.sums.sum(others)
         left = np.where(places < 0, 0, kept.sums.sum(others)[places])
-        if (is_hit := (left < LEAST_OF_A_LABEL * sums) & (sums - left >= LEAST_LOSS)).any():
+        if (is_hit := _are_hit(sums, left)).any():
             return f"{(left[is_hit] / sums[is_hit]).min():.0%} of one {mode} in"
     return None

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.anomalies.findings import Anomaly, findings
-from elastic_cp.client.anomalies.like_readings import Rows, require_read_alike
+from elastic_cp.client.anomalies.like_readings import Rows, is_read_alike
 from elastic_cp.client.anomalies.other_modes import filters_against, to_be_summed
 from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
@@ -110,10 +110,12 @@ def anomalies(
             raise InputError(f"{refusal}: {tried[0]}; without --earlier the model alone judges")
         own_rows = [each if isinstance(each, Rows) else None for each in tried]
         later = Rows(reading, margin, partial(_summed_again, result, paths, summed, cluster), paths)
-        for each, own in () if read_alike else zip(results, own_rows, strict=True):
-            require_read_alike(each, own, result, later, options, asked.modes)
-        inputs = [own.margin if own else None for own in own_rows]
-        return findings(asked, summed, margin, results, inputs, options, left_out)
+        alike, inputs = [], []
+        for each, own in zip(results, own_rows, strict=True):
+            if read_alike or is_read_alike(each, own, result, later, options, asked.modes):
+                alike.append(each)
+                inputs.append(own.margin if own else None)
+        return findings(asked, summed, margin, alike, inputs, options, left_out)
 
 
 def _summed_again(

@@ -182,7 +182,7 @@ class Cluster:
                 name=values.get("name"),
                 submitter=values.get("submitter"),
                 priority=values.get("priority", False),
-                notes=notes | (warm.notes_on(earlier) if earlier else {}),
+                notes=notes | (warm.notes_on(earlier, values.get("read_alike", False)) if earlier else {}),
             )
             return self._send(spec, paths_in(data) is None or upload, stall_timeout, rows)
 

@@ -84,6 +84,7 @@ async def export_into(
             raise InputError(f"job {job} was deleted during its export")
         summary = public.recorded(_summary(exported, inputs), record)
         summary, judged = await patience.during(with_label_facts(summary, control, record, patience))
+        summary = with_reading_compared(summary)
         summary = for_sharing(summary, omit) if omit else summary
         if record.warm_start:
             long, size = summary.modes[summary.slice_mode], summary.shape[summary.slice_mode]
@@ -91,7 +92,7 @@ async def export_into(
             kept = [name for name in summary.modes if name not in omit and (name != long or has_long)]
             rows = await patience.during(warm_rows(control, record, patience)) if kept else {}
             rows = {mode: own for mode, own in rows.items() if mode in kept and not own.is_sample}
-            summary = with_reading_compared(with_earlier_labels(summary, rows, judged))
+            summary = with_earlier_labels(summary, rows, judged)
             keep_previous(record, rows, folder)
             summary.write(folder)
             summary = await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)))
@@ -214,6 +215,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         nnz=layout.problem.totals.nnz,
         repeats=layout.repeats,
         dropped_rows=layout.dropped,
+        incomplete_rows=layout.incomplete,
         superseded_rows=layout.superseded,
         equal_rows=layout.equal_rows,
         exchanges=manifest.exchanges,

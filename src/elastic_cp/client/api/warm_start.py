@@ -158,8 +158,9 @@ def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:
     return Earlier(tuple(summary.weights), gain, tuple(summary.weekdays) if is_known else (), is_settled)
 
 
-def notes_on(earlier: ResultFolder) -> dict[str, str]:
+def notes_on(earlier: ResultFolder, is_read_alike: bool = False) -> dict[str, str]:
     summary, origin = earlier.summary, origin_of(earlier)
+    origin = replace(origin, reading={}) if is_read_alike else origin
     notes = {_NOTE: msgspec.json.encode(origin).decode()}
     if any(not listed for _, listed in summary.reading().leave_out):
         notes[_RELISTED] = (

@@ -63,7 +63,6 @@ def overlap(result: ResultFolder) -> Overlap:
             lacking.add(None)
     modes = [own for mode in result.exported_modes if mode in lacking and (own := compare(result, mode))]
     is_slight = abs(sum(summary.weights) - sum(origin.weights)) <= LEAST_CHANGE * sum(origin.weights)
-    is_alike = not origin.read_differently or (
-        MOSTLY_SLIGHT.issuperset(origin.read_differently) and is_slight
-    )
+    options = [*origin.read_differently, *origin.unchecked]
+    is_alike = not options or (MOSTLY_SLIGHT.issuperset(options) and is_slight)
     return Overlap(modes, result.rank, len(modes) == len(lacking), is_alike)

@@ -3,7 +3,9 @@
 Rules:
 - It is all one whether `--where`, `--leave-out` or a dataset chose the rows.
 - A filter of the period's own dates chooses the period, which the calendar allows for.
-- A list that `strip` withheld is known by its column and its size.
+- A list that `strip` withheld is known by its column and its size. They can show that another differs, but
+  only the user can tell that it is the same.
+- `--drop-incomplete` reads two periods alike only if it takes like shares of them.
 """
 
 import hashlib
@@ -21,7 +23,9 @@ OF_FLAWS = "--key", "--drop-incomplete"
 MOSTLY_SLIGHT = frozenset((LEAVE_OUT, *OF_FLAWS))
 """In most weeks these are for a few erased riders or a few flawed rows."""
 OF_TIMES = "--day-starts", "--timezone"
-_DATASET, _ALL_LISTS = "dataset", "lists"
+LIKE_SHARES = 0.01
+"""By so much of all rows may the incomplete ones of two periods differ."""
+_DATASET, _ALL_LISTS, _INCOMPLETE = "dataset", "lists", "--drop-incomplete/share"
 
 
 class Choice(NamedTuple):
@@ -92,21 +96,38 @@ def reading_of(summary: Summary) -> dict[str, str]:
         "--drop-incomplete": options.drop_incomplete and sorted(options.missing or ()),
     }
     said |= {_DATASET: summary.dataset.name} if summary.dataset else {}
-    return {name: hashlib.sha256(msgspec.json.encode(own)).hexdigest()[:16] for name, own in said.items()}
+    digests = {name: hashlib.sha256(msgspec.json.encode(own)).hexdigest()[:16] for name, own in said.items()}
+    return digests | ({} if (share := summary.incomplete_share) is None else {_INCOMPLETE: str(share)})
 
 
 def differences(one: Mapping[str, str], other: Mapping[str, str]) -> list[str]:
     """A dataset's filters and key never change, though an earlier release's result may not record them."""
-    names = dict.fromkeys(name.partition("/")[0] for name in one if other.get(name, one[name]) != one[name])
+
+    def differs(name: str) -> bool:
+        own, theirs = one[name], other.get(name, one[name])
+        return abs(float(own) - float(theirs)) > LIKE_SHARES if name == _INCOMPLETE else own != theirs
+
+    names = dict.fromkeys(name.partition("/")[0] for name in one if differs(name))
     idle = {_DATASET, _ALL_LISTS, *(() if _ALL_LISTS in names else _LISTS)}
-    if _DATASET in one and one[_DATASET] == other.get(_DATASET):
+    if _are_of_one_dataset(one, other):
         idle |= {_OF_DATASET, "--key"}
     return [name for name in names if name not in idle]
+
+
+def unchecked(one: Mapping[str, str], other: Mapping[str, str]) -> list[str]:
+    """The options that show no difference, but of which either lacks some list."""
+    known = {*differences(one, other), *[_OF_DATASET] * _are_of_one_dataset(one, other)}
+    return [name for name in _LISTS if one and name not in known and not (name in one and name in other)]
+
+
+def _are_of_one_dataset(one: Mapping[str, str], other: Mapping[str, str]) -> bool:
+    return _DATASET in one and one[_DATASET] == other.get(_DATASET)
 
 
 def with_reading_compared(summary: Summary) -> Summary:
     """The digests go, since a short list could be guessed from them."""
     if (origin := summary.warm_start) is None:
         return summary
-    names = differences(origin.reading, reading_of(summary))
-    return replace(summary, warm_start=replace(origin, read_differently=names, reading={}))
+    both = origin.reading, reading_of(summary)
+    origin = replace(origin, read_differently=differences(*both), unchecked=unchecked(*both), reading={})
+    return replace(summary, warm_start=origin)

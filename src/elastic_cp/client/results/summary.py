@@ -151,6 +151,8 @@ class Origin(msgspec.Struct, frozen=True):
     withheld_parts: dict[str, list[float]] = {}
     read_differently: list[str] = []
     """The options by which its input was read otherwise than this result's."""
+    unchecked: list[str] = []
+    """Those whose lists were stripped from it, so that they may be others."""
     reading: dict[str, str] = {}
     """Until the export: a digest of each such option."""
     by_row: ByRow | None = None
@@ -213,6 +215,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     nnz: int
     repeats: int
     dropped_rows: int
+    incomplete_rows: int | None = None
+    """Those of the period that `--drop-incomplete` took. None before format 4."""
     superseded_rows: int = 0
     equal_rows: int = 0
     exchanges: float
@@ -295,6 +299,11 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         by_cell = self.squares / self.total if self.squares else self.total / self.nnz
         worth = by_cell * self.nnz / (self.nnz + self.repeats)
         return worth if self.value_is else max(worth, 1.0)
+
+    @property
+    def incomplete_share(self) -> float | None:
+        lost = self.incomplete_rows
+        return lost and lost / (lost + self.nnz + self.repeats)
 
     @property
     def only_given(self) -> bool:

@@ -30,7 +30,7 @@ from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts
 from elastic_cp.client.results.overlap import LEAST_CHANGE
 from elastic_cp.client.results.people import riders_of
 from elastic_cp.client.results.periods import dates_tell_length
-from elastic_cp.client.results.readings import differences, reading_of
+from elastic_cp.client.results.readings import differences, reading_of, unchecked
 from elastic_cp.client.results.strays import without_strays
 from elastic_cp.client.results.withheld import may_be_withheld, sizes_of
 from elastic_cp.errors import InputError
@@ -185,6 +185,7 @@ def drifted(stage: Stage, first: Stage) -> Array:
 def caveats(stages: Sequence[Stage], names: Sequence[str]) -> list[str]:
     """What keeps the results with these names from being compared in full."""
     notes, first = [], reading_of(stages[0].result.summary)
+    alike = {stages[0].result.summary.identity}  # And those whose warm starts have compared the lists.
     served = np.any([own for stage in stages if (own := stage.result.summary.weekdays)], axis=0)
     for name, result in zip(names, (stage.result for stage in stages), strict=True):
         weekdays = [count or not served[day] for day, count in enumerate(result.summary.weekdays)]
@@ -198,6 +199,16 @@ def caveats(stages: Sequence[Stage], names: Sequence[str]) -> list[str]:
             )
         if options := differences(first, reading_of(result.summary)):
             notes.append(f"{name} was read differently from the first, by {', '.join(options)}")
+        origin = result.summary.warm_start
+        if (
+            origin
+            and (origin.job, origin.version) in alike
+            and not (origin.read_differently + origin.unchecked)
+        ):
+            alike.add(result.summary.identity)
+        if result.summary.identity not in alike and (options := unchecked(first, reading_of(result.summary))):
+            stripped = f"a list of {', '.join(options)} was stripped"
+            notes.append(f"{name} may have been read differently from the first: {stripped}")
     return notes
 
 

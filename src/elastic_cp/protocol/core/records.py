@@ -134,6 +134,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     baseline: Baseline
     repeats: int
     dropped: int
+    incomplete: int | None = None
+    """The period's rows that `--drop-incomplete` took, here or when they were added."""
     superseded: int = 0
     """Rows that a later one with their key has replaced."""
     equal_rows: int = 0
