@@ -65,7 +65,8 @@ def margin_of(
     if not dataset_in(paths):  # Only its sum knows which of the filters it has yet to apply.
         options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     period = replace(InputOptions.for_new_job({}), since=options.since, until=options.until)
-    require_dates(margin.days, replace(period, closed=options.closed, unknown=options.unknown), margin.seen)
+    unknown = margin.unknown or options.unknown  # A dataset has joined its own list with that.
+    require_dates(margin.days, replace(period, closed=options.closed, unknown=unknown), margin.seen)
     if margin.seen.dark_rows:
         is_copy = bool(options.unknown and options.unknown.is_inherited)
         advice = ". The list is the result's own copy, so give a corrected one with --unknown" * is_copy

@@ -60,13 +60,21 @@ def doubts_of(result: ResultFolder) -> Doubts:
         return {}
     labels = {mode: result.labels(result.modes[mode]) for mode in folding.modes}
     margins = {mode: np.abs(result.matrix(result.modes[mode])) @ np.abs(result.weights) for mode in labels}
-    return worked_out(summary, folding, labels, margins)
+    return worked_out(summary, folding, labels, margins, are_full=True)
 
 
 def worked_out(
-    summary: Summary, folding: Folding, labels: Mapping[int, pa.Array], margins: Mapping[int, Array]
+    summary: Summary,
+    folding: Folding,
+    labels: Mapping[int, pa.Array],
+    margins: Mapping[int, Array],
+    *,
+    are_full: bool = False,
 ) -> Doubts:
-    """`labels` and `margins` are of the folding's modes. Riders get no doubts: nothing compares them."""
+    """`labels` and `margins` are of the folding's modes. A model's margins `are_full`, and an input's are not.
+
+    Riders get no doubts: nothing compares them.
+    """
     assert summary.unknown_in
     found, modes = folding.folded(labels), summary.unknown_in.modes
     rows, lost = dict(zip(folding.modes, found.cells.T, strict=True)), 1 - found.weights
@@ -78,7 +86,8 @@ def worked_out(
         return np.bincount(rows[mode], values * np.prod(others, axis=0), len(labels[mode]))
 
     even = {mode: np.ones(len(labels[mode])) for mode in rows}
-    full = {mode: margins[mode] / (1 - by_label(mode, even, lost)).clip(0.01) for mode in rows}
+    observed = {mode: 1.0 if are_full else (1 - by_label(mode, even, lost)).clip(0.01) for mode in rows}
+    full = {mode: margins[mode] / observed[mode] for mode in rows}
     first = {mode: WHOLE * by_label(mode, full, of_cells) for mode in rows}
     compared = {mode: full[mode] * (first[mode] < UNOBSERVED) for mode in rows}
     doubts = {}
