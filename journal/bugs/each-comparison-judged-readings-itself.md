@@ -16,7 +16,7 @@ Cases: none
 **Fix.** `client/results/readings.py` says how a period was read, for the report, `track` and `anomalies`. The last has the rows too, so it tries each differing list on the other period, and refuses only one that matters. `--read-alike` overrules that.
 A stripped copy keeps each list's size. A digest would let the list be guessed.
 
-**Left.** [Three cases](readings-that-still-pass-as-alike.md).
+**Later.** [Three more cases](readings-that-still-pass-as-alike.md).
 
 **Cost.** One more pass over an input for each differing list.
 

@@ -1,16 +1,18 @@
-# Some periods that were read differently still pass as alike
+# Some periods that were read differently still passed as alike
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** reading [the fix](each-comparison-judged-readings-itself.md) (model-run).
 
-| What passes | Why | What a fix needs |
+| What passed | Why | Fix |
 |---|---|---|
-| Both periods have `--drop-incomplete`, and one loses far more rows. | `dropped_rows` also counts those of other dates and of filters. | A count of its own, by date in a dataset |
-| In a warm start or `track`, a stripped list is swapped for one of the same size. A baseline of `anomalies` gets only a note. In an earlier release's copy, for any of that column. | A digest would let the list be guessed. | The user's word |
-| In `anomalies`, a later dataset leaves out a list of its own, and the earlier input is gone. There is only a note. | Neither input has the rows that it takes. | A count of those rows, since most such lists are slight |
+| Both periods had `--drop-incomplete`, and one lost far more rows. | `dropped_rows` also counts those of other dates and of filters. | Readers count them by date, and a dataset keeps those counts. Shares that differ by 1% of the rows count as another reading in a warm start and in `track`. |
+| A stripped list was swapped for one of the same size. | A digest would let the list be guessed. | It is named as unchecked. A warm start treats it as changed, and `anomalies` leaves such a baseline out, until `--read-alike`. |
+| In `anomalies`, a later dataset left out a list of its own, and the earlier input was gone. | Neither input has the rows that it takes. | The earlier model has them, so the list is tried on its rows. Without that mode it is refused until `--read-alike`. |
 
-None was tried.
+**Cost.** A warm start from a stripped copy with a private filter now needs `--read-alike` for its changes. A dataset's record has a number for each day with incomplete rows.
 
-**Test.** Expected failures in `tests/cli/test_read_alike.py`, for the first two.
+**Left.** An earlier release counted no incomplete rows, so its results and adds cannot tell. `anomalies` lists the cells that incomplete rows have left short, as it does for any lost rows.
+
+**Test.** `tests/cli/test_read_alike.py`.

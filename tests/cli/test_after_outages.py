@@ -30,4 +30,7 @@ def test_a_day_that_the_dataset_has_as_dark_is_not_missing(cluster, tmp_path):
     outage.taken_from(week(1)).to_parquet(file := tmp_path / "taps.parquet")
     (dataset := cluster.dataset("dark-wednesday")).add(file, modes=MODES, unknown=outage.listed)
     assert not anomalies(result, dataset, ["station", "weekday"], cluster=cluster, **period(7))
-    assert expected(result, ["weekday"], beside=dataset, cluster=cluster, **period(7))["observed"][2].as_py() == 0
+    assert (
+        expected(result, ["weekday"], beside=dataset, cluster=cluster, **period(7))["observed"][2].as_py()
+        == 0
+    )

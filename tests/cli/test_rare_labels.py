@@ -100,6 +100,23 @@ def test_a_filter_does_not_show_the_label_that_it_leaves_out(cluster, tmp_path):
     assert ADDRESS not in passed_on(result, tmp_path)
 
 
+@pytest.mark.parametrize("source", ["table", "dataset"])
+def test_unless_many_riders_use_it(cluster, tmp_path, source):
+    """Also where its column is no mode. Nine riders are too few, however many taps they have."""
+    rows = with_nights([ADDRESS], list("ABCDEFGHI"), 40)
+    staff = rows.card.isin(rows.card.unique()[:30]) & (rows.station != ADDRESS)
+    data = rows = rows.assign(fare=rows.fare.astype(str).where(~staff, "staff"))
+    if source == "dataset":
+        rows.to_parquet(file := tmp_path / "taps.parquet")
+        (data := cluster.dataset("with-staff")).add(file, modes=TAP_MODES)
+    for modes in (TAP_MODES, [mode for mode in TAP_MODES if mode != "fare"]):
+        result = fit(data, 2, cluster=cluster, modes=modes, where=["fare!=staff", f"station!={ADDRESS}"])
+        text = passed_on(result, tmp_path)
+        assert "fare!=staff" in text and ADDRESS not in text
+    copy = fit(data, 2, cluster=cluster, modes=modes, where="fare!=staff").strip(tmp_path / "shared")
+    assert fit(data, cluster=cluster, warm_start=copy).summary.total == (~staff).sum()
+
+
 @pytest.mark.parametrize("others", [["card"], []])
 def test_riders_own_numbers_in_a_column_called_line_are_hidden(cluster, tmp_path, others):
     rows = taps().to_pandas()

@@ -6,7 +6,7 @@ import pandas as pd
 import pytest
 
 from elastic_cp import InputError, anomalies, fit, track
-from tests.cli.alike_weeks import MODES, listed_changes, week
+from tests.cli.alike_weeks import MODES, listed_changes, period, week
 from tests.client.test_report import what_changed
 
 BY = ["station", "weekday"]
@@ -99,13 +99,25 @@ def test_nor_are_the_repeats_that_a_new_key_takes_out(fitted):
     assert "read differently" in what_changed(later) and not listed_changes(later)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/readings-that-still-pass-as-alike.md"
-)
 def test_nor_are_more_incomplete_rows_than_before(fitted):
     taps = week(1)
     taps.loc[taps.index % 8 == 0, "fare"] = None
     assert not listed_changes(fitted(1, taps, warm_start=fitted(0, drop_incomplete=True)))
+
+
+@pytest.mark.parametrize("column", ["fare", "time"])
+def test_a_dataset_knows_them_by_date_and_as_many_as_before_hide_no_fall(cluster, tmp_path, column):
+    weeks, dataset = [week(0), week(1)[::2].copy(), week(2)], cluster.dataset(f"without-a-{column}")
+    for number, (taps, every) in enumerate(zip(weeks, (25, 25, 5), strict=True)):
+        taps.loc[taps.index % every == 0, column] = None
+        taps.to_parquet(file := tmp_path / f"{number}.parquet")
+        dataset.add(file, modes=MODES, drop_incomplete=True)
+    first = fit(dataset, 3, cluster=cluster, modes=MODES, **period(0))
+    fewer, flawed = (fit(dataset, cluster=cluster, warm_start=first, **period(day)) for day in (7, 14))
+    lost = [each.summary.incomplete_rows for each in (first, fewer, flawed)]
+    assert lost == [taps[column].isna().sum() for taps in weeks]
+    assert listed_changes(fewer) and not listed_changes(flawed)
+    assert "--drop-incomplete" in what_changed(flawed)
 
 
 def test_a_stripped_filter_is_not_taken_for_another_of_its_size(fitted, tmp_path):

@@ -1,10 +1,11 @@
 """Input files and their entries, as the readers describe them."""
 
-from collections.abc import Iterable, Mapping, Sequence
+import operator
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
 from itertools import starmap, zip_longest
-from typing import Any, ClassVar, Literal
+from typing import Any, ClassVar, Literal, TypeVar
 
 import msgspec
 import numpy as np
@@ -19,6 +20,8 @@ from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.spellings import fractions_in
+
+T = TypeVar("T")
 
 Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
@@ -465,11 +468,17 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """Those of the kept rows, by a dated column that is no mode."""
     unfiltered: DayHours = ()
     """Those of the rows before `--where` chose among them, if an end of the period is not named."""
+    incomplete: dict[int, float] = {}
+    """By day, the rows that `--drop-incomplete` took."""
+    users: dict[str, int] = {}
+    """The riders of the filters' labels, as `filtered_users.marks` gives them."""
 
     @property
     def has_counts(self) -> bool:
         """Otherwise joining it twice changes nothing."""
-        return bool(self.dark_rows or self.rows_on_their_date or self.day_hours or self.unfiltered)
+        return bool(
+            self.dark_rows or self.rows_on_their_date or self.day_hours or self.unfiltered or self.incomplete
+        )
 
     @property
     def served_days(self) -> frozenset[int]:
@@ -485,9 +494,18 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
         def hours(own: DayHours, theirs: DayHours) -> DayHours:
             return joined_hours(own + theirs) if own and theirs else own or theirs
 
-        *fields, kept, every = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
-        sets = Seen(*starmap(joined, fields))
-        return msgspec.structs.replace(sets, day_hours=hours(*kept), unfiltered=hours(*every))
+        *fields, kept, every, lost, users = zip(*map(msgspec.structs.astuple, (self, other)), strict=True)
+        return msgspec.structs.replace(
+            Seen(*starmap(joined, fields)),
+            day_hours=hours(*kept),
+            unfiltered=hours(*every),
+            incomplete=joined_tables(lost[0], lost[1], operator.add),
+            users=joined_tables(users[0], users[1], operator.or_),
+        )
+
+
+def joined_tables(own: dict[Any, T], theirs: dict[Any, T], join: Callable[[T, T], T]) -> dict[Any, T]:
+    return own | {key: join(own[key], each) if key in own else each for key, each in theirs.items()}
 
 
 NOTHING_SEEN = Seen()

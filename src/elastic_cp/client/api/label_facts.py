@@ -17,7 +17,7 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.tensor.days.calendar import HOURS_A_WEEK
-from elastic_cp.tensor.labelling import users
+from elastic_cp.tensor.labelling import filtered_users, users
 from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 
 
@@ -51,8 +51,16 @@ async def with_label_facts(
         names[mode]: set(label_tables.table_of(whole.labels[mode].to_arrow(), whole.margins[mode] != 0))
         for mode in counted
     }
+    riders = layout.schema.modes[summary.slice_mode].source
+    filters = [
+        number
+        for number, own in enumerate(summary.reading().where if has_riders else ())
+        if filtered_users.are_common(own, riders, layout.in_filters)
+        and not any(map(has_long_number, own.labels))
+    ]
     summary = replace(
         summary,
+        common_filters=filters,
         unused_labels={name: sorted(labels.tolist()) for name, labels in unused.items() if len(labels)},
         common_labels=label_tables.packed(common),
         doubts=label_tables.packed(with_strays(doubts, strays)),

@@ -71,7 +71,7 @@ def worked_out(
     *,
     are_full: bool = False,
 ) -> Doubts:
-    """`labels` and `margins` are of the folding's modes. A model's margins `are_full`, and an input's are not.
+    """`labels` and `margins` are of the folding's modes. A model's margins `are_full`, unlike an input's.
 
     Riders get no doubts: nothing compares them.
     """

@@ -3,7 +3,7 @@
 import datetime
 import re
 from collections.abc import Callable, Collection, Sequence
-from itertools import compress
+from itertools import compress, starmap
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
@@ -200,6 +200,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     typed_modes: dict[str, Literal["integers", "bytes"]] | None = None
     """What the columns held that were not text. None before format 4."""
     common_labels: LabelTables = {}
+    common_filters: list[int] = []
+    """Among those of `--where`, the ones whose labels are all common, though no mode may have them."""
     has_personal_times: bool = False
     omitted_modes: list[str]
     omitted_components: list[int] = []
@@ -350,16 +352,17 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def filters_without(self, hidden: Collection[str]) -> list[Filter]:
         """Those of `--where`, with only the labels that may be shown."""
 
-        def shown(own: Filter) -> Filter:
+        def shown(number: int, own: Filter) -> Filter:
             mode = self.names.called(own.name) or own.name
             common = label_tables.unpacked(self.common_labels).get(mode, {})
             are_common = bool(own.labels) and all(label in common for label in own.labels)
+            are_common |= number in self.common_filters
             is_shown = mode not in hidden and (
                 are_common or is_always_public(mode, own.time_part, self.public)
             )
             return own if is_shown else replace(own, listed=None, labels=())
 
-        return list(map(shown, msgspec.convert(self.options.get("where", ()), list[Filter])))
+        return list(starmap(shown, enumerate(msgspec.convert(self.options.get("where", ()), list[Filter]))))
 
     def events_without_paths(self) -> list[Event]:
         return [replace(event, text=without_paths(event.text)) for event in self.events]

@@ -42,6 +42,7 @@ from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import as_said, complete_options, current, existing
+from elastic_cp.tensor.days import incomplete
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.input.formats.lines import codec_of
 from elastic_cp.tensor.layout.grid import Grid
@@ -190,6 +191,8 @@ class Changing:
         seen = dataset.seen | Seen(numerals=unsent.seen.numerals) | _former_integers(dataset.schema, columns)
         if inputs and dataset.exists and not (notes.has_all_facts or view.spec.options.exact_labels):
             seen |= await spellings.stored_signs(view, replace(kept, tile_files=tuple(files)), plan.form)
+        lost = incomplete.after_an_add(seen, unsent.seen, plan.first_day, has_reread=bool(recognized.again))
+        seen = replace(seen, incomplete=lost)
         with_lists = await lists.saved(view, dataset, await self._options_after(columns))
         new = replace(
             rereading.after(

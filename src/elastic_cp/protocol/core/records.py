@@ -156,6 +156,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """No label of the long mode has two times, so they may be the riders' own, as days of birth are."""
     common_labels: dict[int, bytes] = {}
     """By mode, as `users.packed` gives them: whether many labels of the long mode use each row."""
+    in_filters: tuple[str, ...] = ()
+    """The same for the labels that filters name, as `filtered_users.of_many` gives them."""
     layer_sizes: tuple[tuple[int, ...], ...]
     """By mode, then layer."""
     dictionaries: Folder

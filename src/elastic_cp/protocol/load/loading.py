@@ -23,12 +23,13 @@ from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.protocol.load.fixed_modes import fixed_modes
 from elastic_cp.protocol.load.masking import Loaded, masking
 from elastic_cp.protocol.windows.versions import tile_files
+from elastic_cp.tensor.days import incomplete
 from elastic_cp.tensor.days.calendar import joined_hours
 from elastic_cp.tensor.days.period import checked_period, spanned_days, with_counts_of_adds
 from elastic_cp.tensor.days.two_columns import with_same_dates
 from elastic_cp.tensor.input.columns.dating import require_one_period
 from elastic_cp.tensor.input.unknown.matching import modes_of_time
-from elastic_cp.tensor.labelling import users
+from elastic_cp.tensor.labelling import filtered_users, users
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid, Sharding, plan_shards
@@ -113,6 +114,8 @@ async def load(view: View, inputs: Inputs) -> None:
         baseline=baseline,
         repeats=sum(tally.repeats for tally in tallies),
         dropped=unsent.dropped + sum(tally.void for tally in tallies),
+        incomplete=incomplete.within(seen.incomplete, period.days, spec.options),
+        in_filters=filtered_users.of_many(unsent.seen.users),
         superseded=unsent.superseded + sum(tally.superseded for tally in tallies),
         equal_rows=0 if inputs.dataset else equals.rows,
         **period._asdict(),

@@ -20,9 +20,10 @@ from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.input.columns import dating, selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
+from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.source import InputOptions, Mode, Schema, Seen
+from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.stored.columns import (
     VALUE,
     VOID,
@@ -146,6 +147,8 @@ class Window:
         """Likewise its time, for the columns of dates that are compared."""
         self._unfiltered: list[tuple[Array, Array]] = []
         """By file: the quarters of the `counted` column, and their rows."""
+        self._counted: list[list[tuple[Filter, int, Array]]] = [[] for _ in files]
+        """By file: the filters whose riders are counted, their columns, and each code's place in them."""
         for index in question.read_columns:
             if (column := question.columns[index]).role in ("label", "quarter"):
                 labels, (_, *codes) = common_codes(
@@ -157,6 +160,11 @@ class Window:
                 if index in (*question.rivals, *question.unfitted, *question.other_times):
                     for tables, own in zip(self._seconds, codes, strict=True):
                         tables[index] = labels.values[own] * QUARTER_S
+                for each_filter in filter(filtered_users.is_counted, question.options.where):
+                    if column.role == "label" and each_filter.name.lower() == column.name.lower():
+                        places = filtered_users.places_in(each_filter, labels.to_arrow())
+                        for counted, own in zip(self._counted, codes, strict=True):
+                            counted.append((each_filter, index, places[own]))
                 is_kept = self._wanted(column.name, labels) if index in question.sifted else None
                 for tables, own in zip(self.codes, codes, strict=True):
                     tables[index] = (
@@ -200,6 +208,7 @@ class Window:
     def marks(self, file: int, cut: Cut) -> tuple[Array | None, int]:
         """The rows that are kept unless a code leaves them out, or None for all; and how many are live."""
         question, has_void = self.question, cut.packed[VOID][2:] != (0, 0)
+        self._count_users(file, cut)
         if cut.is_live is None and not (
             has_void or None in question.sifted or self._darkness or self._seconds[file]
         ):
@@ -289,6 +298,18 @@ class Window:
                     f"dataset:{question.dataset.name}, column {question.schema.value!r}: {bad[1]}"
                 )
         return is_kept, int(found[0])
+
+    def _count_users(self, file: int, cut: Cut) -> None:
+        riders = self.question.stored.modes[self.question.dataset.long_mode].source
+        for own, column, table in self._counted[file]:
+            places = table.take(each(cut.numbers(column), cut.size), mode="clip")
+            is_live = (each(cut.numbers(VOID), cut.size) == 0) & (
+                True if cut.is_live is None else cut.is_live
+            )
+            if len(rows := filtered_users.some_of(is_live & (places >= 0))):
+                owners = np.searchsorted(offsets_of(cut.lengths), rows, "right") - 1
+                hashes = cut.labels.take(owners).hashes()
+                self.seen |= Seen(users=filtered_users.marks(own, riders, places[rows], hashes))
 
     def _dark(self, file: int, cut: Cut) -> Array:
         """The rows that `--unknown` leaves out, and nothing else does."""

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
-from elastic_cp.tensor.days import two_columns
+from elastic_cp.tensor.days import incomplete, two_columns
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
 from elastic_cp.tensor.input.columns import cells, dating, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
@@ -29,6 +29,7 @@ from elastic_cp.tensor.input.columns.timestamps import (
 )
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
+from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.labelling.labels import TRIAL_LABELS, coded_if_repeated
 from elastic_cp.tensor.labelling.numerals import OF_DATES, OF_MARKER, OF_THE_VALUE, of_key, signs_in
 from elastic_cp.tensor.labelling.spellings import (
@@ -39,7 +40,8 @@ from elastic_cp.tensor.labelling.spellings import (
     words_of,
 )
 from elastic_cp.tensor.labelling.styles import of_precision, of_repeated_quarter
-from elastic_cp.tensor.source import INSTANT, Batch, InputOptions, Mode, Numerals, Schema, Seen
+from elastic_cp.tensor.layout.survey import encode_column
+from elastic_cp.tensor.source import INSTANT, Batch, Filter, InputOptions, Mode, Numerals, Schema, Seen
 
 _TRIAL_TIMES = 100
 """If none of so many cells across a batch is a time, the rest are not tried, since that is slow."""
@@ -133,6 +135,8 @@ class _Rows:
         self._bare: set[str] = set()
         self._markers: set[str] = set()
         """In an add: those for which rows were dropped."""
+        self._dated: Mode | None = None
+        self._incomplete = Seen()
         self._flawed: np.ndarray | None = None
         """After an error, the rows that have that flaw, if they are known."""
         self.unfitted: dict[str, pa.Array] = {}
@@ -141,6 +145,7 @@ class _Rows:
     def batch(self, schema: Schema, first_bad: FirstBad) -> Batch:
         self._tidy([*schema.modes, *schema.key])
         options, rows_read = self._options, self._count
+        self._dated = schema.dated_mode or schema.dating_column
         self._drop_incomplete([mode.source for mode in schema.key], None)
         keys, keyed_at = (
             list(map(self._labels, schema.key)) if self._count else _no_labels(schema.key),
@@ -174,7 +179,7 @@ class _Rows:
         if self._count and not options.keeps_times:
             seen |= self._dates_seen(schema)
         seen |= Seen(numerals=frozenset(Numerals(OF_MARKER + each) for each in self._markers))
-        dropped = rows_read - self._count, self._kept
+        dropped, seen = (rows_read - self._count, self._kept), seen | self._incomplete
         if not self._count:
             seen |= self._signs_of_dates(schema)
             return Batch(
@@ -264,6 +269,8 @@ class _Rows:
         is_kept = np.ones(self._count, np.bool_)
         for number, mode in enumerate(schema.filters):
             own = self._passing(number, mode)
+            if filtered_users.is_counted(options.where[number]):
+                seen |= self._users(options.where[number], mode, own.is_kept, schema)
             seen, is_kept = seen | own.seen, is_kept & own.is_kept
             if dated and mode.source == dated.source and not mode.time_part:  # As with 20250311.
                 due = self._apart(dated, own.is_kept)._days_seen(dated, schema).touched_days
@@ -272,6 +279,27 @@ class _Rows:
         used.update(dated.sources if dated else ())
         self._columns = {name: column for name, column in self._columns.items() if name in used}
         self._keep(is_kept)
+        return seen
+
+    def _users(self, own: Filter, column: Mode, is_kept: np.ndarray, schema: Schema) -> Seen:
+        """Any other mode may turn out to be the riders. A flawed label is refused later, if it is kept."""
+        seen, rows = Seen(), filtered_users.some_of(is_kept == own.keeps)
+        for mode in (mode for mode in schema.modes if not mode.time_part and mode.source != column.source):
+            some = copy.copy(self)
+            some._columns = {name: self._columns[name] for name in (*mode.sources, *column.sources)}
+            some._known_labels, some._seconds, is_some = {}, {}, np.bincount(rows, minlength=self._count) > 0
+            for each in some._columns.values():
+                empty = cells.missing_cells(each, self._options, nan_is_empty=True)
+                is_some &= True if empty is None else ~empty
+            some._keep(is_some)
+            with suppress(InputError):
+                if some._count:
+                    places, (labels, codes) = (
+                        filtered_users.places_in(own, some._labels(column)),
+                        encode_column(some._labels(mode)),
+                    )
+                    hashes = labels.hashes()[codes][places >= 0]
+                    seen |= Seen(users=filtered_users.marks(own, mode.source, places[places >= 0], hashes))
         return seen
 
     def _days_seen(self, dated: Mode, schema: Schema, *, counts: bool = False) -> Seen:
@@ -380,7 +408,12 @@ class _Rows:
                     self._refuse_markers(name, gaps[name])
         for name, rows in gaps.items() if self._options.keeps_times else ():
             self._markers |= cells.markers_among(self._columns[name].filter(as_arrow(rows)), self._options)
-        self._keep(~np.logical_or.reduce(list(gaps.values())))
+        are_lost, dated = np.logical_or.reduce(list(gaps.values())), self._dated
+        seconds = (
+            self._times_or_zeros(replace(dated, time_part="date")) if dated else np.zeros(self._count, int)
+        )
+        self._incomplete |= Seen(incomplete=incomplete.by_day(seconds // DAY_S, are_lost))
+        self._keep(~are_lost)
 
     def _refuse_markers(self, name: str, gaps: np.ndarray) -> None:
         """A format that has nulls of its own needs no word for them, so that may be a real label."""
