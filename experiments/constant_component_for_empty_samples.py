@@ -1,4 +1,4 @@
-"""Would a constant component give an empty sample no events, and at what cost? Run from the repository's root.
+"""Would a constant component give an empty sample no events, and at what cost? Run from the root.
 
 See journal/bugs/an-empty-sample-of-a-wide-matrix-holds-events.md.
 """
