@@ -155,7 +155,8 @@ def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:
     is_known = not summary.may_be_cut and (mode := mode_of_days(earlier)) and has_the_dates(earlier, mode)
     is_cut = any(event.text.endswith(CUT_SHORT) for event in summary.events)
     is_settled = summary.converged and not is_cut and not summary.options.get("fix")
-    return Earlier(tuple(summary.weights), gain, tuple(summary.weekdays) if is_known else (), is_settled)
+    weekdays = tuple(summary.weekdays) if is_known else ()
+    return Earlier(tuple(summary.weights), gain, weekdays, is_settled, summary.event_worth)
 
 
 def notes_on(earlier: ResultFolder, is_read_alike: bool = False) -> dict[str, str]:

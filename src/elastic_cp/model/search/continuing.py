@@ -33,6 +33,8 @@ class Earlier(msgspec.Struct, frozen=True):
     """How many Mondays, Tuesdays and so on it had. Empty unless that is certain."""
     is_settled: bool = True
     """Whether its search and its training both came to their end. If not, as good a gain proves nothing."""
+    event_worth: float = 1.0
+    """What one event adds to a value."""
 
 
 class Counted(msgspec.Struct, frozen=True, eq=False):
@@ -88,7 +90,7 @@ def counted(
             own, gain = (division := Division.of(problem, weighed, margins, patterns)).quick()
             term: list[Any] = [gain, float(weighed.values.sum(dtype=np.float64)) / unit]
             if settles:
-                own, excess = division.settled(own, rank)
+                own, excess = division.settled(own, rank, earlier.event_worth)
                 chances = np.minimum(min(1, COUNTED / problem.totals.nnz) / run.scales, 1)
                 # The earlier weights are such a division too, with as much noise.
                 term += [

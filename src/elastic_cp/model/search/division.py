@@ -58,10 +58,10 @@ class Division(NamedTuple):
             null = poisson_null_losses(block, all_margins, len(own), margins[0].sum(), unit).sum()
         return own, float(null - loss)
 
-    def settled(self, quick: Array, kept: int) -> tuple[Array, Array]:
+    def settled(self, quick: Array, kept: int, worth: float) -> tuple[Array, Array]:
         """The counts, with the patterns after the `kept` ones as one, and their sums' excess variances.
 
-        That is what they have beyond a Poisson count's.
+        That is what they have beyond a Poisson count's, whose events are each worth so much.
         """
 
         def merged(own: Array) -> Array:
@@ -78,9 +78,9 @@ class Division(NamedTuple):
             own = merged(self._fitted(block := self.block, THOROUGH)[0])
         counts[: len(own)] = own
 
-        shaken = merged(self._fitted(_shaken(block), THOROUGH)[0])
+        shaken = merged(self._fitted(_shaken(block, worth), THOROUGH)[0])
         shares = own / own.sum(axis=1, keepdims=True).clip(1e-300)
-        excess = np.square(shaken - shares * shaken.sum(axis=1, keepdims=True)) - own * (1 - shares)
+        excess = np.square(shaken - shares * shaken.sum(axis=1, keepdims=True)) - worth * own * (1 - shares)
         return counts, excess.sum(axis=0).clip(0) * counts.sum() / (own.sum() or 1)
 
     @property
@@ -102,10 +102,11 @@ class Division(NamedTuple):
         return own, kernel.gauge(len(own)).sum()
 
 
-def _shaken(block: Block) -> Block:
+def _shaken(block: Block, worth: float) -> Block:
     """No value becomes zero."""
     signs, values = np.random.default_rng(0).integers(2, size=len(block.values), dtype=np.int8), block.values
-    return replace(block, values=values + (2 * signs - 1) * np.minimum(np.sqrt(values), 0.999 * values))
+    steps = np.minimum(worth**0.5 * np.sqrt(values), 0.999 * values)
+    return replace(block, values=values + (2 * signs - 1) * steps)
 
 
 def _nulls(margins: list[Array]) -> list[Array]:
