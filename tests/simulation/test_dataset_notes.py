@@ -93,7 +93,7 @@ def calls_after_a_move(count):
         digests = {own.file.path: own.file.fingerprint for own in listing.to_hash()[0]}
         listing.pair_by_bytes(digests, {})
         listing.settle_moves(lambda *_: False, InputOptions(key=("card",)), set())
-        moved = identity.relocated(added, listing.recognized(digests))
+        moved = identity.relocated(added, listing.recognized(digests, {}))
         assert not ordering.risen(added, moved)
     assert [own.file for own in moved] == [file("new", hour) for hour in range(count)]
     return sum(own.callcount for own in profile.getstats())
