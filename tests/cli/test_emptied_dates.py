@@ -118,3 +118,51 @@ def test_an_outage_of_an_emptied_end_is_no_day_of_zeros(cluster):
     result = fit(taps, cluster, "hour", unknown=dark)
     assert len(result.summary.dates) == 7 and per_week(result) == pytest.approx(700, rel=1e-3)
     assert elastic_cp.verify(result, taps).agrees
+
+
+PICKED = {
+    "week=11": 7,
+    "week=11 station=Quiet": 7,
+    "week!=10 week!=12 station=Busy": 7,
+    "day=2025-03-10,2025-03-11": 2,
+    "day:date=2025-03-10..2025-03-16": 7,
+    "card!=3 station=Quiet": 21,
+}
+
+
+@pytest.fixture(scope="module")
+def three_weeks(cluster, tmp_path_factory):
+    """The quiet station is shut on Sundays."""
+    taps = pd.concat(
+        [taps_on("Busy", range(21)), taps_on("Quiet", [day for day in range(21) if day % 7 < 6])],
+        ignore_index=True,
+    )
+    taps = taps.assign(week=taps.time.dt.isocalendar().week, day=taps.time.dt.strftime("%F"))
+    taps.to_csv(path := tmp_path_factory.mktemp("picked") / "taps.csv", index=False)
+    stored = {"modes": ["card", "station", "time", "week", "day"], "dated_by": "time"}
+    (whole := cluster.dataset("picked")).add(path, **stored)
+    return path, whole, stored
+
+
+@pytest.mark.parametrize("where", PICKED)
+def test_dates_that_another_column_leaves_out_are_no_emptied_ends(cluster, three_weeks, tmp_path, where):
+    path, whole, stored = three_weeks
+    (chosen := cluster.dataset(tmp_path.name)).add(path, where=where.split(), **stored)
+    for source in (path, whole, chosen):
+        result = elastic_cp.fit(source, 1, modes=["card", "time:hour"], where=where.split(), cluster=cluster)
+        assert len(result.summary.dates) == PICKED[where]
+
+
+def test_a_week_is_picked_among_the_days_that_an_add_has_emptied(cluster, three_weeks):
+    path, _, stored = three_weeks
+    (quiet := cluster.dataset("picked-quiet")).add(path, where="station=Quiet", **stored)
+    result = elastic_cp.fit(quiet, 1, modes=["card", "time:hour"], where="week=11", cluster=cluster)
+    assert result.summary.weekdays[:6] == [1] * 6
+
+
+def test_a_week_with_late_rows_still_picks_its_dates(cluster):
+    taps = taps_on("Busy", range(21))
+    filed = taps.time + pd.to_timedelta((taps.index % 10 == 0).astype(int), "D")
+    taps["week"] = filed.dt.isocalendar().week
+    result = elastic_cp.fit(taps, 1, modes=["card", "time:hour"], where="week=11", cluster=cluster)
+    assert len(result.summary.dates) == 8

@@ -472,6 +472,8 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """By day, the rows that `--drop-incomplete` took."""
     users: dict[str, int] = {}
     """The riders of the filters' labels, as `filtered_users.marks` gives them."""
+    passed: dict[str, DayHours] = {}
+    """By column, those of the `unfiltered` rows that pass its filters."""
 
     @property
     def has_counts(self) -> bool:
@@ -494,13 +496,15 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
         def hours(own: DayHours, theirs: DayHours) -> DayHours:
             return joined_hours(own + theirs) if own and theirs else own or theirs
 
-        *fields, kept, every, lost, users = zip(*map(msgspec.structs.astuple, (self, other)), strict=True)
+        pairs = zip(*map(msgspec.structs.astuple, (self, other)), strict=True)
+        *fields, kept, every, lost, users, passed = pairs
         return msgspec.structs.replace(
             Seen(*starmap(joined, fields)),
             day_hours=hours(*kept),
             unfiltered=hours(*every),
             incomplete=joined_tables(lost[0], lost[1], operator.add),
             users=joined_tables(users[0], users[1], operator.or_),
+            passed=joined_tables(passed[0], passed[1], hours),
         )
 
 

@@ -81,5 +81,5 @@ async def open_block(
         _, portions = await both(compute(partial(open_buckets, step, portions)), read(following))
         progress.note_step(session, ends, step := following)
     await compute(partial(open_buckets, step, portions))
-    seen = replace(window.seen, unfiltered=await compute(window.take_unfiltered))
+    seen = await compute(window.take_seen)
     return replace(await compute(opener.finish), rows=window.kept), Unsent(window.dropped, 0, seen)

@@ -7,7 +7,7 @@ Rules:
 - In less than a week no weekday comes twice. There the first dates are thin if together they are so beside
   each of the others. But Monday to Friday or Saturday is a working week, and is taken as a whole one is.
 - A date whose rows `--where` has all left out is a day too. At an end that is not named, it must have been
-  a whole day before that.
+  a whole day before that, and no filter may have picked other dates.
 - A last date that ends at the hour at which the first began, whole weeks later, is one day with it.
 - A closed date with a few rows is no day. Nor is one within the period that has only the end of a night.
   Their rows are *strays*.
@@ -23,6 +23,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.tensor.days import picked_dates
 from elastic_cp.tensor.days.calendar import (
     DAYS_A_WEEK,
     DAYTIME,
@@ -134,7 +135,10 @@ def spanned_days(days: DayHours, options: InputOptions, seen: Seen) -> list[int]
 
 def with_counts_of_adds(seen: Seen, of_adds: Seen, options: InputOptions) -> Seen:
     """Of a job on a dataset, whose stored rows do not show the days that its own filters have emptied."""
-    return replace(seen, unfiltered=of_adds.unfiltered) if options.emptied and of_adds.unfiltered else seen
+    if not (options.emptied and of_adds.unfiltered):
+        return seen
+    picked = picked_dates.among(picked_dates.among(of_adds.unfiltered, of_adds), seen)
+    return replace(seen, unfiltered=picked, passed={})
 
 
 def _with_emptied_ends(days: DayHours, options: InputOptions, seen: Seen) -> InputOptions:
@@ -152,6 +156,7 @@ def _emptied_ends(days: DayHours, options: InputOptions, seen: Seen) -> list[int
     """The dates beyond those with rows that were whole days before `--where` chose among the rows."""
     since, until = day_of(options.since or date.min), day_of(options.until or date.max)
     unfiltered = tuple((day, own) for day, own in seen.unfiltered if since <= day <= until)
+    unfiltered = picked_dates.among(unfiltered, seen)
     if not (beyond := {day: own for day, own in unfiltered if days and not days[0][0] <= day <= days[-1][0]}):
         return []
     period, usual = period_of(unfiltered, options), _usual([own.amount for _, own in unfiltered])

@@ -64,6 +64,12 @@ class Question(msgspec.Struct, frozen=True, dict=True):
         return self.column_of(self.dated) if self.dated and self.options.may_empty_an_end else None
 
     @functools.cached_property
+    def filtered(self) -> dict[str, int]:
+        """The columns of the filters, but for that of the riders, who stand for no dates."""
+        columns = {mode.source.lower(): self.column_of(mode) for mode in self.schema.filters}
+        return {name: column for name, column in columns.items() if column is not None}
+
+    @functools.cached_property
     def columns(self) -> tuple[Column, ...]:
         return columns_of(stored_form(self.stored, self.dataset.long_mode))
 
@@ -146,7 +152,7 @@ class Window:
         self._seconds: list[dict[int, Array]] = [{} for _ in files]
         """Likewise its time, for the columns of dates that are compared."""
         self._unfiltered: list[tuple[Array, Array]] = []
-        """By file: the quarters of the `counted` column, and their rows."""
+        """By file: the quarters of the `counted` column; their rows, and those that pass each `filtered`."""
         self._counted: list[list[tuple[Filter, int, Array]]] = [[] for _ in files]
         """By file: the filters whose riders are counted, their columns, and each code's place in them."""
         for index in question.read_columns:
@@ -156,7 +162,10 @@ class Window:
                 )
                 self.lists[index] = labels = self._on_its_calendar(column, labels)
                 if index == question.counted:
-                    self._unfiltered = [(labels.values[own], np.zeros(len(own), np.int64)) for own in codes]
+                    self._unfiltered = [
+                        (labels.values[own], np.zeros((1 + len(question.filtered), len(own)), np.int64))
+                        for own in codes
+                    ]
                 if index in (*question.rivals, *question.unfitted, *question.other_times):
                     for tables, own in zip(self._seconds, codes, strict=True):
                         tables[index] = labels.values[own] * QUARTER_S
@@ -241,16 +250,24 @@ class Window:
     def _count_unfiltered(self, file: int, cut: Cut, live: Array | slice) -> None:
         if (column := self.question.counted) is not None:
             _, rows = self._unfiltered[file]
-            rows += np.bincount(each(cut.numbers(column), cut.size)[live], minlength=len(rows))
+            quarters = each(cut.numbers(column), cut.size)[live]
+            rows[0] += np.bincount(quarters, minlength=rows.shape[1])
+            for passed, at in zip(rows[1:], self.question.filtered.values(), strict=True):
+                codes = self.codes[file][at].take(each(cut.numbers(at), cut.size)[live])
+                passed += np.bincount(quarters[codes != LEFT_OUT], minlength=len(passed))
 
-    def take_unfiltered(self) -> DayHours:
-        """Those since the last call."""
-        days = joined_hours(
-            day for own, rows in self._unfiltered for day in hours_of_quarters(own, rows, rows.astype(float))
-        )
+    def take_seen(self) -> Seen:
+        """It counts the unfiltered rows since the last call."""
+
+        def days(at: int) -> DayHours:
+            counts = ((own, rows[at], rows[at].astype(float)) for own, rows in self._unfiltered)
+            return joined_hours(day for own in counts for day in hours_of_quarters(*own))
+
+        passed = {name: own for at, name in enumerate(self.question.filtered, 1) if (own := days(at))}
+        seen = replace(self.seen, unfiltered=days(0), passed=passed)
         for _, rows in self._unfiltered:
             rows[:] = 0
-        return days
+        return seen
 
     def _compare_periods(self, seconds: dict[int, Array], is_kept: Array) -> None:
         question, options = self.question, self.question.options

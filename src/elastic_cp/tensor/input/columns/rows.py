@@ -266,15 +266,22 @@ class _Rows:
         timed = (mode for mode, own in zip(schema.filters, options.where, strict=True) if own.time_part)
         self._drop_incomplete([name for mode in timed for name in mode.sources], None)
         seen = self._days_seen(dated, schema, counts=options.may_empty_an_end) if dated else Seen()
-        is_kept = np.ones(self._count, np.bool_)
+        is_kept, passed = np.ones(self._count, np.bool_), dict[str, np.ndarray]()
         for number, mode in enumerate(schema.filters):
             own = self._passing(number, mode)
+            passed[mode.source.lower()] = own.is_kept & passed.get(mode.source.lower(), True)
             if filtered_users.is_counted(options.where[number]):
                 seen |= self._users(options.where[number], mode, own.is_kept, schema)
             seen, is_kept = seen | own.seen, is_kept & own.is_kept
             if dated and mode.source == dated.source and not mode.time_part:  # As with 20250311.
                 due = self._apart(dated, own.is_kept)._days_seen(dated, schema).touched_days
                 seen |= Seen(skipped_days=seen.touched_days - due)
+        if dated and seen.unfiltered:
+            counts = {
+                name: self._apart(dated, rows)._days_seen(dated, schema, counts=True).unfiltered
+                for name, rows in passed.items()
+            }
+            seen = replace(seen, passed=counts)
         used = {schema.value, *(name for mode in (*schema.modes, *schema.key) for name in mode.sources)}
         used.update(dated.sources if dated else ())
         self._columns = {name: column for name, column in self._columns.items() if name in used}
