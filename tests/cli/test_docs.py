@@ -61,11 +61,15 @@ def test_the_tutorial(desk):
     assert "Weekend middays" in shared and not (desk / "to-share/factors/card").exists()
 
 
-def test_the_tutorial_on_generated_weeks(desk):
+def generate_the_weeks():
     shutil.rmtree("taps")
-    making = re.findall(r"^    (elastic-cp generate .*\n)", (DOCS / "tutorial.md").read_text(), re.MULTILINE)
+    follow("".join(re.findall(r"^    (elastic-cp generate .*\n)", (DOCS / "tutorial.md").read_text(), re.M)))
+
+
+def test_the_tutorial_on_generated_weeks(desk):
+    generate_the_weeks()
     commands = [block for block in blocks("tutorial.md", "sh") if "cluster" not in block]
-    answers = follow("".join(making + commands))
+    answers = follow("".join(commands))
     outages = pyarrow.csv.read_csv("taps/week-2/_outages.csv").to_pylist()
     listed = set(re.findall(r"^(Station \d+) +(\w+)", answers["anomalies"], re.MULTILINE))
     assert listed >= {("Station 00017", "Wed"), ("Station 00001", "Sun"), ("Station 00014", "Sun")}
@@ -88,7 +92,15 @@ def follow_the_weekly_script(desk, page):
     assert run_json("jobs", "--cluster", "team") == []
 
 
+def test_the_python_page_on_generated_weeks(desk):
+    generate_the_weeks()
+    names = {}
+    exec("".join(blocks("python.md", "python")), names)
+    assert names["expected"][0] >= 0 and names["next_week"].summary.total > 80_000
+
+
 def test_the_python_page(desk):
+    pyarrow.parquet.write_table(pyarrow.csv.read_csv("taps/week-2/taps.csv"), "taps/week-2/taps.parquet")
     names = {}
     exec("".join(blocks("python.md", "python")), names)
     assert names["expected"][0] >= 0 and names["next_week"].summary.warm_start
