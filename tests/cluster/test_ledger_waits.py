@@ -19,6 +19,7 @@ from elastic_cp.cluster.ledger.etcd_ledger import PAGE_VALUES, EtcdLedger
 from elastic_cp.cluster.ledger.etcd_process import ledger_hosts_of
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.control import LEDGER_PATIENCE_S, Control
+from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Spec
 from elastic_cp.protocol.core.registry import Registry, encode
@@ -235,7 +236,13 @@ def test_a_distant_client_has_time_to_greet_the_leader_after_greeting_the_ledger
     spec = Spec(inputs=(), options=InputOptions(), settings=Settings(rank=2))
     record = JobRecord(id="j", submitted_at=0, spec=spec, state="running")
     stored = {"seat": Entry(SEAT, 1), "jobs/j": Entry(encode(record), 2)}
-    ledger = SimpleNamespace(read=lambda key: asyncio.sleep(max(0.25, 2.5 - clock.now), stored[key]))
+
+    async def read(key):
+        distance.measure(asyncio.get_running_loop())
+        distance.note_answer(await asyncio.sleep(max(0.25, 2.5 - clock.now), 0.25))
+        return stored[key]
+
+    ledger = SimpleNamespace(read=read)
     network = SimpleNamespace(call=lambda *_, **__: asyncio.sleep(1.25, Progress(epoch=0, phase="")))
     clock, cluster = VirtualBridge(), Cluster.__new__(Cluster)
     cluster._control, cluster._bridge, cluster._run = Control(network, ledger), clock, clock.run

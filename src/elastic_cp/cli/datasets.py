@@ -107,6 +107,8 @@ def show(name: _Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
 
 
 def _notes(facts: "DatasetFacts") -> Iterator[str]:
+    if not facts.confirmed:
+        yield "note: no coordinator has confirmed its copies and erasures; ask again in a moment"
     if facts.copies.out_of_reach:
         yield f"note: no running node has {facts.copies.out_of_reach:,} of its {facts.copies.files:,} files"
     troubles = dict.fromkeys(

@@ -28,6 +28,8 @@ def status(
     as_json: p.Json = False,
 ) -> None:
     """Show one job, or else the nodes and the jobs that have not ended."""
+    from elastic_cp.protocol.access.overview import UNLED  # Other commands start without the protocol.
+
     with showing_stalls(cluster) as connected:
         if job is not None:
             _show_job(connected.job(job).status(), as_json)
@@ -35,6 +37,7 @@ def status(
             nodes, active, notes = connected.survey()
             # A silent leader must not be waited for twice.
             is_led = any(node.alive and "coordinator" in node.roles for node in nodes)
+            notes = notes if is_led or UNLED in notes else [UNLED, *notes]
             _show_cluster(nodes, active, notes, connected.datasets() if is_led else [], as_json)
 
 

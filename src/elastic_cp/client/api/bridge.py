@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from elastic_cp.errors import ElasticError
+from elastic_cp.protocol.core import distance
 
 T = TypeVar("T")
 
@@ -38,6 +39,7 @@ class Bridge:
 
     def __init__(self) -> None:
         self._loop = _Loop()
+        distance.measure(self._loop)
         self._thread = threading.Thread(target=self._loop.run_forever, name="elastic-cp", daemon=True)
         self._thread.start()
         self._owner, self._is_closed, self._starting = os.getpid(), False, threading.RLock()

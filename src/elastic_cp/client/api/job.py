@@ -27,6 +27,7 @@ from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, NO_COORDINATOR, PR
 from elastic_cp.protocol.access.exporting import keep_connected
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.access.patience import Patience
+from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
 from elastic_cp.protocol.core.tasks import abandon, every, first, now
@@ -37,7 +38,6 @@ _POLL_S = 0.25
 _NO_NODES = "no node of the cluster is running"
 _NO_ANSWER = "no answer from the ledger or the nodes"
 _SILENCE_S = PROGRESS_TIMEOUT_S + 0.5
-_TRIPS_TO_CONNECT = 12
 _ROLL_CALL_S = 0.5
 """Dead nodes refuse at once. Waiting for silent ones would delay the news of the stall."""
 
@@ -259,11 +259,10 @@ async def look_at(
 ) -> tuple[JobRecord, Status]:
     """One deadline covers the ledger and the leader, since one paused machine can hold up both.
 
-    It also covers a `lookup` that has only just ended, but for what the client's distance explains of that.
+    It also covers a `lookup` that has only just ended.
     """
-    began, record = now(), await control.job(job)
-    looked_s = began - lookup[0] if lookup and began - lookup[1] < _POLL_S else 0.0
-    due_at = began + PROGRESS_TIMEOUT_S - max(0.0, looked_s - _TRIPS_TO_CONNECT * (now() - began))
+    began = lookup[0] if lookup and now() - lookup[1] < _POLL_S else now()
+    due_at, record = began + PROGRESS_TIMEOUT_S, await control.job(job)
     return record, await status_of(control, record, insists=True, patient=patient, timeout_s=due_at - now())
 
 
@@ -421,6 +420,7 @@ async def _undeleted(control: Control, job: str) -> JobRecord | None:
 async def _no_node_runs(control: Control, timeout_s: float | None) -> bool:
     """False if that is not known in time."""
     try:
-        return not await asyncio.wait_for(control.any_node_runs(), timeout_s)
+        async with distance.timeout(timeout_s):
+            return not await control.any_node_runs()
     except TimeoutError:
         return False

@@ -7,6 +7,7 @@ import msgspec
 
 from elastic_cp.client.wording import in_natural_order
 from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, PROBES_AT_ONCE, Control
+from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.tasks import both, every, now
 from elastic_cp.protocol.jobs.messages import NodeStatus
@@ -45,7 +46,7 @@ async def machines(control: Control) -> list[Machine]:
     async def usage_of(node: NodeStatus) -> Usage | None:
         async with turns:
             left_s = min(ASK_TIMEOUT_S, deadline - now())
-            is_asked = node.alive and left_s > 0
+            is_asked = node.alive and left_s + distance.allowance_s() > 0
             return await ask(control.network, node.member.address, GetUsage(), left_s) if is_asked else None
 
     by_name = defaultdict(list)

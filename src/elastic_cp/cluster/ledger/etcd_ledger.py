@@ -1,12 +1,12 @@
 """The ledger of real machines: etcd."""
 
-import asyncio
 import ssl
 from collections.abc import Sequence
 from typing import Any
 
 from elastic_cp.cluster.ledger.agreement import Agreement, Page
 from elastic_cp.cluster.ledger.gateway import AnswerTooLarge, Gateway
+from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
 
 PAGE_KEYS = 1024
@@ -89,7 +89,8 @@ class EtcdLedger:
 async def serves(ledger: Ledger) -> bool:
     """Whether it commits an entry now."""
     try:
-        await asyncio.wait_for(ledger.read("probe"), PROBE_S)
+        async with distance.timeout(PROBE_S):
+            await ledger.read("probe")
     except (LedgerUnavailable, TimeoutError):
         return False
     return True

@@ -14,6 +14,7 @@ import h11
 
 from elastic_cp.cluster.network.sockets import split_address
 from elastic_cp.cluster.network.tls import Tls
+from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.tasks import now
 
 READ_BYTES = 1 << 20
@@ -30,6 +31,7 @@ class _Line(asyncio.Protocol):
     """Does its own TLS. uvloop's logs a fatal error for a connection that is given up as it opens."""
 
     stream: asyncio.Transport
+    _greeted_at: float
 
     def __init__(self, tls: Tls) -> None:
         self.reader = asyncio.StreamReader()
@@ -44,6 +46,7 @@ class _Line(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.stream = cast(asyncio.Transport, transport)
+        self._greeted_at = now()
         self._watch_host(True)
         self.data_received(b"")
 
@@ -57,6 +60,7 @@ class _Line(asyncio.Protocol):
         elif not self.stream.is_closing():
             self.stream.write(self._tls.output())
         if self._tls.is_established and not self.opened.is_set():
+            distance.note_answer(now() - self._greeted_at)
             self._watch_host(False)
             self.opened.set()
 
@@ -83,7 +87,7 @@ class Poster:
 
     async def post(self, address: str, target: str, body: bytes) -> tuple[int, bytes]:
         """The answer's status and body. Raises OSError. A cancelled post ends its connection."""
-        line = await self._line(address)
+        line, began = await self._line(address), now()
         http, status, parts = h11.Connection(h11.CLIENT), 0, []
         headers = [("Host", address), ("Content-Length", str(len(body)))]
         try:
@@ -103,6 +107,7 @@ class Poster:
                 self._idle[address].append(line)
             else:
                 line.stream.abort()
+        distance.note_answer(now() - began)
         return status, b"".join(parts)
 
     def close(self) -> None:

@@ -21,7 +21,7 @@ from elastic_cp.cluster.ledger.fellows import (
 )
 from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
 from elastic_cp.errors import ElasticError, InputError
-from elastic_cp.protocol.core import consenting
+from elastic_cp.protocol.core import consenting, distance
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Network
 from elastic_cp.protocol.core.registry import Registry
@@ -104,7 +104,7 @@ async def _asking(config: ClusterConfig, host: LedgerHost, patience_s: float) ->
     ledger = EtcdLedger([host.client_address], config.caller_tls)
     try:
         with contextlib.suppress(LedgerUnavailable, TimeoutError):
-            async with asyncio.timeout(patience_s):
+            async with distance.timeout(patience_s):
                 yield ledger
     finally:
         await ledger.close()
@@ -168,6 +168,7 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
 
 async def resume_ledger(config: ClusterConfig, *, lose_history: bool) -> None:
     """Starts the ledger if it waits. Only `lose_history` is a consent to what it has lost."""
+    distance.measure(asyncio.get_running_loop())
     has_ordered = not config.is_local and await _until_serving(config, lose_history)
     async with connect(config) as (_, ledger):
         registry = Registry(ledger, PATIENCE_S)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from elastic_cp import submissions
 from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.access.uploading import Uploader
-from elastic_cp.protocol.core import bounds, placement
+from elastic_cp.protocol.core import bounds, distance, placement
 from elastic_cp.protocol.core.job_ids import new_job_id
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import (
@@ -233,7 +233,7 @@ class Control:
         turns, answers, until = (
             asyncio.Semaphore(PROBES_AT_ONCE),
             dict[Member, Member](),
-            now() + ALL_SILENT_S,
+            now() + ALL_SILENT_S + distance.allowance_s(),
         )
 
         async def hear(member: Member) -> None:
@@ -276,7 +276,7 @@ class Control:
             machines = {node.member.machine for node in nodes if node.alive}
             if (len(machines) > 1 and not any(node.expected for node in nodes)) or now() > deadline:
                 return
-            if self._on_stall and len(machines) < 2 and now() > tell_at:
+            if self._on_stall and len(machines) < 2 and now() > tell_at + distance.allowance_s():
                 self._on_stall("waiting for a second machine" if nodes else NO_COORDINATOR)
                 tell_at = now() + 1.0
             await asyncio.sleep(0.25)
@@ -353,7 +353,7 @@ class Control:
         while True:
             await asyncio.sleep(ASK_TIMEOUT_S)
             with contextlib.suppress(TimeoutError, LedgerUnavailable, Stalled):
-                async with asyncio.timeout(ASK_TIMEOUT_S):
+                async with distance.timeout(ASK_TIMEOUT_S):
                     record = await self.registry.job(job)
                 if record and record.deleted:
                     _existing(job, record)
@@ -376,13 +376,13 @@ class Control:
         return answer
 
     def timeout(self, seconds: float) -> contextlib.AbstractAsyncContextManager[None]:
-        """For work that needs the leader. The time for which that waits for a core does not count."""
+        """For work that needs the leader. Its wait for a core, and the client's distance, do not count."""
 
         def is_excused(_: float) -> bool:
             lease = self._lease[0]
             return lease is not None and self._excuses.has_one(lease.leader.address, lease.leader.pid, now())
 
-        return fair_timeout(seconds, is_excused)
+        return fair_timeout(seconds, is_excused, distance.allowance_s)
 
     def _noted(self, record: JobRecord, text: str) -> JobRecord:
         return record.with_event(Event(self.wall_clock(), "note", text))

@@ -7,12 +7,14 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError, Stalled
-from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, Control
 from elastic_cp.protocol.core import traces
-from elastic_cp.protocol.core.dataset_states import Copies, DatasetState, state_of
+from elastic_cp.protocol.core.dataset_states import DatasetState, Pending, state_of
 from elastic_cp.protocol.core.datasets import PREFIX, DatasetRecord, checked_name
-from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.core.tasks import both, now
 from elastic_cp.protocol.jobs.messages import GetOverview
+from elastic_cp.protocol.storage.counting import counted
+from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.tensor import veiling
 from elastic_cp.tensor.source import Filter
 
@@ -27,11 +29,13 @@ async def dataset_state(control: Control, name: str) -> tuple[DatasetRecord, Dat
     """Both are of one version."""
     record, overview = await dataset_record(control, name), await control.ask_leader(GetOverview())
     for state in overview.datasets if overview else ():
+        if state.name == name and state.version > record.version:  # A change came between the two.
+            record = await dataset_record(control, name)
         if (state.name, state.version) == (name, record.version):
             # Nothing tells whose rows they have.
             strays = overview.strays if overview and record.erased_in else ()
             return record, replace(state, jobs_before_erasure=(*state.jobs_before_erasure, *strays))
-    return record, (await _from_the_ledger(control, [record]))[0]
+    return record, (await _without_a_leader(control, [record]))[0]
 
 
 async def dataset_states(control: Control) -> list[DatasetState]:
@@ -39,7 +43,7 @@ async def dataset_states(control: Control) -> list[DatasetState]:
     if overview := await control.ask_leader(GetOverview()):
         return list(overview.datasets)
     records = [record for record in await control.registry.datasets() if record.exists]
-    return await _from_the_ledger(control, records) if records else []
+    return await _without_a_leader(control, records) if records else []
 
 
 async def delete_dataset(control: Control, name: str) -> None:
@@ -81,13 +85,23 @@ async def _until_readers_have_begun(control: Control, name: str) -> None:
             record = await control.registry.job(job)
 
 
-async def _from_the_ledger(control: Control, records: list[DatasetRecord]) -> list[DatasetState]:
+async def _without_a_leader(control: Control, records: list[DatasetRecord]) -> list[DatasetState]:
+    """The nodes are asked for their copies. Only a leader can tell that no restore has undone an erasure."""
     (jobs, _), nodes = await control.registry.readable_jobs(), await control.nodes()
     known, alive = [node.member for node in nodes], [node.member for node in nodes if node.alive]
-    known += (await control.registry.roster()).unwiped.values()
-    states = (state_of(each, jobs.values(), known, alive, Copies.recorded(each, alive)) for each in records)
-    kept = await control.registry.files_kept()
-    return [replace(state, keeps_files=kept.is_in_force(records)) for state in states]
+    names = [file.name for record in records for file in record.current_files()]
+    found, (roster, kept) = await both(
+        Inventory.for_files(control.network, alive, names, ASK_TIMEOUT_S),
+        both(control.registry.roster(), control.registry.files_kept()),
+    )
+    known += roster.unwiped.values()
+
+    def unconfirmed(record: DatasetRecord) -> DatasetState:
+        state = state_of(record, jobs.values(), known, alive, counted(record, found))
+        erasure = state.erasure or (Pending((), ()) if record.erased_in else None)
+        return replace(state, erasure=erasure, keeps_files=kept.is_in_force(records), confirmed=False)
+
+    return list(map(unconfirmed, records))
 
 
 def _existing(name: str, record: DatasetRecord | None) -> DatasetRecord:

@@ -1,16 +1,18 @@
 """What only the leader knows cheaply: which jobs have not ended, and which the ledger has lost."""
 
-from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.control import NO_COORDINATOR, Control
 from elastic_cp.protocol.core.datasets import ID_PREFIX
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.jobs.messages import GetOverview, Nudge
 
+UNLED = f"{NO_COORDINATOR}, which alone knows whether files lack copies and nodes have caught up"
+
 
 async def unended_jobs(control: Control) -> tuple[list[JobRecord], list[str]]:
     """Oldest first, and lines for the operator. Without a leader, every record is read."""
     if (overview := await control.ask_leader(GetOverview())) is None:
-        return [record for record in await control.jobs() if not record.ended], []
+        return [record for record in await control.jobs() if not record.ended], [UNLED]
     records = await every(map(control.registry.job, overview.unended))
     notes = [
         f"nodes hold files of {kind} {job}, which this ledger does not know. If a machine was started on "

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import Never, TypeVar
 
 from elastic_cp.errors import Stalled
+from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Explain
 from elastic_cp.protocol.core.tasks import first, now
@@ -53,7 +54,7 @@ class Patience:
                 why[:] = await explain()
 
         async def run_out() -> Never:
-            while not (self.has_run_out and self.waited_s >= STALLED_AFTER_S):
+            while not (self.has_run_out and self.waited_s >= STALLED_AFTER_S + distance.allowance_s()):
                 await asyncio.sleep(_TICK_S)
             raise Stalled("\n  ".join(["no answer from the ledger", *why]))
 

@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable
 from datetime import date
 
 import msgspec
+from msgspec.structs import replace
 
 from elastic_cp.protocol.core import traces
 from elastic_cp.protocol.core.datasets import DatasetRecord
@@ -36,10 +37,26 @@ class Copies(msgspec.Struct, frozen=True):
         return Copies(len(counts), size, min(counts, default=0), counts.count(0))
 
     @staticmethod
-    def recorded(record: DatasetRecord, alive: Iterable[Member]) -> "Copies":
-        """By the holders in the ledger, for when the nodes have not been asked."""
-        ids, files = {node.id for node in alive}, (each.stored for each in record.current_files())
-        return Copies.of((file.size, len(ids.intersection(file.holders))) for file in files)
+    def recorded(record: DatasetRecord, alive: Iterable[Member], losses: "Losses | None") -> "Copies":
+        """Until the next count: by the holders in the ledger, less those that the last count disproved."""
+        ids, lost = {node.id for node in alive}, losses.files if losses else ()
+        unasked = ids - losses.asked if losses else ids
+        copies = Copies.of(
+            (each.stored.size, len((unasked if each.name in lost else ids).intersection(each.stored.holders)))
+            for each in record.current_files()
+        )
+        if losses and copies.out_of_reach:
+            last = losses.copies
+            return replace(copies, damaged_weeks=last.damaged_weeks, absent_weeks=last.absent_weeks)
+        return copies
+
+
+class Losses(msgspec.Struct, frozen=True):
+    """The files that a count found on none of the nodes that it `asked`."""
+
+    files: set[str]
+    asked: set[str]
+    copies: Copies
 
 
 class Pending(msgspec.Struct, frozen=True):
@@ -65,6 +82,8 @@ class DatasetState(msgspec.Struct, frozen=True, kw_only=True):
     restored_in: int | None = None
     """The version that a backup brought back, undoing any later erasure. None after the next erasure."""
     keeps_files: bool = False
+    confirmed: bool = True
+    """False while no coordinator has checked the copies, and whether erasures are complete."""
 
 
 def pinning(name: str, version: int, jobs: Iterable[JobRecord]) -> list[JobRecord]:

@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, Protocol, TypeVar
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.pings import Pings
 from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
 from elastic_cp.protocol.core.refusals import refusal_of
@@ -53,7 +54,7 @@ class Caller(Protocol):
 async def ask(caller: Caller, address: str, request: Request[T], timeout_s: float | None) -> T | None:
     """One attempt. None if the peer does not answer in time or refuses, unless it refuses the input."""
     try:
-        async with asyncio.timeout(timeout_s):
+        async with distance.timeout(timeout_s):
             return await caller.call(address, request)
     except (Unreachable, TimeoutError):
         return None

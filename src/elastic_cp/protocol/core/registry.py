@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.model.scalars import as_python
-from elastic_cp.protocol.core import bounds, long_lists
+from elastic_cp.protocol.core import bounds, distance, long_lists
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import FolderRecord
@@ -101,7 +101,7 @@ def _key_of(record: JobRecord | DatasetRecord) -> str:
 
 
 async def _tell_of_silence(on_stall: OnStall) -> Never:
-    await asyncio.sleep(STALLED_AFTER_S)
+    await distance.sleep(STALLED_AFTER_S)
     while True:
         on_stall("no answer from the ledger")
         await asyncio.sleep(1.0)
@@ -461,11 +461,12 @@ class Registry:
 
     async def _insist(self, attempt: Callable[[], Awaitable[T]]) -> T:
         failure = LedgerUnavailable("the ledger is unavailable (no answer in time); any write may yet land")
+        patience_s = self._patience_s and self._patience_s + distance.allowance_s()
         try:
-            async with asyncio.timeout(self._patience_s) as limit:
+            async with asyncio.timeout(patience_s) as limit:
                 while True:
                     try:
-                        with renewed_by_answers(limit, self._patience_s):
+                        with renewed_by_answers(limit, patience_s):
                             return await self._timed(attempt())
                     except LedgerUnavailable as error:
                         failure, self._failure = error, str(error)

@@ -10,13 +10,12 @@ import functools
 import math
 from collections import Counter
 from collections.abc import Awaitable, Callable
-from datetime import date
 from typing import TypeAlias
 
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.core.dataset_states import Copies
+from elastic_cp.protocol.core.dataset_states import Copies, Losses
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.forwarding import Downward
 from elastic_cp.protocol.core.peers import Caller, ask
@@ -32,7 +31,7 @@ from elastic_cp.protocol.jobs.drains import Drains
 from elastic_cp.protocol.jobs.duties import Duties, Rota
 from elastic_cp.protocol.jobs.homing import homes_by_file
 from elastic_cp.protocol.nodes.root import Root
-from elastic_cp.protocol.storage import inventory, mending, repair_plan
+from elastic_cp.protocol.storage import counting, inventory, mending, repair_plan
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import DAMAGED, TakeStock
 from elastic_cp.protocol.windows.parts import span_of_index
@@ -57,16 +56,6 @@ def title(record: Kept) -> str:
     return f"job {record.id}" if isinstance(record, JobRecord) else f"dataset {record.name}"
 
 
-def _lost_weeks(record: DatasetRecord, found: Inventory, *, damaged: bool) -> tuple[date, ...]:
-    lost = (
-        own
-        for own in record.tile_files
-        for file in own.named()
-        if not found.of(file.name) and bool(found.damaged(file.name)) == damaged
-    )
-    return tuple(sorted({own.monday for own in lost if own.last_day}))
-
-
 class Upkeep:
     def __init__(
         self, cluster: Cluster, catalog: Catalog, root: Root, drains: Drains, duties: Duties
@@ -79,6 +68,8 @@ class Upkeep:
         """Those who are told what each repair of a dataset has left."""
         self._copies: dict[str, tuple[tuple[int, int], Copies]] = {}
         """By dataset, with the version and the generation of the membership."""
+        self._losses: dict[str, Losses] = {}
+        """By dataset, once this leader has counted it."""
         self._whole_in: dict[str, int] = {}
         self._sound: dict[tuple[str, int], set[tuple[str, Member]]] = {}
         """By job and generation of the membership: the copies that its repairs have read or written."""
@@ -180,8 +171,13 @@ class Upkeep:
         """As they were last counted, unless the version or the nodes have changed since."""
         occasion = record.version, self._members.generation
         if record.id not in self._copies or self._copies[record.id][0] != occasion:
-            self._copies[record.id] = occasion, Copies.recorded(record, self._members.alive())
+            recorded = Copies.recorded(record, self._members.alive(), self._losses.get(record.id))
+            self._copies[record.id] = occasion, recorded
         return self._copies[record.id][1]
+
+    def knows_copies(self, record: DatasetRecord) -> bool:
+        """Whether this leader has counted them, or saw the dataset begin."""
+        return record.id in self._losses or record.id in self._whole_in
 
     def stock(self, record: Kept) -> object:
         """Changes within an audit of any change to its files on a live node."""
@@ -289,13 +285,11 @@ class Upkeep:
         async def count() -> Inventory:
             found = await Inventory.for_files(down, alive, files, members.patience_s)
             if isinstance(record, DatasetRecord):
-                counts = ((each.stored.size, len(found.of(each.name))) for each in record.current_files())
-                copies = replace(
-                    Copies.of(counts),
-                    damaged_weeks=_lost_weeks(record, found, damaged=True),
-                    absent_weeks=_lost_weeks(record, found, damaged=False),
-                )
+                copies = counting.counted(record, found)
                 self._copies[record.id] = (record.version, generation), copies
+                lost = {name for name in files if not found.of(name)} if copies.out_of_reach else set()
+                asked = {node.id for node in alive if node not in found.silent} if lost else set()
+                self._losses[record.id] = Losses(lost, asked, copies)
             return found
 
         async def mend() -> tuple[Inventory, bool] | None:

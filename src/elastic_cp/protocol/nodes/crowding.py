@@ -35,8 +35,13 @@ class Excuses:
 
 
 @contextlib.asynccontextmanager
-async def fair_timeout(seconds: float, is_excused: Callable[[float], bool]) -> AsyncIterator[None]:
-    """Counts only time in which this process runs. `is_excused` takes the seconds since it was last asked."""
+async def fair_timeout(
+    seconds: float, is_excused: Callable[[float], bool], more_s: Callable[[], float] = float
+) -> AsyncIterator[None]:
+    """Counts only time in which this process runs. `is_excused` takes the seconds since it was last asked.
+
+    `more_s` is asked once, when the time is up.
+    """
     loop = asyncio.get_running_loop()
     timer: asyncio.TimerHandle
 
@@ -45,7 +50,7 @@ async def fair_timeout(seconds: float, is_excused: Callable[[float], bool]) -> A
         if is_excused(passed_s := loop.time() - since):
             pause_s = min(max(TICK_S, 2 * passed_s), RAREST_LOOKS_S)
         elif left_s <= TICK_S:
-            return timeout.reschedule(loop.time())
+            return timeout.reschedule(loop.time() + more_s())
         else:
             left_s -= min(passed_s, 2 * TICK_S, left_s)
             pause_s = min(TICK_S, left_s)
