@@ -19,14 +19,14 @@ def lose_a_file(world):
 async def test_without_a_leader_the_nodes_are_asked_for_their_copies(world):
     await add(world)
     mend = lose_a_file(world)
-    (leader := world.leader).pause()
+    resume = world.leader.pause()
     one, (listed,), (_, notes) = await asyncio.gather(
         state_of(world), dataset_states(world.control), unended_jobs(world.control)
     )
     assert (one.copies.fewest, one.copies.out_of_reach, listed.copies.fewest) == (0, 1, 0)
     assert not one.confirmed and "no answer from the coordinator" in notes[0]
     mend()
-    leader.resume()
+    resume()
 
 
 @scenario()
@@ -35,9 +35,9 @@ async def test_without_a_leader_no_erasure_is_called_complete(world):
     await erase(world)
     await asyncio.sleep(30)
     assert (state := await state_of(world)).confirmed and not state.erasure
-    (leader := world.leader).pause()
+    resume = world.leader.pause()
     assert (await state_of(world)).erasure
-    leader.resume()
+    resume()
 
 
 @scenario(machines=5)
