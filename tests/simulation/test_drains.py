@@ -226,3 +226,30 @@ def test_jobs_that_wait_their_turn_keep_no_machine_that_cannot_have_their_input(
         await world.control.drain(leaving, undo=True)
 
     test_datasets.play(story, World(0, 5))
+
+
+@pytest.mark.parametrize("is_the_last", [True, False])
+def test_a_queued_add_keeps_the_last_machine_that_has_its_shared_folder(is_the_last):
+    async def story(world, taps):
+        world.declare(is_assumed=False)
+        leaving, paths = followers(world)[-1].machine, list(taps.feed.files)
+        await finished(world, await taps.add(paths[:1]))
+        having = {leaving} if is_the_last else {leaving, followers(world)[-2].machine}
+        world.unmounted += sorted({place.machine for place in world.places} - having)
+        world.wires.delays.append(lambda flight: flight.kind == "Open" and 2.0)
+        drops = [await taps.drop(date(2025, 3, 4)) for _ in range(14)]
+        job = await taps.add(paths)
+        await world.control.drain(leaving)
+        while not any(node.released for node in await world.control.nodes()):
+            await asyncio.sleep(0.5)
+        assert world.records[drops[-1]].ended == is_the_last
+        world.wires.delays.clear()
+        for place in world.on(leaving):
+            place.kill()
+        await finished(world, job)
+        world.unmounted.clear()
+        for place in world.on(leaving):
+            place.start()
+        await world.control.drain(leaving, undo=True)
+
+    test_datasets.play(story, World(0, 5))

@@ -37,7 +37,7 @@ def status(
             nodes, active, notes = connected.survey()
             # A silent leader must not be waited for twice.
             is_led = any(node.alive and "coordinator" in node.roles for node in nodes)
-            notes = notes if is_led or UNLED in notes else [UNLED, *notes]
+            notes = notes if is_led or not nodes or UNLED in notes else [UNLED, *notes]
             _show_cluster(nodes, active, notes, connected.datasets() if is_led else [], as_json)
 
 

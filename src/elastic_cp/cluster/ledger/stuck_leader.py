@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import logging
 import signal
+import sys
 from pathlib import Path
 from typing import Never
 
@@ -59,6 +60,13 @@ async def _has_more(folder: Path, committed: int) -> bool:
 
 
 async def _pause(etcd: asyncio.subprocess.Process) -> None:
+    """Another process ends the pause too, in case this one is itself paused meanwhile."""
+    waking = f"import os, time; time.sleep({PAUSE_S + 1}); os.kill({etcd.pid}, {signal.SIGCONT:d})"
+    waker = None
+    with contextlib.suppress(OSError):
+        waker = await asyncio.create_subprocess_exec(
+            sys.executable, "-I", "-S", "-c", waking, stderr=asyncio.subprocess.DEVNULL
+        )
     try:
         with contextlib.suppress(ProcessLookupError):
             etcd.send_signal(signal.SIGSTOP)
@@ -66,3 +74,6 @@ async def _pause(etcd: asyncio.subprocess.Process) -> None:
     finally:
         with contextlib.suppress(ProcessLookupError):
             etcd.send_signal(signal.SIGCONT)
+        if waker:
+            with contextlib.suppress(ProcessLookupError):
+                waker.kill()

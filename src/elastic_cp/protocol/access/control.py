@@ -375,6 +375,11 @@ class Control:
             self._silence = revision, now() + SILENCE_KEPT_S
         return answer
 
+    @property
+    def knows_a_leader(self) -> bool:
+        """After `ask_leader`, false only if no node has ever led."""
+        return self._lease[0] is not None
+
     def timeout(self, seconds: float) -> contextlib.AbstractAsyncContextManager[None]:
         """For work that needs the leader. Its wait for a core, and the client's distance, do not count."""
 

@@ -12,7 +12,9 @@ UNLED = f"{NO_COORDINATOR}, which alone knows whether files lack copies and node
 async def unended_jobs(control: Control) -> tuple[list[JobRecord], list[str]]:
     """Oldest first, and lines for the operator. Without a leader, every record is read."""
     if (overview := await control.ask_leader(GetOverview())) is None:
-        return [record for record in await control.jobs() if not record.ended], [UNLED]
+        return [record for record in await control.jobs() if not record.ended], [
+            UNLED
+        ] * control.knows_a_leader
     records = await every(map(control.registry.job, overview.unended))
     notes = [
         f"nodes hold files of {kind} {job}, which this ledger does not know. If a machine was started on "

@@ -2,26 +2,69 @@
 
 A record is written about a hundred times, and etcd keeps its last 5,000 writes in memory. So these lists are
 written once, before the record, which has only their numbers. They are erased after the record is.
+
+An entry holds up all others while it crosses the links between the ledger's hosts. So a list that would make
+the job's entry of lists large is written before it, in pieces, and that entry has only its name.
 """
 
 from collections.abc import Mapping
 
+import xxhash
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.tensor.source import InputOptions
 
 LONG_BYTES = 4096
+PIECE_BYTES = 16_000
+"""At 1 Mbit/s it is committed before its writer would ask a second member, which sends it once more."""
 
 
 def of(record: JobRecord) -> list[str]:
     return [each for each in _all_of(record) if len(each) >= LONG_BYTES]
 
 
-def extended(lists: list[str] | None, record: JobRecord) -> list[str]:
+def as_stored(lists: list[str]) -> tuple[list[str], dict[str, str]]:
+    """The lists or their names, and by key the pieces of the named ones."""
+    stored, pieces, room = [], dict[str, str](), PIECE_BYTES
+    for listed in lists:
+        if len(listed) <= room:
+            room -= len(listed)
+            stored.append(listed)
+        else:
+            stored.append(name := _name_of(listed))
+            starts = range(0, len(listed), PIECE_BYTES)
+            pieces |= {
+                key: listed[at : at + PIECE_BYTES] for key, at in zip(_keys(name), starts, strict=True)
+            }
+    return stored, pieces
+
+
+def has_pieces(stored: list[str]) -> bool:
+    return any(each.startswith("#") for each in stored)
+
+
+def joined(stored: list[str], pieces: Mapping[str, str]) -> list[str] | None:
+    """None if a piece has been erased, or is damaged."""
+    named = (each for each in stored if each.startswith("#"))
+    whole = {name: "".join(pieces.get(key, "") for key in _keys(name)) for name in named}
+    is_sound = all(_name_of(listed) == name for name, listed in whole.items())
+    return [whole.get(each, each) for each in stored] if is_sound else None
+
+
+def extended(stored: list[str] | None, more: list[str]) -> list[str]:
     """With those that the job has since had from a dataset. Erased ones stay so."""
-    new = [each for each in of(record) if each not in (lists or ())]
-    return new if lists is None else [*lists, *new] if lists and new else lists
+    new = [each for each in more if each not in (stored or ())]
+    return new if stored is None else [*stored, *new] if stored and new else stored
+
+
+def _name_of(listed: str) -> str:
+    return f"#{xxhash.xxh3_128_hexdigest(listed.encode())}-{-(-len(listed) // PIECE_BYTES)}"
+
+
+def _keys(name: str) -> list[str]:
+    digest, _, count = name[1:].partition("-")
+    return [f"{digest}/{number}" for number in range(int(count))]
 
 
 def are_behind(lists: list[str], stored: JobRecord) -> bool:

@@ -192,8 +192,7 @@ class Registry:
 
     async def create_job(self, record: JobRecord) -> JobRecord:
         numbered = replace(record, turn=await self._swap("turn", int, lambda last: (last or 0) + 1))
-        if lists := long_lists.of(record):
-            await self._swap(f"lists/{record.id}", list[str], lambda found: lists if found is None else found)
+        if await self.add_lists(record):
             numbered = replace(numbered, has_long_lists=True)
         return await self._swap(f"jobs/{record.id}", JobRecord, lambda found: found or numbered)
 
@@ -230,10 +229,23 @@ class Registry:
 
     async def add_lists(self, record: JobRecord) -> bool:
         """Before a record is written with new options. Returns its `has_long_lists`."""
-        if not long_lists.of(record):
+        if not (lists := long_lists.of(record)):
             return record.has_long_lists
-        await self._swap(f"lists/{record.id}", list[str], lambda found: long_lists.extended(found, record))
-        self._lists.pop(record.id, None)
+        job = record.id
+        known = await self._retry(lambda: self._read_lists(job)) if record.has_long_lists else []
+        new, pieces = long_lists.as_stored([each for each in lists if each not in known])
+        turns = asyncio.Semaphore(1 + int(distance.allowance_s()))  # A distant writer mostly waits.
+
+        async def write(key: str, piece: str) -> None:
+            async with turns:
+                self._written[key] = 0, None  # It is new, as a rule, and so needs no read.
+                await self._swap(key, str, lambda found: found if found == piece else piece)
+
+        await every(write(f"lists/{job}/{key}", piece) for key, piece in pieces.items())
+        stored = await self._swap(f"lists/{job}", list[str], lambda found: long_lists.extended(found, new))
+        if pieces and not stored:  # They have been erased meanwhile.
+            await self._erase_pieces(job)
+        self._lists.pop(job, None)
         return True
 
     async def erase_lists(self, job: str, *, job_stays: bool = False) -> None:
@@ -241,10 +253,26 @@ class Registry:
         self._lists.pop(job, None)
         left = [""] * job_stays
         await self._swap(f"lists/{job}", list[str], lambda found: found if found == left else left)
+        await self._erase_pieces(job)
+
+    async def _erase_pieces(self, job: str) -> None:
+        for key in await self._retry(lambda: self._ledger.revisions(f"lists/{job}/")):
+            await self._swap(key, str, lambda found: found if found == "" else "")
+
+    async def _read_lists(self, job: str) -> list[str]:
+        """One attempt. Pieces are erased after the entry that names them."""
+        for _ in range(2):
+            entry = await self._ledger.read(f"lists/{job}")
+            stored, prefix = decode(entry, list[str]) if entry else [], f"lists/{job}/"
+            found = await self._ledger.scan(prefix) if long_lists.has_pieces(stored) else {}
+            pieces = {key.removeprefix(prefix): decode(each, str) for key, each in found.items()}
+            if (lists := long_lists.joined(stored, pieces)) is not None:
+                return lists
+        raise ElasticError(f"a list of job {job} is damaged in the ledger")
 
     async def jobs_with_lists(self) -> set[str]:
         keys = await self._retry(lambda: self._ledger.revisions("lists/"))
-        return {key.removeprefix("lists/") for key in keys}
+        return {key.split("/")[1] for key in keys}
 
     async def dataset(self, name: str) -> DatasetRecord | None:
         """Also one that has been deleted, or whose first add has not ended."""
@@ -373,8 +401,7 @@ class Registry:
         if not (isinstance(value, JobRecord) and value.has_long_lists and value.spec):
             return value
         if (lists := self._lists.pop(value.id, None)) is None or long_lists.are_behind(lists, value):
-            entry = await self._ledger.read(f"lists/{value.id}")
-            lists = decode(entry, list[str]) if entry else []
+            lists = await self._read_lists(value.id)
         self._lists = dict([*self._lists.items(), (value.id, lists)][-REMEMBERED_KEYS:])
         return cast(T, change(value, lists))
 

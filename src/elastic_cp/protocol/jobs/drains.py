@@ -20,9 +20,12 @@ from elastic_cp.protocol.core.tasks import now
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs.view import Cluster, some
 from elastic_cp.protocol.jobs.catalog import Catalog
+from elastic_cp.protocol.listing import last_mounts
 from elastic_cp.protocol.storage.inventory import is_whole
 
 LOOKING = "the leader is looking at the jobs"
+ASK_AGAIN_S = 30.0
+"""Whether a shared folder has been mounted on a machine that stays."""
 LAST_COPIES = 2
 """A machine that has been told to stop waits only for so many. The third can be made without it."""
 
@@ -60,6 +63,8 @@ class Drains:
         """By name: those that it held or that those jobs make, and those that the jobs may still change."""
         self._inputs: dict[tuple[str, int], dict[frozenset[str], str]] = {}
         """By job and run: each set of machines that alone has some input files, with one of those."""
+        self._last_to_mount: dict[tuple[str, ...], tuple[int, float, set[str]]] = {}
+        """By the paths of jobs that have yet to list them: for which drain, until when, and the machines."""
         self._counts: dict[str, tuple[Closed, dict[str, set[frozenset[Member]]]]] = {}
         """By job, then by drained node: all the holders of each file that it may have."""
         self._loans: dict[str, tuple[float, set[str]]] = {}
@@ -94,6 +99,25 @@ class Drains:
         for key, record in reading.items():
             if key not in self._inputs and (inputs := await self._cluster.registry.inputs(record)):
                 self._inputs[key] = {machines: paths[-1] for machines, paths in inputs.by_holders().items()}
+
+    def wants_mounts(self) -> set[tuple[str, ...]]:
+        """The paths in shared folders of each job that came before the drain, and has yet to list them."""
+        records = self._catalog.records.values() if self._drained() else ()
+        unlisted = (each for each in records if _may_read_input(each) and each.id in self._earlier)
+        wanted = {self._shared_paths(each) for each in unlisted if (each.id, each.run) not in self._inputs}
+        return wanted - {()}
+
+    async def ask_for_mounts(self) -> None:
+        """Apart from `look`, since a mount may hang."""
+        members, wanted = self._members, self.wants_mounts()
+        self._last_to_mount = {key: own for key, own in self._last_to_mount.items() if key in wanted}
+        for paths in sorted(wanted):
+            occasion, until, _ = self._last_to_mount.get(paths, (None, 0.0, None))
+            if occasion != (asked_in := members.drain_serial) or now() > until:
+                staying = [nodes[0] for nodes in placement.by_machine(members.usable())]
+                drained = placement.by_machine(list(filter(members.is_alive, self._drained())))
+                found = await last_mounts.needed(self._cluster, paths, [own[0] for own in drained], staying)
+                self._last_to_mount[paths] = asked_in, now() + ASK_AGAIN_S, found
 
     def closed_to(self, record: JobRecord | DatasetRecord) -> Closed:
         serial = self._members.drain_serial
@@ -171,7 +195,21 @@ class Drains:
         inputs = record.spec.inputs if record.spec else ()
         if all(each.startswith(PREFIX) or objects.is_url(each) for each in inputs):
             return False
-        return not self._folders or any(each.is_assumed or machine in each.on for each in self._folders)
+        if not self._folders or any(each.is_assumed or machine in each.on for each in self._folders):
+            return True
+        if not (paths := self._shared_paths(record)):
+            return False
+        asked_in, _, machines = self._last_to_mount.get(paths, (None, 0.0, set()))
+        return asked_in != self._members.drain_serial or machine in machines
+
+    def _shared_paths(self, record: JobRecord) -> tuple[str, ...]:
+        """Its inputs that may lie in a folder that is declared as shared."""
+        folders = (each for each in self._folders if not objects.is_url(each.path))
+        if not (record.spec and any(not (each.on or each.is_assumed) for each in folders)):
+            return ()
+        return tuple(
+            each for each in record.spec.inputs if not (each.startswith(PREFIX) or objects.is_url(each))
+        )
 
     def _files_on(
         self,

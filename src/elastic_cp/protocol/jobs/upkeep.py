@@ -90,7 +90,7 @@ class Upkeep:
     async def repair(self) -> None:
         """Replaces every job's lost copies, when nodes come or go, when the job ends, and now and then."""
         members, scope, leaving = self._members, Scope(), self._members.roster.leaving
-        generation = members.generation
+        generation, asking = members.generation, None
 
         def is_urgent() -> bool:
             return members.roster.leaving != leaving or (
@@ -105,6 +105,10 @@ class Upkeep:
                         await members.changed.until(is_urgent)
                 leaving, generation = members.roster.leaving, members.generation
                 await self._duties.turn("looking at the drains", self._drains.look())
+                if self._drains.wants_mounts() and (asking is None or asking.done()):
+                    asking = scope.spawn(
+                        self._duties.turn("asking for mounts", self._drains.ask_for_mounts())
+                    )
                 if (audit := int(members.clock / AUDIT_EVERY_S)) != self._audit:
                     await self._duties.turn("the audit", self._take_stock(audit))
                     self._audit = audit
