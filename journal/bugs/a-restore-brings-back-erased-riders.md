@@ -24,7 +24,7 @@ And a disk that was away during a restore with `UNDO_ERASURES=yes` had the mista
 
 **An erasure is confirmed only once the disks have its receipt, and nothing but a later receipt takes that away.** `changes/receipts.py` has the rules.
 
-- The job writes it to two machines or stalls, and the sweep gives one to every machine.
+- The job has it written to two machines or stalls, and the sweep gives one to every machine. Beyond five copies and 64 MB in all, a machine gets an empty stub, so that it still knows of the erasure.
 - It has the digests without their salt. So it can outlast `dataset delete`, after which it tells nothing to anyone who lacks a backup.
 - The script gathers the receipts in the data directory before it moves anything, and lets go of them only once they lie in a restored dataset's folder.
 - The leader submits an erasure of what the dataset lacks, and no job reads it until then. Only digests are taken, so a mistaken drop is still undone.
@@ -38,6 +38,6 @@ The script marks a machine that had no folder of the dataset. A confirmed receip
 
 **What the scripts cannot know.** They take a disk that has the dataset's folder for a current one. A machine that was itself put back to a snapshot knows only the erasures up to then. `e85b66e` wrote no receipts, so its erasures get theirs when this release first runs, and its restore script carries none. So the note that the dataset has gone back stays in `status` until the operator's word, also after the cluster's own erasure.
 
-**Cost.** Each machine stores 60 bytes or more for each erased label, and gets them again at each erasure. An erasure waits 1 s longer beside a hung disk. The restore reads its backup once more. A local cluster's copy that is started by itself needs `dataset reopen`.
+**Cost.** A receipt has 60 bytes or more for each erased label, and is written again at each erasure. At first the leader sent it to every machine: with 512 of them and 400,000 labels that was 37 GB, which the test of a leader at full size caught. Now nodes make and fetch it, and the leader compares only names unless there has been a restore. An erasure waits 1 s longer beside a hung disk. The restore reads its backup once more. A local cluster's copy that is started by itself needs `dataset reopen`.
 
 **Tests.** `tests/simulation/test_undone_erasures.py`, and `tests/cluster/test_dataset_backups.py` with the manual's scripts.

@@ -8,6 +8,7 @@ import pytest
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import delete_dataset
 from elastic_cp.protocol.access.overview import delete_job
+from elastic_cp.protocol.changes import receipts
 from elastic_cp.protocol.core import consenting
 from elastic_cp.protocol.core.datasets import Change
 from tests.simulation import users
@@ -164,6 +165,26 @@ def test_an_erasure_just_before_the_machines_stopped_is_repeated():
         assert restore.taps.checker.versions[-1].erased == set(restore.riders)
 
     (restore := Restore(0)).world.run(story)
+
+
+@pytest.mark.parametrize("holders_are_lost", [False, True])
+def test_stubs_tell_of_a_large_receipt_that_only_a_few_machines_have(holders_are_lost):
+    async def story(world):
+        await restore.play()
+        holders = [place for place in world.places if any(receipts_on(place).values())]
+        assert len(holders) == 2 and all(map(receipts_on, world.places))
+        for place in holders if holders_are_lost else ():
+            put_back(place, {name: own for name, own in contents(place).items() if "/erasures/" not in name})
+        fit = await restore.taps.fit()
+        restore.start()
+        if not holders_are_lost:
+            return await restore.assert_gone(fit)
+        await asyncio.sleep(40)
+        assert "cannot be read" in await notes(world) and not world.records[fit].pin
+
+    restore = Restore(0)
+    restore.world.limits += [(receipts, "LEAST_COPIES", 2), (receipts, "BYTES_OF_COPIES", 0)]
+    restore.world.run(story)
 
 
 async def delete(restore):

@@ -12,7 +12,7 @@ from elastic_cp.protocol.access import keys
 from elastic_cp.protocol.access.leaving import leave
 from elastic_cp.protocol.access.rendering import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
-from elastic_cp.protocol.changes import cut_times, late_options, lost_zeros, speller, trimming
+from elastic_cp.protocol.changes import cut_times, late_options, lost_zeros, receipts, speller, trimming
 from elastic_cp.protocol.changes import messages as changes
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
@@ -268,6 +268,7 @@ class Node:
             Leave: functools.partial(leave, host),
             train.StageAndRead: self._stage_and_read,
             **self._store.handlers(),
+            receipts.MakeReceipt: functools.partial(receipts.make, host, self._store),
             storage.PutPiece: Pieces(self._store, host.me).put,
             listing.ListInputs: self._lister.list_inputs,
             listing.ListShare: self._lister.list_share,

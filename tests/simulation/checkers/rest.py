@@ -67,10 +67,11 @@ def litter(world):
 
 
 def _is_a_needed_receipt(world, name):
-    """That of a dataset's latest erasure, or one from before its deletion."""
+    """That of a dataset's latest erasure, or an earlier one while it is deleted or its notes are lost."""
     found = re.fullmatch("(.*)/erasures/([0-9]+)-.*", name)
     return found and any(
-        each.id == found[1] and (int(found[2]) == each.erased_in or int(found[2]) < each.deleted_in)
+        each.id == found[1]
+        and (int(found[2]) == each.erased_in or int(found[2]) < each.deleted_in or each.addendum)
         for each in world.datasets.records.values()
     )
 

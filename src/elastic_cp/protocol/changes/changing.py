@@ -75,8 +75,6 @@ class Changing:
         changing = cls(view, change, dataset := await claims.claim(view, change.dataset))
         if not claims.committed(dataset, view.epoch.job):
             await changing._look()
-        elif change.erases:
-            changing._notes = await notes_of.load(view, dataset, needs_files=False)
         return changing
 
     async def finish(self) -> None:
@@ -93,7 +91,7 @@ class Changing:
                 changed = replace(changed, version=dataset.version + 1)
                 await claims.commit(view, dataset, replace(dataset, reopened_in=changed.version), changed)
         if change.erases and dataset.erased_in:
-            await receipts.leave(view, dataset, self._notes.erased)
+            await receipts.leave(view, dataset)
 
         def ended(record: JobRecord) -> JobRecord:
             text = f"dataset {dataset.name} has {changed.rows:,} rows in version {changed.version}"
@@ -134,7 +132,7 @@ class Changing:
             return erased
         view = self._view
         listings = await saved_records.list_disks(view.down, view.cluster.members, self._dataset.id)
-        found = await undone.find(view.cluster, self._dataset, listings, erased, known="")
+        found = await undone.find(view.cluster, self._dataset, listings)
         return await self._compute(lambda: receipts.joined(erased, found.erased))
 
     def _erases(self) -> bool:
@@ -209,6 +207,7 @@ class Changing:
             rows_by_day=writing.rows_by_day(kept, plan, replies),
             before=before,
             erased_in=dataset.version + 1 if self._change.erases else dataset.erased_in,
+            erased_by=view.epoch.job if self._change.erases else dataset.erased_by,
         )
         if self._repeats_erasures() and dataset.may_lack_erasures:  # The operator must still hear of it.
             new = replace(new, restored_in=dataset.version + 1)
@@ -245,7 +244,8 @@ class Changing:
             rows=new.rows,
         )
         await _await_third_copies(view, dataset.claim_folder)
-        return changed, await claims.commit(view, dataset, new, changed)
+        await claims.commit(view, dataset, new, changed)
+        return changed, new
 
     def _plan(
         self, columns: Schema, grid: Grid, before: date | None, read: Sequence[Added], recognized: Recognized

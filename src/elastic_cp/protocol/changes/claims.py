@@ -94,7 +94,7 @@ async def claim(view: View, name: str) -> DatasetRecord:
     return await view.cluster.registry.update_dataset(name, change)
 
 
-async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed) -> DatasetRecord:
+async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed) -> None:
     earlier = {each.name for each in claimed.current_files()}
     saved = NewFiles(
         view, {each.name: each.stored for each in new.current_files() if each.name not in earlier}
@@ -124,7 +124,7 @@ async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed
 
     # A job that was cancelled or taken over learns it by this write.
     await view.writer.write(replace)
-    return await view.cluster.registry.update_dataset(claimed.name, change)
+    await view.cluster.registry.update_dataset(claimed.name, change)
 
 
 def _changed_by(record: JobRecord) -> str | None:

@@ -3,7 +3,8 @@
 Rules:
 - A receipt has the digests of all labels that were erased up to one version. It lacks their salt, so it tells
   nothing without a record of that dataset.
-- An erasure is confirmed only once two machines have its receipt. Every other machine gets one too.
+- An erasure is confirmed only once two machines have its receipt. Every other machine gets one too, or
+  if that is large, an empty stub which says that there is one. The leader carries none.
 - A receipt leaves a disk only for one that covers it, or of a later era. It outlasts the dataset's deletion,
   and the manual's script carries it across every restore.
 - The operator's word to undo erasures begins an era, in the ledger and in every later receipt. So no old disk
@@ -14,21 +15,22 @@ import asyncio
 import contextlib
 import hashlib
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.backup_folders import RECEIPTS
 from elastic_cp.protocol.core.datasets import DatasetRecord
-from elastic_cp.protocol.core.peers import Caller
-from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.core.peers import Caller, ask
+from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.tasks import Signal, few_at_a_time, first, now
 from elastic_cp.protocol.epochs.view import Cluster, Hindrance, View
-from elastic_cp.protocol.storage.messages import Located, Put
+from elastic_cp.protocol.storage import saved_records
+from elastic_cp.protocol.storage.messages import Copy, Located, Put
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, SLOW_COPY_S
 from elastic_cp.protocol.storage.saved_records import TIMEOUT_S, Listings
 from elastic_cp.protocol.storage.store import Store
@@ -37,7 +39,9 @@ from elastic_cp.tensor.stored import erasures
 T = TypeVar("T")
 
 SENT_AT_ONCE = 16
-_NAME = re.compile("[0-9]+-([0-9]+)-[0-9a-f]+-[0-9a-f]+")
+LEAST_COPIES, BYTES_OF_COPIES = 5, 64 << 20
+STUB = "stub"
+_NAME = re.compile(f"(([0-9]+)-([0-9]+)-([0-9a-f]+)-([0-9a-f]+))-([0-9a-f]+|{STUB})")
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -46,67 +50,143 @@ class Receipt(msgspec.Struct, frozen=True):
     unlisted: str = ""
 
 
-class Packed(NamedTuple):
-    name: str
-    """Within the folder: the version, the era, a mark of the salt, and the checksum."""
-    data: Array
+class Stem(NamedTuple):
+    """What a receipt's name tells. Its checksum follows."""
+
+    version: int
+    era: int
+    salt: str
+    """A mark of it. A dataset that is deleted and begun again has another."""
+    history: str
+    """A ledger that has gone back gives the same number to another erasure."""
+
+    @staticmethod
+    def of(record: DatasetRecord) -> "Stem":
+        salt = hashlib.blake2b(key=record.salt, digest_size=16, person=b"receipt").hexdigest()
+        history = hashlib.blake2b(f"{record.erased_by} {bool(record.addendum)}".encode(), digest_size=8)
+        return Stem(record.erased_in, record.era, salt, history.hexdigest())
+
+    def name(self, ending: str) -> str:
+        return f"{self.version:010d}-{self.era}-{self.salt}-{self.history}-{ending}"
 
 
-def packed(record: DatasetRecord, erased: Mapping[str, bytes]) -> Packed:
-    data = packing.pack(Receipt(dict(sorted(erased.items())), record.options.unlisted))
-    stem = f"{record.erased_in:010d}-{record.era}-{_mark_of_salt(record)}"
-    return Packed(f"{stem}-{packing.checksum(data):x}", data)
+class MakeReceipt(Request[str], frozen=True):
+    """Asks a node to write one from a dataset's notes. Answered with its name, once it is durable."""
+
+    incarnation: str
+    folder: str
+    stem: Stem
+    notes: Located
+    unlisted: str
 
 
-def eras(names: Iterable[str]) -> dict[str, int]:
-    """Of those that are receipts."""
-    return {name: int(found[1]) for name in names if (found := _NAME.fullmatch(name))}
+async def make(host: Host, store: Store, request: MakeReceipt) -> str:
+    erased = (await store.load(request.notes, Notes, insist=False)).erased
+    data = await host.threads.compute(lambda: packing.pack(Receipt(erased, request.unlisted)))
+    name = request.stem.name(f"{(checksum := packing.checksum(data)):x}")
+    await store.put(Put(request.incarnation, f"{request.folder}/{name}", checksum, data))
+    return name
 
 
-def fits(name: str, record: DatasetRecord) -> bool:
-    """Whether it was made with this record's salt. A dataset that is deleted and begun again has another."""
-    return record.exists and f"-{_mark_of_salt(record)}-" in name
+def by_stem(names: Iterable[str]) -> dict[Stem, list[str]]:
+    found = defaultdict(list)
+    for parts in filter(None, map(_NAME.fullmatch, sorted(names))):
+        found[Stem(int(parts[2]), int(parts[3]), parts[4], parts[5])].append(parts[0])
+    return found
+
+
+def names_in(record: DatasetRecord, listings: Listings) -> set[str]:
+    return {name for each in saved_records.copies_in(record, listings, RECEIPTS).values() for name in each}
 
 
 def joined(one: Mapping[str, bytes], other: Mapping[str, bytes]) -> dict[str, bytes]:
     return {**one, **{column: erasures.joined(one.get(column, b""), own) for column, own in other.items()}}
 
 
-async def leave(view: View, record: DatasetRecord, erased: Mapping[str, bytes]) -> None:
+async def leave(view: View, record: DatasetRecord) -> None:
     """After the commit of an erasure, and before its job ends."""
-    receipt = await view.cluster.host.threads.compute(lambda: packed(record, erased))
-    if await hand_out(view.down, record, receipt, view.cluster.members.usable()) < SAVED_AT_COPIES:
+    if await hand_out(view.cluster, view.down, record, {}) < SAVED_AT_COPIES:
         raise Hindrance("the rows are erased, but fewer than two disks take the erasure's receipt")
 
 
-async def hand_out(caller: Caller, record: DatasetRecord, receipt: Packed, nodes: Iterable[Member]) -> int:
-    """To one node of each machine. Returns how many took it. After two, the rest get as long again."""
-    by_machine: dict[str, list[Member]] = {}
-    for node in nodes:
-        by_machine.setdefault(node.machine, []).append(node)
-    path, checksum = f"{record.id}/{RECEIPTS}/{receipt.name}", packing.checksum(receipt.data)
-    began, holders, changed = now(), [], Signal()
+async def hand_out(cluster: Cluster, caller: Caller, record: DatasetRecord, listings: Listings) -> int:
+    """To one node of each machine that is not listed with it. Returns how many have more than a stub.
 
-    async def put(own: list[Member]) -> None:
-        for node in own:
-            with contextlib.suppress(Refused, Unreachable, TimeoutError):
-                async with asyncio.timeout(TIMEOUT_S):
-                    await caller.call(node.address, Put(node.incarnation, path, checksum, receipt.data))
-                holders.append(node)
-                return changed.notify()
+    Once two have it, the rest get as long again. While the notes are lost, it is made from the addendum.
+    """
+    if not ((notes := record.addendum or record.notes) and (record.erased_in or record.era)):
+        return 0
+    folder, stem, me = f"{record.id}/{RECEIPTS}", Stem.of(record), cluster.host.me
+    stub, copies = stem.name(STUB), saved_records.copies_in(record, listings, RECEIPTS)
+    usable = [node for node in cluster.members.usable() if node in listings or not listings]
+    name = next((own for own in by_stem(names_in(record, listings)).get(stem, ()) if own != stub), None)
+    holders = [node for node, names in copies.items() if name in names]
+    has_notes = _having(notes.name, listings) or [
+        node for node in cluster.members.alive() if node.id in notes.stored.holders
+    ]
+    has_notes.sort(key=lambda node: node.id == me.id)
+    source = Located(notes.name, notes.stored.checksum, tuple(node.address for node in has_notes))
+    makers = list(dict.fromkeys([*(node for node in has_notes if node in usable), *usable]))
+    for node in makers[: saved_records.MOST_TRIES] if name is None and has_notes else ():
+        asked = MakeReceipt(node.incarnation, folder, stem, source, record.options.unlisted)
+        if name := await cluster.members.while_alive(node, ask(caller, node.address, asked, TIMEOUT_S)):
+            holders.append(node)
+            break
+    if not name:
+        return 0
+    served, wanting = {node.machine for node in holders}, defaultdict(list)
+    for node in sorted(usable, key=lambda node: node.machine == me.machine):
+        if node.machine not in served:
+            wanting[node.machine].append(node)
+    lacking = max(LEAST_COPIES, BYTES_OF_COPIES // max(1, notes.stored.size)) - len(served)
+    began, changed, path, checksum = now(), Signal(), f"{folder}/{name}", _checksum(name)
+
+    async def is_done(node: Member, request: Put | Copy) -> bool:
+        with contextlib.suppress(Refused, Unreachable, TimeoutError):
+            async with asyncio.timeout(TIMEOUT_S):
+                await caller.call(node.address, request)
+            return True
+        return False
+
+    async def serve(nodes: list[Member]) -> None:
+        nonlocal lacking
+        for node in nodes:
+            if lacking > 0:
+                lacking -= 1
+                addresses = tuple(each.address for each in holders[-LEAST_COPIES:])
+                if await is_done(node, Copy(Located(path, checksum, addresses, (me.address,)))):
+                    holders.append(node)
+                    served.add(node.machine)
+                    return changed.notify()
+                lacking += 1
+            elif any(stub in copies.get(each, ()) for each in nodes):
+                return
+            else:
+                empty = packing.as_array(b"")
+                if await is_done(
+                    node, Put(node.incarnation, f"{folder}/{stub}", packing.checksum(empty), empty)
+                ):
+                    return
 
     async def lose_patience() -> list[None]:
-        await changed.until(lambda: len(holders) >= SAVED_AT_COPIES)
+        await changed.until(lambda: len(served) >= SAVED_AT_COPIES)
         await asyncio.sleep(max(SLOW_COPY_S, now() - began))
         return []
 
-    await first(few_at_a_time(map(put, by_machine.values()), SENT_AT_ONCE), lose_patience())
-    return len(holders)
+    await first(few_at_a_time(map(serve, wanting.values()), SENT_AT_ONCE), lose_patience())
+    return len(served)
 
 
-async def read(cluster: Cluster, record: DatasetRecord, name: str, listings: Listings) -> Receipt | None:
-    path, checksum = f"{record.id}/{RECEIPTS}/{name}", int(name.rpartition("-")[2], 16)
-    return await _load(cluster, path, checksum, Receipt, listings)
+async def read(
+    cluster: Cluster, record: DatasetRecord, names: Iterable[str], listings: Listings
+) -> Receipt | None:
+    """From any of these files."""
+    for name in (own for own in names if not own.endswith(STUB)):
+        if found := await _load(
+            cluster, f"{record.id}/{RECEIPTS}/{name}", _checksum(name), Receipt, listings
+        ):
+            return found
+    return None
 
 
 async def erased_in(
@@ -122,13 +202,17 @@ async def erased_in(
 
 
 async def _load(cluster: Cluster, path: str, checksum: int, kind: type[T], listings: Listings) -> T | None:
-    folder, _, name = path.rpartition("/")
-    if addresses := tuple(node.address for node, each in listings.items() if name in each.get(folder, ())):
+    if addresses := tuple(node.address for node in _having(path, listings)):
         with contextlib.suppress(Refused, Unreachable):
             store = Store(cluster.host, cluster.peers)
             return await store.load(Located(path, checksum, addresses), kind, insist=False)
     return None
 
 
-def _mark_of_salt(record: DatasetRecord) -> str:
-    return hashlib.blake2b(key=record.salt, digest_size=16, person=b"receipt").hexdigest()
+def _having(path: str, listings: Listings) -> list[Member]:
+    folder, _, name = path.rpartition("/")
+    return [node for node, each in listings.items() if name in each.get(folder, ())]
+
+
+def _checksum(name: str) -> int:
+    return int(name.rpartition("-")[2], 16)

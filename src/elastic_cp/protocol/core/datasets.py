@@ -211,6 +211,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """By day, the rows that such a week had, until one of those files is read."""
     erased_in: int = 0
     """The version that the latest erasure made."""
+    erased_by: str = ""
+    """Its job."""
     cleared_in: int = 0
     """The latest that has retired a struck file."""
     deleted_in: int = 0

@@ -6,9 +6,7 @@ See journal/bugs/a-restore-brings-back-erased-riders.md.
 """
 
 import asyncio
-import functools
 from collections.abc import Callable
-from itertools import chain
 
 from msgspec.structs import replace
 
@@ -38,8 +36,6 @@ class ErasingAgain:
         self._down, self._scope = down, scope
         self._lacks: dict[str, tuple[bytes, undone.Undone]] = {}
         """By dataset, with its salt."""
-        self._own: dict[str, tuple[object, dict[str, bytes], receipts.Packed | None]] = {}
-        """By dataset: what they were read from, its digests, and its receipt."""
         self._seen_on_all: set[str] = set()
         self._awaits_sweep: dict[str, bool] = {}
         self._glances: dict[str, tuple[int, asyncio.Task[None]]] = {}
@@ -130,48 +126,27 @@ class ErasingAgain:
             await self._catalog.update_dataset(record.name, lambda old: replace(old, era=max(era, old.era)))
 
     async def look(self, record: DatasetRecord, listings: Listings) -> undone.Undone:
-        erased, own = await self._receipt_of(record, listings)
-        found = await undone.find(self._cluster, record, listings, erased, own and own.name)
+        found = await undone.find(self._cluster, record, listings)
         if are_all := saved_records.are_all(listings, self._members):
             self._seen_on_all.add(record.name)
         if found.erased or found.doubt:
             self._lacks[record.name] = record.salt, found
-        elif are_all or self._are_settled(record, found.era):
+        elif are_all or self._are_settled(record.name, found):
             self._lacks.pop(record.name, None)
         return found
 
-    def _are_settled(self, record: DatasetRecord, era: int) -> bool:
+    def _are_settled(self, name: str, found: undone.Undone) -> bool:
         """Whether those that were last found are repeated or void. Their machine may have gone since."""
-        _, last = self._lacks.get(record.name, (b"", undone.Undone()))
-        return last.era < era or not undone.has_more(last.erased, self._own[record.name][1])
+        _, last = self._lacks.get(name, (b"", found))
+        return not last.erased or (last.era, last.erased_in) != (found.era, found.erased_in)
 
     async def keep_receipts(self, record: DatasetRecord, listings: Listings, spared: set[str]) -> set[str]:
         """Gives the record's own to each machine that lacks it. Returns the files that must not be swept."""
-        copies = saved_records.copies_in(record, listings, RECEIPTS)
-        erased, own = await self._receipt_of(record, listings)
-        if own and (erased or (record.era and record.exists)):
-            served = {node.machine for node, names in copies.items() if own.name in names}
-            wanting = [
-                node for node in self._members.usable() if node in copies and node.machine not in served
-            ]
-            if len(served) + await receipts.hand_out(self._down(), record, own, wanting) < SAVED_AT_COPIES:
-                spared = spared.union(*copies.values())
-            spared = spared | {own.name}
-        return {f"{record.id}/{RECEIPTS}/{name}" for name in spared.intersection(chain(*copies.values()))}
-
-    async def _receipt_of(
-        self, record: DatasetRecord, listings: Listings
-    ) -> tuple[dict[str, bytes], receipts.Packed | None]:
-        """With its digests. There is none while some of those cannot be read."""
-        source = [each.name for each in record.note_files()], record.erased_in, record.options.unlisted
-        key = *source, record.era, record.salt
-        read_from, erased, own = self._own.get(record.name, (None, {}, None))
-        if read_from != key or own is None:
-            erased, is_all = await receipts.erased_in(self._cluster, record, listings)
-            pack = functools.partial(receipts.packed, record, erased)
-            own = (await self._cluster.host.threads.compute(pack) if erased else pack()) if is_all else None
-            self._own[record.name] = key, erased, own
-        return erased, own
+        names = receipts.names_in(record, listings)
+        is_saved = await receipts.hand_out(self._cluster, self._down(), record, listings) >= SAVED_AT_COPIES
+        if record.erased_in and not is_saved:
+            spared = spared.union(*receipts.by_stem(names).values())
+        return {f"{record.id}/{RECEIPTS}/{name}" for name in spared & names}
 
     async def repeat(self, record: DatasetRecord) -> None:
         """Submits the job, if one is due."""
