@@ -62,7 +62,7 @@ class Stem(NamedTuple):
 
     @staticmethod
     def of(record: DatasetRecord) -> "Stem":
-        salt = hashlib.blake2b(key=record.salt, digest_size=16, person=b"receipt").hexdigest()
+        salt = hashlib.blake2b(key=record.salt, digest_size=8, person=b"receipt").hexdigest()
         history = hashlib.blake2b(f"{record.erased_by} {bool(record.addendum)}".encode(), digest_size=8)
         return Stem(record.erased_in, record.era, salt, history.hexdigest())
 

@@ -46,7 +46,7 @@ def named_by(inputs: tuple[str, ...]) -> str | None:
     return checked_name(inputs[0].removeprefix(PREFIX))
 
 
-class TileFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class TileFile(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """The tiles of one range of the long column's hashes, with some of one week's rows."""
 
     file: Named
