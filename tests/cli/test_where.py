@@ -47,7 +47,7 @@ def test_only_public_labels_of_a_filter_are_shared(cluster, filtered, tmp_path):
     assert "C000300" not in page and "Missing day" not in page
     run("strip", filtered, "--out", tmp_path / "unnamed")
     unnamed = (tmp_path / "unnamed/result.json").read_text()
-    assert "C000300" not in unnamed and "Exchange" not in unnamed  # No rider of it was counted.
+    assert "C000300" not in unnamed and "Exchange" in unnamed  # Many riders use it.
     run("strip", filtered, "--public", "station", "--out", tmp_path / "stripped")
     assert "C000300" not in (tmp_path / "stripped/result.json").read_text()
     with pytest.raises(InputError, match="--where card, and its labels were stripped"):
