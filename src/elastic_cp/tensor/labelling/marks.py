@@ -32,23 +32,25 @@ def ungrouped(texts: pa.Array) -> pa.Array:
 
 
 def sought(listed: pa.Array) -> tuple[pa.Array, pa.Array]:
-    """Each listed id without its marks, and the form by which it meets ids that have some."""
+    """The forms by which each listed id meets those with marks, and those without. A plain id is both."""
     groups = _groups(listed := listed.cast(pa.string()))
-    bare = _joined(groups)
-    own = pc.if_else(pc.match_substring(groups, " "), groups, _for_any_marks(bare))
+    bare, has_marks = _joined(groups), pc.match_substring(groups, " ")
     is_none = pc.or_(pc.equal(groups, ""), pc.match_substring_regex(listed, _LIKE_A_REMARK))
-    return pc.if_else(is_none, loosest(listed), bare), pc.if_else(is_none, loosest(listed), own)
+    with_marks, without = (
+        pc.if_else(is_none, loosest(listed), pc.if_else(has_marks, own, bare))
+        for own in (groups, _as_unmarked(bare))
+    )
+    return with_marks, without
 
 
 def offered(labels: pa.Array, loose: pa.Array) -> tuple[np.ndarray, pa.Array]:
-    """Forms of the labels that have marks, with each one's position. `loose` is their `loosest`."""
+    """Forms of the labels, with each one's position. `loose` is their `loosest`."""
     at = np.flatnonzero(~as_numpy(pc.utf8_is_alnum(loose)))
-    if not len(at):
-        return at, loose.slice(0, 0)
-    groups = _groups(labels.take(as_arrow(at)).cast(pa.string()))
-    bare = _joined(groups)
-    own = pc.if_else(pc.match_substring(groups, " "), groups, bare)
-    return np.tile(at, 2), pa.concat_arrays([own, _for_any_marks(bare)])
+    forms = [_as_unmarked(loose)]
+    if len(at):
+        bare = _joined(groups := _groups(labels.take(as_arrow(at)).cast(pa.string())))
+        forms += [bare, pc.if_else(pc.match_substring(groups, " "), groups, _as_unmarked(bare))]
+    return np.concatenate([np.arange(len(loose)), at, at]), pa.concat_arrays(forms)
 
 
 def _groups(texts: pa.Array) -> pa.Array:
@@ -73,6 +75,6 @@ def _joined(groups: pa.Array) -> pa.Array:
     return loosest(pc.replace_substring(groups, " ", ""))
 
 
-def _for_any_marks(bare: pa.Array) -> pa.Array:
+def _as_unmarked(bare: pa.Array) -> pa.Array:
     """No other form ends in a space."""
     return pc.binary_join_element_wise(bare, "", " ")

@@ -103,8 +103,9 @@ def digests(
     """Of labels `as_stored`, in their order. `as_listed` has the user's spelling of each."""
     texts = Labels.from_strings(labels)
     written = text_array([(as_listed or {}).get(label, label) for label in labels])
-    loose, bare, marked = _loosest(texts), *map(Labels.from_arrow, marks.sought(written))
-    forms = texts, texts, loose, bare, marked, bare
+    loose, marked, unmarked = _loosest(texts), *map(Labels.from_arrow, marks.sought(written))
+    bare = Labels.from_strings([str(own).rstrip() for own in unmarked.to_list()])
+    forms = texts, texts, loose, marked, unmarked, bare
     table, is_due = np.empty((len(labels), len(forms)), DIGEST), np.ones((len(labels), len(forms)), np.bool_)
     for at, own in enumerate(forms):
         table["sieve"][:, at] = _sieves(own, salt)
@@ -113,11 +114,10 @@ def digests(
     as_integers = _integer_sieves([labels[at] for at in plain], salt)
     # Where both sieves are one, the second digest is set apart for `Erased._is_anothers`.
     table["sieve"][plain, 1] = as_integers ^ (as_integers == table["sieve"][plain, 0])
-    numbers = {
-        at: own for at, own in enumerate(bare.to_list()) if own != labels[at] and _is_plain_integer(own)
-    }
+    pairs = enumerate(zip(bare.to_list(), loose.to_list(), strict=True))
+    numbers = {at: own for at, (own, usual) in pairs if own != usual and _is_plain_integer(own)}
     table["sieve"][list(numbers), 5] = _integer_sieves(list(numbers.values()), salt)
-    is_due[:, 3] = table["hash"][:, 3] != table["hash"][:, 2]
+    is_due[:, 3:5] = table["hash"][:, 3:5] != table["hash"][:, 2:4]
     is_due[:, 5] = np.isin(np.arange(len(labels)), list(numbers))
     kinds = np.full((len(labels), len(forms) - 2), _Kind.APART if are_exact else _Kind.NEAR, np.uint32)
     if not are_exact:
