@@ -11,8 +11,10 @@ Found by independent testing of the clients (model-run). e85b66e took the first 
 
 **Cause.** The first two are questions for a fit, and were put to later input too. The third took the format's default for what the file has.
 
-**Fix.** A result that counted rows settles the question if the later rows are single events: they have exact times, and do not seem grouped. Other input is still refused, since it may be a table of counts. A later period goes by the column of the result's own dates, if that alone gives hours. The third refusal names a form that is read.
+**Fix.** The first refusal stays, and names three remedies that work: to rename the column, to remove it, or to fit with `--count-rows`. A later period goes by the column of the result's own dates, if that alone gives hours. The third refusal names a form that is read.
+
+**What failed.** We took later rows for single events if they had exact times and did not seem grouped. Independent testing of datasets (model-run) grouped taps by card, station and hour, with each group's first time and `n_taps`. `assign` counted 19,270 of 63,000, and `anomalies` missed a tripling. Such rows differ from taps with `rides_left` only in a name, so we undid it.
 
 **Tests.** `tests/cli/test_later_feeds.py`.
 
-**Cost.** Later events with a true count, such as `passengers`, count 1 each, as the fit's did.
+**Cost.** A feed that gains a column like `rides_left` is refused until one of those steps is taken. e85b66e took it.

@@ -14,11 +14,15 @@ def assigned(result, data, cluster, out, **options):
     return pd.read_parquet(assign(result, data, out=out, cluster=cluster, **options))["count"].sum()
 
 
-def test_a_number_beside_single_events_is_no_count(cluster, tmp_path):
+def test_a_new_number_beside_exact_times_is_refused_with_words_that_work(cluster, tmp_path):
     result, taps = fit(week(0, cards=60), 1, cluster=cluster, modes=MODES), week(1, cards=60)
-    later = taps.assign(rides_left=taps.index % 10)
-    assert assigned(result, later, cluster, tmp_path / "out") == pytest.approx(len(taps))
-    assert list(anomalies(result, later, ["station"])) == list(anomalies(result, taps, ["station"]))
+    later = taps.assign(n_taps=1 + taps.index % 10)
+    with pytest.raises(InputError, match=r"rename it to `count`.*--count-rows"):
+        assigned(result, later, cluster, tmp_path / "refused")
+    renamed = later.rename(columns={"n_taps": "count"})
+    assert assigned(result, renamed, cluster, tmp_path / "sums") == pytest.approx(later.n_taps.sum())
+    result = fit(week(0, cards=60), 1, cluster=cluster, modes=MODES, count_rows=True)
+    assert assigned(result, later, cluster, tmp_path / "rows") == pytest.approx(len(taps))
 
 
 @pytest.mark.parametrize("slot", ["min", "h"])

@@ -239,6 +239,13 @@ def test_a_header_may_have_another_order_than_the_modes(feed, cluster, tmp_path)
     assert outcome(dataset, cluster, {"columns": [*STORED[::-1], "paid"]}) == "refused"
 
 
+def test_the_headers_of_later_adds_are_not_taken_for_all(cluster, tmp_path):
+    """An add of Parquet notes no header, as an earlier release's add did not."""
+    (dataset := cluster.dataset(tmp_path.name)).add(week(0, cards=20), modes=STORED)
+    dataset.add(written(tmp_path / "b.csv", week(1, cards=20)[STORED[::-1]]))
+    assert outcome(dataset, cluster, {"columns": STORED, "value": None}) != "refused"
+
+
 def test_a_datasets_fit_may_repeat_the_header(feed, cluster):
     assert outcome(feed[1], cluster, {"columns": [*STORED, "paid"]}) != "refused"
 

@@ -385,7 +385,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     unstored: tuple[str, ...] = ()
     """Of a dataset: the `others` of any of its adds."""
     headers: tuple[int, ...] = ()
-    """The `header_digest`s of some of the text files. A dataset notes none for an earlier release's adds."""
+    """The `header_digest`s of some of the text files. A dataset notes none unless its first add did."""
     numbering: tuple[str, ...] = ()
     """Those that number one text file's rows. If they do so in every file, they are stored indices."""
     is_one_table: bool = False
@@ -402,6 +402,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """Once all rows are read: the modes of other columns that have each row's date, and so its outages."""
     near_dates: str | None = None
     """Likewise, where no mode tells a row's date: the first that has that date in most rows."""
+    far_dates: tuple[str, ...] = ()
+    """Likewise the modes that have it in at most half of the rows, as days of issue do."""
     keeps_zeros: bool = False
     """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 import msgspec
 
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import mode_of_days, time_of
+from elastic_cp.client.results.modes import has_other_dates, mode_of_days, time_of
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK
 from elastic_cp.tensor.margins import MOST_CELLS, Clock, check_size
@@ -60,13 +60,19 @@ class Question:
 
 
 def question(result: ResultFolder, by: Sequence[str]) -> Question:
-    """`weekday` can be had from the hours of the week, and from dates."""
-    days = mode_of_days(result)
+    """`weekday` can be had from the hours of the week, and from dates.
+
+    A mode of other dates than the rows' own tells the days only if `weekday` is asked for, and no other can.
+    """
+    own_modes = [mode for mode in result.modes if not has_other_dates(result, mode)]
+    days = mode_of_days(result, own_modes)
+    if not days and WEEKDAY in by and WEEKDAY not in result.modes:
+        days = mode_of_days(result)
     behind = [days if name == WEEKDAY and name not in result.modes and days else name for name in by]
     if not behind or len(set(behind)) < len(behind):
         raise InputError(f"--by takes one or more different modes, of {', '.join(result.exported_modes)}")
-    if days not in behind:
-        days = mode_of_days(result, behind) or days
+    if days not in behind and (asked := [mode for mode in behind if mode in own_modes]):
+        days = mode_of_days(result, asked) or days
     time = by[behind.index(days)] if days in behind else None
     modes = [name for name in by if name != time]
     Question(list(by), modes, time, None).check(result)

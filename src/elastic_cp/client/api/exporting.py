@@ -245,6 +245,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         dataset=msgspec.convert(layout.dataset, DatasetVersion | None, from_attributes=True),
         dates=[EPOCH + datetime.timedelta(day) for day in layout.days],
         dated_by=dated.name if (dated := layout.schema.period_mode) else None,
+        of_other_dates=list(layout.schema.far_dates),
         on_service_days=[mode.name for mode in layout.schema.modes if mode.has_service_days],
         slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
         has_partial_days=bool(layout.partial_days),

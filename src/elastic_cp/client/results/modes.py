@@ -73,6 +73,17 @@ def has_the_dates(result: ResultFolder, mode: str) -> bool:
     return own == theirs
 
 
+def has_other_dates(result: ResultFolder, mode: str) -> bool:
+    """Whether its dates are not those of `--dated-by`. The fit has not compared those that were only text."""
+    summary = result.summary
+    if mode in summary.of_other_dates:
+        return True
+    if not (summary.options.get("dated_by") and summary.dates) or summary.made_from(mode)[1]:
+        return False
+    days = calendar.days_of(result.labels(mode)) if time_of(result, mode) == "date" else None
+    return days is not None and bool(np.isin(days, list(map(calendar.day_of, summary.dates))).mean() < 0.5)
+
+
 def is_of_dates(result: ResultFolder, mode: str) -> bool:
     """Its labels are all new in another period."""
     return mode == calendar.UNREAD_DATES or _certain_time(result, mode) in ("date", "week", "month")

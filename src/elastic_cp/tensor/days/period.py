@@ -94,7 +94,7 @@ def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) 
     if not days:
         return Period()
     options = _with_emptied_ends(days, options, seen)
-    all_days, days = days, _without_strays(days, options)
+    all_days, days = days, _without_strays(days, options, seen)
     counted = tuple(sorted({*dict(days), *_chosen(days, options, seen)}))
     options = options.closed_by_filters(seen)
     ends_have_rows = (counted[0], counted[-1]) == (days[0][0], days[-1][0])
@@ -187,8 +187,10 @@ def _thin_start(dates: dict[int, Day]) -> list[int]:
     return days[: max(counts, default=0)]
 
 
-def _without_strays(days: DayHours, options: InputOptions) -> DayHours:
-    usual, closed = _usual([own.amount for _, own in days]), set(map(day_of, options.closed or ()))
+def _without_strays(days: DayHours, options: InputOptions, seen: Seen) -> DayHours:
+    """A skipped date has rows where a dataset's filter goes by another start of the day."""
+    usual = _usual([own.amount for _, own in days])
+    closed = {*map(day_of, options.closed or ()), *seen.skipped_days}
     served = dict(without_last_nights(days)) | dict(days[-1:])
     return tuple((day, own) for day, own in served.items() if day not in closed or own.amount >= THIN * usual)
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS, DayHours
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, DayHours
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.input.columns.dating import other_times
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
@@ -17,7 +17,7 @@ from elastic_cp.tensor.source import NO_MODE, InputOptions, Mode, Schema, Seen
 
 def compared_times(schema: Schema, options: InputOptions) -> list[Mode]:
     """The modes whose dates are held against the rows' own, for the outages or for the period."""
-    return other_times(schema) if options.unknown or schema.dated_by == NO_MODE else []
+    return other_times(schema) if options.unknown or options.dated_by or schema.dated_by == NO_MODE else []
 
 
 def dates_seen(schema: Schema, seconds: Sequence[Array]) -> Seen:
@@ -31,14 +31,14 @@ def dates_seen_with_gaps(schema: Schema, own: Array, is_empty: Array, seconds: S
     """Where the dated column is no mode, and `own` has the times of only its filled cells.
 
     The other rows go by the mode that has that date in most rows. Without a filled cell they go by the only
-    column of times, or else by the only one whose hours or weekdays are fitted.
+    column of times, or else by the only one whose hours are fitted.
     """
     modes, seen = other_times(schema), dates_seen(schema, [own, *(each[~is_empty] for each in seconds)])
     if len(own):
         name = with_same_dates(schema, seen).near_dates
         near = [mode for mode in modes if mode.name == name]
     else:
-        near = [mode for mode in modes if TIME_PARTS[mode.time_part or "date"]] or modes
+        near = [mode for mode in modes if mode.time_part in CLOCK_PARTS] or modes
     if not near:
         return seen
     if len(names := dict.fromkeys("+".join(mode.sources) for mode in near)) > 1:
@@ -62,8 +62,10 @@ def with_same_dates(schema: Schema, seen: Seen) -> Schema:
     """`seen` is of the whole input. An outage is spread over any other dates, as it is over the riders."""
     rows, *counts = seen.rows_on_their_date or (0,)
     same = (mode.name for mode, count in zip(other_times(schema), counts, strict=False) if count == rows)
-    near = (mode.name for mode, count in zip(other_times(schema), counts, strict=False) if count > rows / 2)
-    return replace(schema, same_dates=tuple(same), near_dates=None if schema.dated_mode else next(near, None))
+    far = [mode.name for mode, count in zip(other_times(schema), counts, strict=False) if count <= rows / 2]
+    near = (mode.name for mode in other_times(schema)[: len(counts)] if mode.name not in far)
+    near_dates = None if schema.dated_mode else next(near, None)
+    return replace(schema, same_dates=tuple(same), near_dates=near_dates, far_dates=tuple(far))
 
 
 def require_placed(schema: Schema, seen: Seen, dated_by: str, *, are_whole_days: bool) -> None:

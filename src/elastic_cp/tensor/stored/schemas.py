@@ -69,7 +69,7 @@ def as_stored(schema: Schema, earlier: Schema | None = None, listed: Unknown | N
         value=schema.value,
         key=schema.key,
         unstored=unstored,
-        headers=latest_headers(earlier, schema),
+        headers=() if earlier and earlier.modes and not earlier.headers else latest_headers(earlier, schema),
     )
 
 

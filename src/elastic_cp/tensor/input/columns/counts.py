@@ -36,7 +36,6 @@ _LABEL_OR_PRICE_NAME = re.compile(
 _NUMBER = r"[-+]?[0-9]+([,.' ][0-9]{3})*([.,][0-9]+)?([eE][-+]?[0-9]+)?"
 _WHOLE_NUMBER = r"[0-9]+([,.' ][0-9]{3})*([.,]0+)?|[0-9.]+[eE]\+?[0-9]+"
 _OF_UNFITTED = " to count each row as 1"
-_OF_EVENTS = f"{_OF_UNFITTED} event"
 _SURE_COLLISIONS = 20
 _ROWS_TO_KNOW_A_SERIAL = 100
 
@@ -74,8 +73,7 @@ def among_unfitted(table: Table, fitted: list[str], sample: Sample, options: Inp
     for name in filter(_is_named_a_count, numbers):
         are_ones = samples.all_match(texts[name], "1") and samples.is_constant(table, name, own[name])
         if samples.all_match(texts[name], _WHOLE_NUMBER) and not are_ones:
-            are_events = is_timed and not _seem_grouped(table, fitted, possible, sample)
-            yield _question(name) + (_OF_EVENTS if are_events else _OF_UNFITTED)
+            yield _question(name) + _OF_UNFITTED
     numbers = [name for name in numbers if _RATE_NAME.fullmatch(name) or not _TIME_NAME.fullmatch(name)]
     if not is_timed and numbers:
         others = [name for name in unfitted if name not in numbers]
@@ -84,22 +82,12 @@ def among_unfitted(table: Table, fitted: list[str], sample: Sample, options: Inp
 
 
 def of_later_input(doubt: str) -> str | None:
-    """A result that counted rows settles a doubt of `among_unfitted` only if these are single events."""
+    """A result settles no doubt of `among_unfitted`: one that had such a column would record the answer."""
     advice = (
         "The result counted its rows: rename it to `count` if it is to be added up; "
         "or else remove it, or use a result that was fitted with --count-rows"
     )
     return f"{doubt.rpartition(' Make it the value')[0]} {advice}" if doubt.endswith(_OF_UNFITTED) else None
-
-
-def _seem_grouped(table: Table, fitted: list[str], counts: list[str], sample: Sample) -> bool:
-    """By the fitted columns, or by those and the others that are neither `counts` nor ids of rows."""
-    names = [
-        name for name, kind in table.types.items() if name not in counts and not pa.types.is_nested(kind)
-    ]
-    codes = {name: samples.codes(cells) for name, cells in _first_rows(table, names, sample).items()}
-    others = [name for name in names if name not in fitted and not _are_distinct(codes[name])]
-    return any(_are_grouped([codes[name] for name in own]) for own in (fitted, fitted + others))
 
 
 def _is_named_a_count(name: str) -> bool:
