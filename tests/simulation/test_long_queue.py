@@ -1,10 +1,13 @@
 """Each look of a waiting job goes through the whole line, on the leader's one loop."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
-from elastic_cp.client.api.job import look_at
+from elastic_cp.client.api.job import Job, look_at
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.epochs.allocation import Allocation
 from tests.simulation import users
 from tests.simulation.scenarios import finished, request, training
@@ -61,6 +64,21 @@ def test_a_client_in_the_queue_learns_in_time_of(fault):
                 place.kill()
         status = await watch(world.control, job, lambda status: status.state != "queued")
         assert status.state == ("cancelled" if fault == "cancel" else "stalled") and world.now - began < 5
+
+    World(0).run(story)
+
+
+def test_it_learns_in_time_of_a_ledger_that_it_cannot_reach_itself(monkeypatch):
+    """No status can be read then. `Job.wait` shows the silence of its look as a stall."""
+    monkeypatch.setattr("elastic_cp.client.api.job.Errands", lambda: SimpleNamespace(put=lambda tell: tell()))
+
+    async def story(world):
+        await users.assembled(world)
+        (_, job), began, silence = await watched_in_the_queue(world), world.now, asyncio.Event()
+        world.ledger.stranded += [*world.places, world.client]
+        waiting = Job(job, None, world.control, SimpleNamespace(run=lambda look, _: look))
+        await first(waiting._look(silence.set), silence.wait())
+        assert silence.is_set() and world.now - began < 5
 
     World(0).run(story)
 
