@@ -23,4 +23,4 @@ Sending the prior with a job was not built. The job's draws and its stopping rul
 **Limits.** The prior is the fit's own [only where the samples are the longest mode](transform-of-wide-data-is-not-the-fitted-model.md).
 
 **Tests.** `tests/cli/test_estimator_batches.py` and `tests/model/test_lone_slices.py`.
-A second reading found that the fix had eased the large case: it chose nearly all cells, of a denser tensor, and let an empty sample hold 262 events. That case now allows 3, and holds 2.0. The first one, with 4,000 of 9,600 cells and its three bounds, is back in the second file, on a fit in one process. Its weights are 1.3% and 0.7% off for two seeds. One real job's were 3.5% off, so with so few cells the bound of 2% does not hold for every fit.
+A second reading found that the fix had eased the large case: it chose nearly all cells, of a denser tensor, and let an empty sample hold 262 events. That case now allows 3, and holds 2.0. The first one, with 4,000 of 9,600 cells and its three bounds, is back in the second file, on a fit in one process. Its weights are 1.3% and 0.7% off for two seeds. One real job's were 3.5% off, which was [a bug](a-large-sparse-samples-weights-were-off.md).

@@ -10,11 +10,14 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.training.lone_slices import LoneSlices
 from tests.model.planted import full
 
+LARGE = {"large": ((24, 210, 120), 24_000), "large and sparse": ((120, 120, 80, 0.0025), 4000)}
+"""The trips, and how many cells may stand for all of a sample's."""
 
-def trips_of(loss, riders=120, stations=12, hours=8):
+
+def trips_of(loss, riders=120, stations=12, hours=8, rate=0.25):
     random, kinds = np.random.default_rng(0), np.arange(riders) % 3
     homes = np.where(3 * np.arange(stations) // stations == np.arange(3)[:, None], 1.0, 0.1)
-    trips = random.poisson(0.25 * homes[kinds, :, None] * random.uniform(0.2, 2, (3, hours))[kinds, None])
+    trips = random.poisson(rate * homes[kinds, :, None] * random.uniform(0.2, 2, (3, hours))[kinds, None])
     return np.minimum(trips, 1) if loss == "bernoulli-logit" else trips
 
 
@@ -24,13 +27,16 @@ def trips_of(loss, riders=120, stations=12, hours=8):
         ("poisson-log", "small"),
         ("bernoulli-logit", "small"),
         ("poisson-log", "large"),
+        ("poisson-log", "large and sparse"),
         ("poisson-log", "of an earlier release"),
     ],
 )
 def test_under_a_log_link(cluster, monkeypatch, loss, kind):
-    trips = trips_of(loss, 24, 210, 120) if kind == "large" else trips_of(loss)
-    if kind == "large":
-        monkeypatch.setattr("elastic_cp.model.training.lone_slices.MOST_NUMBERS", 3 * 24_000)
+    trips = trips_of(loss)
+    if kind in LARGE:
+        sizes, cells = LARGE[kind]
+        trips = trips_of(loss, *sizes)
+        monkeypatch.setattr("elastic_cp.model.training.lone_slices.MOST_NUMBERS", 3 * cells)
     model = pickle.loads(pickle.dumps(ElasticCP(3, loss=loss, cluster=cluster.config.path).fit(trips)))
     if kind == "of an earlier release":
         del model._alone

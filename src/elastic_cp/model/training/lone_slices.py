@@ -16,7 +16,7 @@ from elastic_cp.model.solvers.cells import products_at
 from elastic_cp.model.solvers.prior import Prior
 from elastic_cp.model.solvers.units import values_unit
 from elastic_cp.model.training.lone_priors import CrossPrior, OwnPrior
-from elastic_cp.model.training.slice_cells import cells_around, cells_for, every_cell, keys_of
+from elastic_cp.model.training.slice_cells import cells_around, cells_for, every_cell, with_own
 
 MOST_NUMBERS = 1 << 24
 """Cells times the rank, of the slices that are fitted at once."""
@@ -54,7 +54,8 @@ class LoneSlices:
         self._loss, self._empty = loss, empty / self._unit
         self._chosen = None
         if math.prod(shape[1:]) > (most := MOST_NUMBERS // settings.rank):
-            self._chosen = cells_for(margins[1:], cells[:, 1:], values, min(most, MOST_CHOSEN))
+            self._margins, self._most = margins[1:], min(most, MOST_CHOSEN)
+            self._chosen = cells_for(self._margins, cells[:, 1:], values, self._most)
 
     @classmethod
     def of_model(cls, settings: Settings, factors: Sequence[Array], slice_mode: int) -> "LoneSlices":
@@ -75,7 +76,7 @@ class LoneSlices:
 
     def rows(self, slices: int, cells: Array, values: Array) -> Array:
         listed, weights = self._chosen or every_cell(list(map(len, self._others)))
-        order, keys = np.argsort(cells[:, 0]), keys_of(listed)
+        order = np.argsort(cells[:, 0])
         owners, cells, values = cells[order, 0], cells[order, 1:], values[order] / self._unit
         products, found = products_at(listed, self._others), []
         is_whole = self._chosen is None
@@ -90,15 +91,23 @@ class LoneSlices:
             if is_whole:
                 found.append(self._solved(sums, totals, products, weights))
                 continue
-            # The slice's own cells stand for themselves, or the model could grow there at no cost.
-            own = cells_around(cells[run], len(keys))
-            places = np.searchsorted(keys, keys_of(own)) % len(keys)
-            stands_for = np.r_[weights, np.ones(len(own))]
-            stands_for[places[keys[places] == keys_of(own)]] = 0
-            found.append(
-                self._solved(sums, totals, np.r_[products, products_at(own, self._others)], stands_for)
-            )
+            found.append(self._solved_on_chosen(sums, totals, cells_around(cells[run], len(listed))))
         return np.concatenate(found)
+
+    def _solved_on_chosen(self, sums: Array, totals: Array, own: Array) -> Array:
+        """One slice. The cells that suit all slices show where its model is high, and it chooses again."""
+        assert self._chosen
+        cells, stands_for = with_own(*self._chosen, own)
+        row = self._solved(sums, totals, products := products_at(cells, self._others), stands_for)
+        means = self._loss.derivative(np.zeros(1), row @ products.T)[0] * (stands_for > 0)
+        shares = stands_for * means / (stands_for @ means + 1e-300)
+        # Half as before, since the first cells miss most labels of a long mode.
+        margins = [
+            np.bincount(at, shares, len(fitted)) + fitted / fitted.sum()
+            for at, fitted in zip(cells.T, self._margins, strict=True)
+        ]
+        cells, stands_for = with_own(*cells_for(margins, cells, means, self._most), own)
+        return self._solved(sums, totals, products_at(cells, self._others), stands_for)
 
     def _solved(self, sums: Array, totals: Array, products: Array, stands_for: Array) -> Array:
         """By Newton's method. Each slice ends by its own gain.

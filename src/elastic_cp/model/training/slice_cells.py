@@ -1,4 +1,4 @@
-"""Cells that stand for all those of any one slice. They are chosen once, so no slice depends on another."""
+"""Cells that stand for all those of any one slice. No choice depends on the slices that come with it."""
 
 import math
 from collections.abc import Sequence
@@ -24,6 +24,14 @@ def cells_around(nonzeros: Array, most: int) -> Array:
     if math.prod(map(len, labels)) > most:
         return np.unique(nonzeros, axis=0)
     return np.stack(np.meshgrid(*labels), axis=-1).reshape(-1, len(labels))
+
+
+def with_own(chosen: Array, stands_for: Array, own: Array) -> tuple[Array, Array]:
+    """A slice's own cells stand for themselves, or its model could grow there at no cost."""
+    keys, stands_for = keys_of(chosen), np.r_[stands_for, np.ones(len(own))]
+    places = np.searchsorted(keys, keys_of(own)) % len(keys)
+    stands_for[places[keys[places] == keys_of(own)]] = 0
+    return np.r_[chosen, own], stands_for
 
 
 def cells_for(margins: Sequence[Array], used: Array, values: Array, most: int) -> tuple[Array, Array]:
