@@ -68,19 +68,32 @@ The testers also read every changed test. They judged these less strict, and the
 
 | Test | Why | What became of it |
 |---|---|---|
-| The simulator's `links.py` | Heartbeats are repeated steadily six times, and the test on real sockets checked only the first | It checks all six |
-| `checkers/records.py` | It excused a worse end on the product's own word | It asks for the job's stall and note |
+| The simulator's `links.py` | Heartbeats are repeated steadily six times, and the test on real sockets checked only the first | It checks all six; read again, as strict |
+| `checkers/records.py` | It excused a worse end on the product's own word | It asks for the job's stall and note. Still less strict than `e85b66e`, which excused nothing, but [stalled for good](bugs/a-fit-went-back-to-a-lost-version.md) |
 | `test_unmounted_ledger.py` | A move after a crash needs the operator's word | [Strict again](bugs/a-move-after-a-crash-is-refused.md) |
-| `test_dataset_columns.py`, `test_dataset_tensors.py`, `test_period.py`, `test_unknown.py` | Easier input, a lost control, a needless filter | Passed to those who mended the finds; not read again |
+| `test_dataset_columns.py`, `test_dataset_tensors.py`, `test_period.py`, `test_unknown.py` | Easier input, a lost control, a needless filter | Mended, and read again: as strict. Where an expectation differs, the rule is meant: an add refuses what a fit refuses, and a quiet closed date is no day |
 | `test_privacy.py`, `test_doubtful_changes.py`, `test_anomalies.py`, `test_where.py`, `upgrade/test_results.py` | They say `--public`, or have more riders | Kept, since [the rule](labels-that-many-use.md) is meant |
 | `test_small_shares.py`, `test_open_memory.py`, `test_stored.py` | A wider tolerance, two deleted tests, an unread column | Restored |
-| `test_estimator_batches.py` | The large case bounded an empty sample by cell | Restored; what it misses is [an expected failure](bugs/transform-of-wide-data-is-not-the-fitted-model.md) |
-| `test_results_on_changed_datasets.py` | Two expected failures wanted an answer, and now follow a refusal's advice | Kept, since the bytes cannot tell |
+| `test_estimator_batches.py` | The large case bounded an empty sample by cell | Restored, and at a further reading on a real job too, which showed [a bug](bugs/a-large-sparse-samples-weights-were-off.md) |
+| `test_results_on_changed_datasets.py` | Two expected failures wanted an answer, and now follow a refusal's advice | Kept, since the bytes cannot tell. A further reader agreed: both check the refusal and then the answer |
 | `test_files_go_by_the_datasets_column_though_it_is_no_mode`, `test_a_week_with_a_long_outage_is_in_the_same_unit` | New expected failures, changed with their fixes: one has another key, and one no longer wants anomalies | A further reader judged both as strict, and so too `test_whose_options_hold.py`, which now expects a refusal of `anomalies --where` |
-| `test_dataset_histories.py` | It answered every question about a move unchecked | It answers only where its own model has a reversal; not read again |
+| `test_dataset_histories.py` | It answered every question about a move unchecked | It answers only where its own model has a reversal; read again, as strict |
 | `simulation/test_backups_beside_changes.py` | It accepts a repeated erasure of any later version's riders | Still slightly less strict |
-| `test_figure.py` | Its interval became the cap | A case below the cap was added |
+| `test_figure.py` | Its interval became the cap | A case below the cap was added; read again, as strict |
+| `test_long_queue.py` | The queued client was no longer cut off from the ledger | Restored, on the look that `Job.wait` takes. It showed no bug |
 | `test_spilling.py` | Its job waits only if no other machine has room | Kept, as meant |
+
+A further reader (model-run) judged these as strict:
+
+- `test_deals.py` and `test_churn.py` keep their first cases, and check more.
+- `test_formats.py` has the next numbers. `test_damage_while_running.py` and `test_full_links.py` only gained tests.
+- `test_etcd_memory.py` has the same bound, and now always includes the check of keys.
+- `test_going_back.py` gives its consent through the product's own function.
+- The simulator's `world.py`, `disk.py` and `loop.py` gained faults that are off unless a story asks. `dataset_users.py` also waits for struck rows to go.
+
+Another judged `test_later_input.py` and `test_loaded_labels.py` as strict.
+
+All 44 expected failures were then run eleven times on a busy machine. Each failed every time, at the same assertion and with the same figures.
 
 Three of the earlier finds' scripts no longer stage their case, and pass in adapted forms. `upkeep-12` now runs `keep-files`, and `answers-2a` says `--public station`; both were judged as strict. `upkeep-9a` first gives every node files, which was judged narrower.
 
