@@ -14,6 +14,7 @@ from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.protocol.core.registry import Registry, encode
 from elastic_cp.tensor.source import InputOptions
+from tests.cluster.test_ledger_waits import VirtualBridge
 
 SMALL_BYTES = 25_000
 """A fifth of a second at 1 Mbit/s."""
@@ -117,8 +118,29 @@ def test_the_lists_that_an_earlier_release_wrote_whole_are_read_and_extended():
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/a-long-list-stops-a-ledger-on-thin-links.md")
+@pytest.mark.parametrize(("bytes_a_second", "is_paged"), [(125_000, False), (125_000_000, True)])
+def test_pieces_are_read_one_by_one_only_over_a_thin_link(bytes_a_second, is_paged):
+    class Linked(Ledger):
+        has_scanned = False
+
+        async def read(self, key):
+            return await asyncio.sleep(0.1 + len(self[key].value) / bytes_a_second, self[key])
+
+        async def scan(self, prefix):
+            self.has_scanned = True
+            return await super().scan(prefix)
+
+    asyncio.run(Registry(written := Ledger()).create_job(record := job_with(100_000)))
+    (ledger := Linked()).update(written)
+    assert VirtualBridge().run(Registry(ledger).job("job")).spec == record.spec
+    assert ledger.has_scanned == is_paged
+
+
 def test_a_long_erasure_is_written_in_small_entries():
-    change = Change(dataset="taps", erases=(("card", random.Random(0).randbytes(600_000)),))
-    asyncio.run(Registry(ledger := Ledger()).create_job(job_with(change=change)))
+    erases = ("card", random.Random(0).randbytes(600_000)), ("fare", b"#" * 24), ("stop", b"")
+    record = job_with(change=Change(dataset="taps", erases=erases))
+    options = InputOptions(unlisted="A" * 50_000)
+    record = replace(record, spec=replace(record.spec, options=options))
+    asyncio.run(Registry(ledger := Ledger()).create_job(record))
     assert ledger.largest < SMALL_BYTES
+    assert asyncio.run(Registry(ledger).job("job")).spec == record.spec

@@ -1,4 +1,4 @@
-"""Keeps the long lists of `--leave-out` and `--unknown` out of a job's record in the ledger.
+"""Keeps the long lists of `--leave-out`, `--unknown` and erasures out of a job's record in the ledger.
 
 A record is written about a hundred times, and etcd keeps its last 5,000 writes in memory. So these lists are
 written once, before the record, which has only their numbers. They are erased after the record is.
@@ -7,6 +7,7 @@ An entry holds up all others while it crosses the links between the ledger's hos
 the job's entry of lists large is written before it, in pieces, and that entry has only its name.
 """
 
+import base64
 from collections.abc import Mapping
 
 import xxhash
@@ -40,8 +41,8 @@ def as_stored(lists: list[str]) -> tuple[list[str], dict[str, str]]:
     return stored, pieces
 
 
-def has_pieces(stored: list[str]) -> bool:
-    return any(each.startswith("#") for each in stored)
+def keys_of_pieces(stored: list[str]) -> list[str]:
+    return [key for each in stored if each.startswith("#") for key in _keys(each)]
 
 
 def joined(stored: list[str], pieces: Mapping[str, str]) -> list[str] | None:
@@ -78,6 +79,8 @@ def _all_of(record: JobRecord) -> list[str]:
     for options in filter(None, [record.spec.options, record.said]):
         packed += (listed for _, listed in options.leave_out)
         packed += [options.unknown.packed] if options.unknown else []
+        packed.append(options.unlisted)
+    packed += (_as_text(digests) for _, digests in (record.spec.change.erases if record.spec.change else ()))
     return [each for each in dict.fromkeys(packed) if each]
 
 
@@ -95,6 +98,16 @@ def _by_number(lists: list[str]) -> dict[str, str]:
     return {f"#{number}": listed for number, listed in enumerate(lists)}
 
 
+def _as_text(digests: bytes) -> str:
+    """A list's number is shorter than any digest."""
+    is_a_number = len(digests) < 8 and digests.startswith(b"#")
+    return (digests if is_a_number else base64.b64encode(digests)).decode()
+
+
+def _as_bytes(text: str) -> bytes:
+    return text.encode() if text.startswith("#") else base64.b64decode(text)
+
+
 def _exchanged(record: JobRecord, texts: Mapping[str, str]) -> JobRecord:
     if (spec := record.spec) is None:
         return record
@@ -103,7 +116,16 @@ def _exchanged(record: JobRecord, texts: Mapping[str, str]) -> JobRecord:
         leave_out = tuple((mode, texts.get(listed, listed)) for mode, listed in options.leave_out)
         if (unknown := options.unknown) and unknown.packed:
             unknown = replace(unknown, packed=texts.get(unknown.packed, unknown.packed))
-        return replace(options, leave_out=leave_out, unknown=unknown)
+        return replace(
+            options,
+            leave_out=leave_out,
+            unknown=unknown,
+            unlisted=texts.get(options.unlisted, options.unlisted),
+        )
 
+    if (change := spec.change) and change.erases:
+        written = ((name, _as_text(digests)) for name, digests in change.erases)
+        erases = tuple((name, _as_bytes(texts.get(text, text))) for name, text in written)
+        spec = replace(spec, change=replace(change, erases=erases))
     said = record.said and within(record.said)
     return replace(record, spec=replace(spec, options=within(spec.options)), said=said)

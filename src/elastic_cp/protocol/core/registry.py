@@ -41,6 +41,7 @@ REMEMBERED_WRITES = 64
 REMEMBERED_KEYS = 16
 READS_AT_ONCE = 8
 RETRY_S = 0.2
+THIN_PIECE_S = 0.025
 ANSWERS_A_WRITE = 4
 SLOWEST_BYTES_A_SECOND = 10_000
 """A write that keeps up with this may only be crossing a thin link."""
@@ -98,6 +99,14 @@ def follows(record: RecordT, known: RecordT) -> bool:
 
 def _key_of(record: JobRecord | DatasetRecord) -> str:
     return f"jobs/{record.id}" if isinstance(record, JobRecord) else f"datasets/{record.name}"
+
+
+async def _in_turn(call: Callable[[str], Awaitable[T]], keys: list[str]) -> list[T]:
+    """One at a time, which leaves room on a thin link. A distant client mostly waits, and so begins more."""
+    at_once, answers = 1 + int(distance.allowance_s()), []
+    for at in range(0, len(keys), at_once):
+        answers += await every(map(call, keys[at : at + at_once]))
+    return answers
 
 
 async def _tell_of_silence(on_stall: OnStall) -> Never:
@@ -234,14 +243,13 @@ class Registry:
         job = record.id
         known = await self._retry(lambda: self._read_lists(job)) if record.has_long_lists else []
         new, pieces = long_lists.as_stored([each for each in lists if each not in known])
-        turns = asyncio.Semaphore(1 + int(distance.allowance_s()))  # A distant writer mostly waits.
 
-        async def write(key: str, piece: str) -> None:
-            async with turns:
-                self._written[key] = 0, None  # It is new, as a rule, and so needs no read.
-                await self._swap(key, str, lambda found: found if found == piece else piece)
+        async def write(key: str) -> None:
+            self._written[f"lists/{job}/{key}"] = 0, None  # It is new, as a rule, and so needs no read.
+            piece = pieces[key]
+            await self._swap(f"lists/{job}/{key}", str, lambda found: found if found == piece else piece)
 
-        await every(write(f"lists/{job}/{key}", piece) for key, piece in pieces.items())
+        await _in_turn(write, list(pieces))
         stored = await self._swap(f"lists/{job}", list[str], lambda found: long_lists.extended(found, new))
         if pieces and not stored:  # They have been erased meanwhile.
             await self._erase_pieces(job)
@@ -259,13 +267,24 @@ class Registry:
         for key in await self._retry(lambda: self._ledger.revisions(f"lists/{job}/")):
             await self._swap(key, str, lambda found: found if found == "" else "")
 
+    async def _read_pieces(self, prefix: str, keys: list[str], small_read_s: float) -> dict[str, str]:
+        """Page by page, unless a piece takes so much longer than a small value that a link must be thin."""
+        began, found = now(), {prefix + key: await self._ledger.read(prefix + key) for key in keys[:1]}
+        if keys[1:] and now() - began - small_read_s < THIN_PIECE_S:
+            found |= await self._ledger.scan(prefix)
+        else:
+            rest = [prefix + key for key in keys[1:]]
+            found |= zip(rest, await _in_turn(self._ledger.read, rest), strict=True)
+        return {key.removeprefix(prefix): decode(each, str) for key, each in found.items() if each}
+
     async def _read_lists(self, job: str) -> list[str]:
         """One attempt. Pieces are erased after the entry that names them."""
         for _ in range(2):
-            entry = await self._ledger.read(f"lists/{job}")
-            stored, prefix = decode(entry, list[str]) if entry else [], f"lists/{job}/"
-            found = await self._ledger.scan(prefix) if long_lists.has_pieces(stored) else {}
-            pieces = {key.removeprefix(prefix): decode(each, str) for key, each in found.items()}
+            began, entry = now(), await self._ledger.read(f"lists/{job}")
+            stored = decode(entry, list[str]) if entry else []
+            pieces = await self._read_pieces(
+                f"lists/{job}/", long_lists.keys_of_pieces(stored), now() - began
+            )
             if (lists := long_lists.joined(stored, pieces)) is not None:
                 return lists
         raise ElasticError(f"a list of job {job} is damaged in the ledger")
