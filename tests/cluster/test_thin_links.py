@@ -144,3 +144,10 @@ def test_a_long_erasure_is_written_in_small_entries():
     asyncio.run(Registry(ledger := Ledger()).create_job(record))
     assert ledger.largest < SMALL_BYTES
     assert asyncio.run(Registry(ledger).job("job")).spec == record.spec
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/a-datasets-long-list-stops-a-ledger-on-thin-links.md")
+def test_a_datasets_long_list_is_written_in_small_entries():
+    options, ledger = job_with(300_000).spec.options, Ledger()
+    asyncio.run(Registry(ledger).update_dataset("taps", lambda old: replace(old, options=options)))
+    assert ledger.largest < SMALL_BYTES
