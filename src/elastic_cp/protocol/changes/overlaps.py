@@ -34,14 +34,12 @@ _ADVICE = "Say --allow-overlap if all count; or begin a dataset with --key, wher
 async def refuse_stored_rows(
     view: View, name: str, inputs: Inputs, added: Sequence[Added], counts: Sequence[Counts]
 ) -> None:
-    pieces = shuffling.pieces_of(inputs)
-    shared, chance, either, amid, within = (Counter[int]() for _ in range(5))
+    pieces, (shared, chance, either, amid) = shuffling.pieces_of(inputs), (Counter[int]() for _ in range(4))
     for own in counts if inputs.schema.dated_mode else ():
         shared.update(own.equal_to_stored)
         chance.update(own.equal_by_chance)
         either.update(own.equal_either_way)
         amid.update(own.amid_stored)
-        within.update(own.equal_within_time)
 
     def refuse_but_for(excused: Collection[int]) -> None:
         for piece, rows in shared.most_common():
@@ -54,12 +52,9 @@ async def refuse_stored_rows(
                     f"in every column that it keeps, and would count twice. {_ADVICE}"
                 )
 
-    def explained_by(chances: Counter[int]) -> set[int]:
-        return {at for at, rows in chances.items() if shared[at] <= BURSTS * rows + DEVIATIONS * rows**0.5}
-
     # Without a column of cards, rows are equal by chance. Only whole rows tell then.
-    crowded, at_the_end = explained_by(chance), explained_by(chance + within)
-    refuse_but_for(crowded | at_the_end)
+    crowded = {at for at, rows in chance.items() if shared[at] <= BURSTS * rows + DEVIATIONS * rows**0.5}
+    refuse_but_for(crowded)
     overlaps = await view.cluster.host.threads.compute(
         lambda: largest((overlap for own in counts for overlap in own.overlaps), MOST_PAIRS)
     )
@@ -70,7 +65,7 @@ async def refuse_stored_rows(
     # Where chance would explain that every row is equal, repeats cannot be told from it.
     # The rows that chance does meet are also judged alone, since those of quiet places would thin them out.
     sparse = {at for at in crowded if BURSTS * shared[at] <= amid[at] and BURSTS * either[at] <= chance[at]}
-    crowded = sparse | ((crowded | at_the_end) & proven)
+    crowded &= sparse | proven
     unjudged = {overlap.piece for overlap, (_, earlier) in pairs.items() if earlier.path not in judged}
     refuse_but_for(crowded - unjudged if len(pairs) < MOST_PAIRS else ())
     for overlap, (source, earlier) in pairs.items():
