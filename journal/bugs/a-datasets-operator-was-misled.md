@@ -33,5 +33,4 @@ DuckDB applied the confirmed changes to the files, and gave each version's rows.
 ## What remains
 
 - A damaged copy that a fit gets round [is counted](a-damaged-copy-counts-until-it-is-read.md) and replaced only at the next audit, within two minutes.
-- An erasure [needs room](an-erasure-needs-room.md) for the files that it rewrites.
 - An add that is unfinished when its dataset is deleted counts as coming after that. So it begins a new dataset, which knows no earlier erasure. [The deletion now cancels it](erased-labels-stayed-in-lists-jobs-and-logs.md).
