@@ -4,7 +4,9 @@ import asyncio
 
 import pytest
 
+from elastic_cp.model.paging.paged import is_paged
 from elastic_cp.protocol.load import room
+from elastic_cp.protocol.search.searcher import Searching
 from elastic_cp.tensor.layout import needs
 from tests.simulation import users
 from tests.simulation.by_slice import dealing
@@ -73,6 +75,30 @@ def test_it_is_cut_anew_if_no_survivor_can_fit_two_blocks(monkeypatch, moment, s
         assert record.state == "converged" and not was_called_too_large(record)
 
     play(story, too_small_to_deal(spilling(World(0)) if spills else World(0)))
+
+
+def test_a_node_that_spills_assembles_one_sample_at_a_time(monkeypatch):
+    let_the_tensor_need(monkeypatch, 2.6)
+    at_work, beside, sample = [], [], Searching._sample
+
+    async def watched(self, *arguments):
+        if any(is_paged(held.block.indices) for held in self._session.blocks.values()):
+            beside.append(at_work.count(self))
+        at_work.append(self)
+        try:
+            return await sample(self, *arguments)
+        finally:
+            at_work.remove(self)
+
+    async def story(world):
+        job = await users.submit(world, grid=None, exchanges=10)
+        await world.when(request("RunTrial"))
+        followers(world)[0].kill()
+        assert (await finished(world, job)).state == "converged"
+
+    monkeypatch.setattr(Searching, "_sample", watched)
+    play(story, too_small_to_deal(spilling(World(0))))
+    assert set(beside) == {0}
 
 
 def too_small_to_deal(world):

@@ -6,7 +6,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.repeats import counts
+from elastic_cp.tensor.input.formats import parquet
+from elastic_cp.tensor.repeats import counts, verdict, whole_rows
 
 from .test_counted_once import TIMED, TWICE, look
 
@@ -139,3 +140,69 @@ def test_crowded_cells_without_other_columns_are_all_counted(tmp_path, monkeypat
     save(tmp_path, [*cut(table, 3), cut(table, 3)[1].sort_by("card")])
     with pytest.raises(InputError, match=TWICE):
         look(tmp_path)
+
+
+@pytest.fixture
+def gathered(monkeypatch):
+    """The sampled rows of each round, where 5,000 are meant. The cells of card 0 are in every sample."""
+    sizes, judge, hashes_of = [], verdict.refuse_repeats, counts.fitted_hashes
+
+    def counting(files, found, schema):
+        sizes.append(sum(len(sample.rows) for _, sample in found))
+        return judge(files, found, schema)
+
+    def hashes(batch, schema):
+        return hashes_of(batch, schema) * (np.asarray(batch.labels[0]) != 0)
+
+    monkeypatch.setattr(counts, "SAMPLED_ROWS", 5000)
+    monkeypatch.setattr(verdict, "refuse_repeats", counting)
+    for module in (counts, whole_rows):
+        monkeypatch.setattr(module, "fitted_hashes", hashes)
+    return sizes
+
+
+def with_cash(is_cash, cash=0):
+    table = taps(len(is_cash))
+    return pa.table(
+        {
+            name: np.where(is_cash, np.array(cash, own.dtype), own)
+            for name in ("card", "station", "time")
+            for own in [table[name].to_numpy()]
+        }
+    )
+
+
+@pytest.mark.parametrize("tap", ["none", "id", "counter", "row number"])
+def test_a_sample_that_draws_a_giant_cell_stays_small(tmp_path, gathered, tap):
+    table, numbers = with_cash(np.arange(120_000) % 5 > 0), np.arange(120_000)
+    own = {"id": numbers * 7919 % 120_011, "counter": numbers + 50, "row number": numbers % 40_000}
+    parts = cut(table.append_column("tap", [own[tap]]) if tap in own else table, 3)
+    save(tmp_path, parts)
+    assert look(tmp_path, modes=TIMED) == 120_000
+    save(tmp_path, [*parts, parts[1]])
+    with pytest.raises(InputError, match=TWICE):
+        look(tmp_path, modes=TIMED)
+    assert max(gathered) < 10_000
+
+
+@pytest.mark.parametrize("first", ["copies", "ids"])
+def test_a_sample_stays_small_if_the_first_rows_are_unlike_the_rest(tmp_path, monkeypatch, gathered, first):
+    rows = np.arange(120_000)
+    monkeypatch.setattr(parquet, "BATCH_ROWS", 10_000)
+    is_first = rows % 60_000 < 10_000
+    table = with_cash(is_first, cash=1)
+    if first == "ids":  # Another column tells apart the rows of a giant that only the second round draws.
+        table = with_cash(~is_first & (rows % 2 > 0)).append_column(
+            "till", [rows * 7919 % 120_011 * ~is_first]
+        )
+        table = pa.table(
+            {
+                name: np.where(is_first, own[0], own)
+                for name in table.column_names
+                for own in [table[name].to_numpy()]
+            }
+        )
+    save(tmp_path, cut(table, 2))
+    assert look(tmp_path, modes=TIMED) == 120_000
+    assert len(gathered) > 1
+    assert max(gathered) < 10_000

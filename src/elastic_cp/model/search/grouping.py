@@ -17,6 +17,8 @@ ROUNDS = 8
 """Of the power method, and then of k-means."""
 ROWS_AT_ONCE = 1 << 14
 """Are compared with the centres, which takes 600 bytes for each."""
+SLICES_AT_ONCE = 1 << 19
+"""Have their directions in memory, at 64 bytes each."""
 BYTES_PER_ROW = 20 * DIMENSIONS
 """The peak while a mode is grouped, whatever the rank."""
 GLIMPSE = 16
@@ -36,9 +38,11 @@ class Grouping:
         if not (random and large and len(sample.values)):
             return
         sample = _thinned(sample)
-        for mode in large:
+        found = [_clustered(_embedded(sample, n, len(margins[n]), random), margins[n], random) for n in large]
+        # Only now, since a node may have no room for the copy beside what `_embedded` takes.
+        sample = replace(sample, indices=sample.indices.copy(), values=np.ascontiguousarray(sample.values))
+        for mode, groups in zip(large, found, strict=True):
             margin = margins[mode]
-            groups = _clustered(_embedded(sample, mode, len(margin), random), margin, random)
             self.margins[mode] = np.bincount(groups, margin)
             parts = margin / (self.margins[mode][groups] + 1e-30)
             self._groups[mode] = groups, parts.astype(np.float32)[:, None]
@@ -64,24 +68,41 @@ class Grouping:
 
 
 def _thinned(sample: Block) -> Block:
-    """A copy."""
+    """A view."""
     stride = max(len(sample.values) // (len(sample.starts) * GLIMPSE), 1)
-    indices, values = sample.indices[::stride].copy(), sample.values[::stride].copy()
+    indices, values = sample.indices[::stride], sample.values[::stride]
     return replace(sample, starts=-(-sample.starts // stride), indices=indices, values=values)
 
 
-def _embedded(sample: Block, mode: int, size: int, random: np.random.Generator) -> Array:
-    """A direction for each row. Roots keep a slice's habits, and busy slices and rows, from deciding all."""
+def _counts(sample: Block, mode: int) -> tuple[Cells, Array]:
+    """Of the slices by that mode's rows."""
     rows = sample.indices[:, mode]
     begins = np.append(True, rows[1:] != rows[:-1])
     begins[sample.starts[sample.starts < len(rows)]] = True
     firsts = np.flatnonzero(begins)
     cells = Cells(np.searchsorted(firsts, sample.starts), rows[firsts].astype(np.uint32)[:, None])
-    weights = np.sqrt(np.add.reduceat(sample.values, firsts, dtype=np.float32))
+    return cells, np.add.reduceat(sample.values, firsts, dtype=np.float32)
+
+
+def _embedded(sample: Block, mode: int, size: int, random: np.random.Generator) -> Array:
+    """A direction for each row. Roots keep a slice's habits, and busy slices and rows, from deciding all."""
+    cells, weights = _counts(sample, mode)
+    np.sqrt(weights, out=weights)
     weights /= np.repeat(np.sqrt(cells.per_slice(weights) + np.float32(1e-30)), np.diff(cells.starts))
 
+    def through_run(vectors: Array, first: int) -> Array:
+        starts = cells.starts[first : first + SLICES_AT_ONCE + 1]
+        run, own = (
+            Cells(starts - starts[0], cells.indices[starts[0] : starts[-1]]),
+            weights[starts[0] : starts[-1]],
+        )
+        return run.sum_into_others(own, run.sum_into_slices(own, [vectors]), [vectors])[0]
+
     def through_slices(vectors: Array) -> Array:
-        return cells.sum_into_others(weights, cells.sum_into_slices(weights, [vectors]), [vectors])[0]
+        sums = through_run(vectors, 0)
+        for first in range(SLICES_AT_ONCE, len(cells.starts) - 1, SLICES_AT_ONCE):
+            sums += through_run(vectors, first)
+        return sums
 
     degrees = through_slices(np.ones((size, 1), np.float32))
     scales = (degrees + np.median(degrees) + np.float32(1e-9)) ** -0.5

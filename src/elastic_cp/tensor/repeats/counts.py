@@ -17,6 +17,8 @@ from elastic_cp.tensor.source import Batch, Schema
 SAMPLED_ROWS = 1_000_000
 ROWS_IN_A_CROWD = 10
 """Where a batch has so many rows for each of its cells, a sample of whole cells may miss them all."""
+MOST_SWELLING, SPARE_ROWS = 4, 1024
+"""A batch's sample may have so many times its share of the rows, and so many more."""
 
 
 class Equals(msgspec.Struct, frozen=True, eq=False):
@@ -56,7 +58,7 @@ class CellSample(msgspec.Struct, frozen=True, eq=False):
         hashes, dropped = fitted_hashes(placed.batch, schema), placed.batch.dropped
         share = min(1.0, share * placed.batch.rows_read / len(hashes)) if len(hashes) else 1.0
         at = sampled(hashes, share)
-        if is_crowded(hashes, at, share):
+        if is_crowded(hashes, at, share) or is_swollen(len(at), len(hashes), share):
             # Such rows stand as one cell, which has their files compared whatever the sample holds.
             at = at[np.unique(hashes[at], return_index=True)[1]]
             crowd = np.arange(0, len(hashes), min(len(hashes) // 2, round(1 / share)))
@@ -102,6 +104,11 @@ def is_crowded(hashes: Array, at: Array, share: float) -> bool:
     fewest = len(hashes) / ROWS_IN_A_CROWD
     is_thin = share < 1 and count_distinct(hashes[at]) < max(fewest * share, ROWS_IN_A_CROWD)
     return is_thin and count_distinct(hashes) < fewest
+
+
+def is_swollen(taken: int, rows: int, share: float) -> bool:
+    """As a sample is that has drawn a giant cell."""
+    return taken > MOST_SWELLING * share * rows + SPARE_ROWS
 
 
 def count_distinct(hashes: Array) -> int:

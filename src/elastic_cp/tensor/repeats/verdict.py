@@ -101,7 +101,7 @@ def refuse_repeats(files: Sequence[InputFile], found: Found, schema: Schema) -> 
     )
     again = [order._replace(roles=roles) for order, _ in found]
     if any(sample.wanted for _, sample in found):
-        spread, share = _spread_out([sample for _, sample in found], roles)
+        spread, share = _spread_out([sample for _, sample in found], roles, last)
         return [order._replace(share=share, spread=spread) for order in again]
     shown = [order for order in ORDERS if whole.having(order) & whole.having("guessed")]
     if shown and not last.date_order and likely_date_order(schema) not in shown:
@@ -236,15 +236,14 @@ def _refuse_shared(
     return excesses
 
 
-def _spread_out(samples: Sequence[RowSample], roles: Roles) -> tuple[Spread, float]:
+def _spread_out(samples: Sequence[RowSample], roles: Roles, last: Order) -> tuple[Spread, float]:
     """By all that any piece wanted, and with what share. A counter is taken if nothing else will do."""
-    wanted = [sample.wanted for sample in samples if sample.wanted]
-    serials = roles.counters[:1] if any(own.distinct_share < 1 for own in wanted) else ()
-    columns = sorted({*serials, *(name for own in wanted for name in own.columns)})
-    distinct = sum(
-        own.census.kept * (own.wanted.distinct_share if own.wanted and not serials else 1) for own in samples
-    )
-    return Spread(tuple(columns), any(own.by_value for own in wanted), 1.0), share_of(round(distinct))
+    wanted = Spread.joined([(0, last.spread), *((own.census.kept, own.wanted) for own in samples)])
+    assert wanted is not None
+    serials = roles.counters[:1] if wanted.distinct_share < 1 else ()
+    distinct = sum(own.census.kept for own in samples) * (1 if serials else wanted.distinct_share)
+    spread = Spread(tuple(sorted({*serials, *wanted.columns})), wanted.by_value, 1.0)
+    return spread, last.share if last.spread else share_of(round(distinct))
 
 
 def _closer_look(excesses: _Excesses, found: Found, roles: Roles) -> list[Order]:

@@ -1,7 +1,8 @@
 """A sample of a piece's whole rows, as hashes that are the same in any format.
 
 Rows are chosen by their fitted columns. Where those crowd them into few cells, a piece answers instead with
-the other columns that tell its rows apart, and is asked again to choose by those too.
+the other columns that tell its rows apart, and is asked again to choose by those too. So it does
+where the sample has drawn a giant cell whose rows differ.
 """
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
@@ -17,7 +18,7 @@ from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.repeats.cells import Hashed, Kind, cell_hashes
-from elastic_cp.tensor.repeats.counts import count_distinct, fitted_hashes, is_crowded, sampled
+from elastic_cp.tensor.repeats.counts import count_distinct, fitted_hashes, is_crowded, is_swollen, sampled
 from elastic_cp.tensor.repeats.ids import Distinct, whole_numbers
 from elastic_cp.tensor.source import Batch, InputOptions, Schema
 
@@ -29,6 +30,15 @@ class Spread(NamedTuple):
     by_value: bool
     distinct_share: float
     """Of the rows, in all of those."""
+
+    @staticmethod
+    def joined(parts: Sequence[tuple[int, "Spread | None"]]) -> "Spread | None":
+        """Takes numbers of rows, each with what they want. Those that want nothing count as distinct."""
+        if not (wanted := [own for _, own in parts if own]):
+            return None
+        columns = tuple(sorted({name for own in wanted for name in own.columns}))
+        distinct = sum(rows * (own.distinct_share if own else 1) for rows, own in parts)
+        return Spread(columns, any(own.by_value for own in wanted), distinct / sum(own for own, _ in parts))
 
 
 class Roles(NamedTuple):
@@ -150,19 +160,27 @@ def sample_of(
     ignored = order.roles.row_numbers if order.roles else ()
     unfitted = [name for name in schema.others if name not in ignored]
     fitted = {name.lower() for mode in schema.modes for name in (*mode.sources, schema.value) if name}
-    parts, censuses, wanted = [], [], None
+    parts, censuses, wants = [], [], []
     for batch in read((*unfitted, *sorted(fitted if unfitted and not order.roles else ()))):
         censuses.append(census := _census(batch, unfitted, order))
-        if wanted or not len(batch.values):
+        if not len(batch.values):
             continue
         counters = order.roles.counters if order.roles else {*(census.firsts or ()), *schema.numbering}
         rows, hashes = _Kept(batch, unfitted, options), fitted_hashes(batch, schema)
         at = sampled(rows.spread_hashes(hashes, order.spread) if order.spread else hashes, order.share)
         if not order.spread and is_crowded(hashes, at, order.share):
-            at, wanted = np.arange(len(hashes))[:100], rows.spread_for(hashes, counters)
-        part = rows.sample(at, hashes[at], counters)
-        parts.append(_tallied(part) if order.spread else part)
-    return replace(RowSample.union(parts), census=Census.joined(censuses), wanted=wanted)
+            wanted = rows.spread_for(hashes, counters)
+        else:
+            part, wanted = rows.sample(at, hashes[at], counters), None
+            if order.spread or is_swollen(len(at), len(hashes), order.share):
+                part = _tallied(part)
+            if is_swollen(len(part.rows), len(hashes), order.share):
+                wanted = rows.finer_spread(hashes, at, order.spread, counters)
+        if wanted:
+            part = rows.sample(at := np.arange(len(hashes))[:100], hashes[at], counters)
+        parts.append(part)
+        wants.append((len(hashes), wanted))
+    return replace(RowSample.union(parts), census=Census.joined(censuses), wanted=Spread.joined(wants))
 
 
 def _census(batch: Batch, unfitted: Collection[str], order: Order) -> Census:
@@ -185,17 +203,20 @@ def _first_of_run(column: pa.Array) -> int | None:
 class _Kept:
     """The unfitted columns of a batch's kept rows."""
 
-    def __init__(self, batch: Batch, unfitted: Collection[str], options: InputOptions) -> None:
-        self._batch, self._options = batch, options
+    def __init__(
+        self, batch: Batch, unfitted: Collection[str], options: InputOptions, at: Array | slice = slice(None)
+    ) -> None:
+        """With `at`, of only those."""
+        self._batch, self._options, self._values = batch, options, batch.values[at]
         self._columns: Mapping[str, pa.Array] = {name: batch.others[name] for name in unfitted}
-        self._places = np.arange(len(batch.values)) if batch.kept_at is None else batch.kept_at
+        self._places = (np.arange(len(batch.values)) if batch.kept_at is None else batch.kept_at)[at]
 
     def sample(self, at: Array, hashes: Array, counters: Collection[str]) -> RowSample:
         read = {name: self._terms(name, at) for name in self._columns} if len(at) else {}
         terms = {name: own.hashes for name, own in read.items()}
         return RowSample(
             sum(terms.values(), hashes),
-            _rounded(self._batch.values[at]),
+            _rounded(self._values[at]),
             hashes,
             np.ones(len(at), np.uint32),
             {name: int(own[0]) for name, own in terms.items() if (own == own[0]).all()},
@@ -216,6 +237,18 @@ class _Kept:
         more = count_distinct(hashes + self._value_terms())
         return Spread(tuple(columns), more > distinct, more / len(hashes))
 
+    def finer_spread(
+        self, hashes: Array, at: Array, spread: Spread | None, counters: Collection[str]
+    ) -> Spread | None:
+        """One that parts a swollen sample. Counters are taken only where an earlier spread has failed."""
+        some = _Kept(self._batch, self._columns, self._options, at)
+        if spread is None:
+            own = some.spread_for(hashes[at], counters)
+            return own._replace(distinct_share=1 - (1 - own.distinct_share) * len(at) / len(hashes))
+        own = some.spread_for(hashes := some.spread_hashes(hashes[at], spread), counters)
+        own = own if own.columns or own.by_value else some.spread_for(hashes, ())
+        return own._replace(distinct_share=1.0) if own.columns or own.by_value else None
+
     def spread_hashes(self, hashes: Array, spread: Spread) -> Array:
         hashes = sum((self._terms(name).hashes for name in spread.columns), hashes)
         return hashes + self._value_terms() if spread.by_value else hashes
@@ -225,7 +258,7 @@ class _Kept:
         return Hashed(Labels((cells ^ Labels.from_strings([name]).hashes()).view(np.int64)).hashes(), kinds)
 
     def _value_terms(self) -> Array:
-        return Labels(_rounded(self._batch.values).view(np.int64)).hashes()
+        return Labels(_rounded(self._values).view(np.int64)).hashes()
 
 
 def _tallied(sample: RowSample) -> RowSample:

@@ -1,10 +1,12 @@
 """The rows of a label that has too many to be unpacked at once, as a cash card has.
 
 They are dealt into parts by the columns in which rows are compared, so a row's rivals are all in its part.
+A part that is too large is dealt again, unless copies of a few rows or keys make it so.
 """
 
 import contextlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -13,7 +15,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Page, Pool, SpillError, Writer
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored import long_keys
-from elastic_cp.tensor.stored.columns import described, pack, unpack
+from elastic_cp.tensor.stored.columns import VALUE, described, pack, unpack, widened
 from elastic_cp.tensor.stored.file_format import Heads
 from elastic_cp.tensor.stored.rows import Rows, prefixes
 from elastic_cp.tensor.tiles import dealing
@@ -23,6 +25,8 @@ from elastic_cp.tensor.tiles.waiting import KEY_BYTES_A_ROW, Bucket, most_opened
 PARTS = 128
 UNPACKED_WEIGHT = 4
 """A row that is being changed takes as much memory as so many that are being opened."""
+_WIDEST = 8
+"""Of the types of values. Equal ones may come in several."""
 
 
 def most_rows(pool: Pool) -> int:
@@ -88,35 +92,83 @@ class _Packed(msgspec.Struct, array_like=True):
 class Dealt:
     """Rows that wait on the disk, by part."""
 
-    def __init__(self, columns: Sequence[int], pool: Pool) -> None:
+    def __init__(self, columns: Sequence[int], pool: Pool, depth: int = 0) -> None:
         """Rows that are equal in `columns` and in their long keys get the same part."""
         self.sizes = np.zeros(PARTS, np.int64)
         """In rows, of which one with a very long key counts as several."""
         self._columns, self._pool, self._writer = columns, pool, Writer(pool)
         self._pages: list[list[Page]] = [[] for _ in range(PARTS)]
+        self._depth = depth
 
     def add(self, rows: Rows) -> None:
         if not rows.size:
             return
         hashes, pages = long_keys.or_blank(rows.long_keys, rows.size).hashes(), []
-        for column in self._columns:
-            hashes = Labels(hashes.view(np.int64) ^ rows.columns[column]).hashes()
+        columns = (
+            widened(rows.columns[at], rows.value_type, _WIDEST) if at == VALUE else rows.columns[at]
+            for at in self._columns
+        )
+        for numbers in (*columns, *range(self._depth)):
+            hashes = Labels(hashes.view(np.int64) ^ numbers).hashes()
         for part, own in rows.split((hashes % PARTS).astype(np.uint8)):
             pages.append(Page(np.frombuffer(msgspec.msgpack.encode(_Packed.of(own)), np.uint8)))
             self._pages[part].append(pages[-1])
-            self.sizes[part] += max(own.size, long_keys.text_bytes(own.long_keys) // KEY_BYTES_A_ROW)
+            self.sizes[part] += _size(own)
         with contextlib.suppress(SpillError):  # Then they wait in memory.
             self._writer.spill(pages)
 
     def rows(self, parts: range) -> list[Rows]:
-        pages = self._pool.fetch([page for part in parts for page in self._pages[part]])()
-        return [msgspec.msgpack.decode(own.data, type=_Packed).rows() for own in pages]
+        return self._unpacked([page for part in parts for page in self._pages[part]])
+
+    def runs(self, parts: range, most: int) -> Iterator[Rows]:
+        """The same rows in their order, about so many at a time."""
+        waiting, size = list[Rows](), 0
+        for page in (page for part in parts for page in self._pages[part]):
+            waiting += self._unpacked([page])
+            if (size := size + _size(waiting[-1])) >= most:
+                run, waiting, size = Rows.union(waiting), [], 0
+                yield run
+        if waiting:
+            yield Rows.union(waiting)
+
+    def again(self, parts: range, most: int) -> "Dealt":
+        dealt = Dealt(self._columns, self._pool, self._depth + 1)
+        for run in self.runs(parts, most):
+            dealt.add(run)
+        return dealt
+
+    def _unpacked(self, pages: list[Page]) -> list[Rows]:
+        return [msgspec.msgpack.decode(own.data, type=_Packed).rows() for own in self._pool.fetch(pages)()]
 
 
-def groups(dealt: Sequence[Dealt], most: int) -> Iterator[range]:
-    """Neighbouring parts that together have at most so many rows, or else single ones."""
+def _size(rows: Rows) -> int:
+    return max(rows.size, long_keys.text_bytes(rows.long_keys) // KEY_BYTES_A_ROW)
+
+
+class Group(NamedTuple):
+    dealt: tuple[Dealt, Dealt, Dealt]
+    """The new rows, their stored rivals, and the rows of the files that are replaced."""
+    parts: range
+    is_crowded: bool
+    """Then it has too many rows to unpack at once, but few that differ."""
+
+
+def groups(dealt: tuple[Dealt, Dealt, Dealt], most: int) -> Iterator[Group]:
+    """Each has the same parts of all. The other parts' sizes tell how many rows of a large one differ."""
+    sizes = np.sum([own.sizes for own in dealt], axis=0)
+    for parts in _neighbours(sizes.tolist(), most):
+        size = int(sizes[parts].sum())
+        if size > most and sizes.sum() - size > most * (PARTS - 1):
+            new, stored, replaced = (own.again(parts, most) for own in dealt)
+            yield from groups((new, stored, replaced), most)
+        else:
+            yield Group(dealt, parts, size > most)
+
+
+def _neighbours(sizes: Sequence[int], most: int) -> Iterator[range]:
+    """Parts that together have at most so many rows, or else single ones."""
     first = rows = 0
-    for part, size in enumerate(np.sum([own.sizes for own in dealt], axis=0).tolist()):
+    for part, size in enumerate(sizes):
         if rows and rows + size > most:
             yield range(first, part)
             first, rows = part, 0

@@ -3,10 +3,12 @@
 With a key, the last row of each counts: by its file's rank, and then by line. No two live rows of a dataset
 share a key, so a new row meets at most one, and the loser of the two is cancelled or never stored.
 Without a key no row is removed, and the equal ones are counted.
+
+Copies of a row or key that are too many for memory are tallied: one then stands for all of its file's.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
@@ -16,13 +18,15 @@ from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding
 from elastic_cp.tensor.source import Schema
-from elastic_cp.tensor.stored.columns import FILE, Column, at, each, looked_up
+from elastic_cp.tensor.stored.columns import FILE, Column, Numbers, at, each, looked_up
 from elastic_cp.tensor.stored.overlaps import Overlap, largest, overlaps_among
 from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile
 from elastic_cp.tensor.stored.rows import Rows
 
 ORIGIN = -1
 """A last column, which is not stored. It tells a new row's piece and line, or a stored row's file and row."""
+_COPIES = -2
+"""Tallied rows have this column too: how many each stands for."""
 TABLE_RANK = -1
 """Of a table from memory. It supersedes all files with lower numbers, and all others supersede it."""
 UNDATED_ROWS = 100_000
@@ -79,18 +83,47 @@ class Matcher:
     def cancelled(self, file: int) -> Array:
         return np.sort(np.concatenate([NO_ROWS, *self._cancelled[file]]))
 
-    def settled(self, new: Rows) -> Rows:
+    def numbered(self, new: Rows) -> Rows:
         """Takes rows as they travel, with their pieces in the column of files, and their lines last."""
         pieces, columns = new.columns[FILE], list(new.columns)
         columns[FILE] = looked_up(self._file_of_piece, pieces)
         columns[ORIGIN] = pieces << _ROW_BITS | new.columns[ORIGIN]
-        new = new._replace(columns=columns)
+        return new._replace(columns=columns)
+
+    def tallied(self, runs: Iterable[Rows]) -> list[Rows]:
+        """Of each file's equal rows, the last. It takes the runs one by one, and gives one or none."""
+        kept: list[Rows] = []
+        for run in runs:
+            columns = [*run.columns[:ORIGIN], 1, run.columns[ORIGIN]]
+            rows = Rows.union([*kept, run._replace(columns=columns)])
+            groups = _groups(*rows.equals([*self.compared, FILE]), rows.size)
+            order = np.lexsort((each(rows.columns[ORIGIN], rows.size), groups))
+            lasts, copies = order[np.diff(groups[order], append=-1) != 0], np.zeros(rows.size, np.int64)
+            copies[lasts] = np.bincount(groups, each(rows.columns[_COPIES], rows.size))[groups[lasts]]
+            columns = [*rows.columns[:_COPIES], copies, rows.columns[ORIGIN]]
+            kept = [rows._replace(columns=columns).only(copies > 0)]
+        return kept
+
+    def untallied(self, rows: Rows) -> Rows:
+        """Each stands for itself alone."""
+        return rows._replace(columns=[*rows.columns[: len(self._columns)], rows.columns[ORIGIN]])
+
+    def settled(self, new: Rows) -> Rows:
+        """Takes numbered rows, which may be tallied."""
+        pieces, copies = new.columns[ORIGIN] >> _ROW_BITS, self._copies(new)
+        folded = np.flatnonzero(copies > 1)
+        surplus = each(at(copies, folded), len(folded)) - 1
         if self._ranks is not None:
-            return new.only(_all_but(self._losers(new), new.size))
+            self.superseded += int(surplus.sum())
+            return self.untallied(new).only(_all_but(self._losers(new), new.size))
         later, firsts = self._by_minute(new).equals(self.compared)
-        own, theirs, once = (each(at(pieces, rows), len(rows)) for rows in (later, firsts, np.unique(firsts)))
-        self.equal_rows += len(later)
+        heads = np.union1d(firsts, folded[~np.isin(folded, later)])
+        own, theirs, once, many = (
+            each(at(pieces, rows), len(rows)) for rows in (later, firsts, heads, folded)
+        )
+        self.equal_rows += len(later) + int(surplus.sum())
         np.add.at(self._with_equals, np.concatenate([own, once]), 1)
+        np.add.at(self._with_equals, many, surplus)
         self._shares[own[own != theirs]] = self._shares[theirs[own != theirs]] = True
         return new
 
@@ -116,21 +149,24 @@ class Matcher:
             self._cancelled[file].append(rows[files == file])
         return without(new, origins[losers[~is_stored]]), met.only(~_all_but(losers[is_stored], met.size))
 
+    def _copies(self, rows: Rows) -> Numbers:
+        return rows.columns[_COPIES] if len(rows.columns) > len(self._columns) + 1 else 1
+
     def _by_minute(self, rows: Rows) -> Rows:
         columns = [own // 60 if index in self._seconds else own for index, own in enumerate(rows.columns)]
         return rows._replace(columns=columns)
 
     def _count_equals(self, met: Rows, origins: Array) -> None:
-        is_stored = origins >= _STORED
-        self._rows_met += met.size - int(np.count_nonzero(is_stored))
+        is_stored, copies = origins >= _STORED, each(self._copies(met), met.size)
+        self._rows_met += int(copies[~is_stored].sum())
         shared, groups = self._shared(met, origins)
         owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
         is_amid = self._are_amid(met, is_stored)
-        np.add.at(self.amid_stored, owners[is_amid], 1)
+        np.add.at(self.amid_stored, owners[is_amid], copies[is_amid])
         if not len(shared):
             return
-        np.add.at(self.equal_to_stored, owners[shared], 1)
-        found = overlaps_among(groups, owners, is_stored, is_sample=self._is_sample)
+        np.add.at(self.equal_to_stored, owners[shared], copies[shared])
+        found = overlaps_among(groups, owners, copies, is_stored, is_sample=self._is_sample)
         self.overlaps = largest([*self.overlaps, *found])
         if not self._is_sample:
             columns, shifts = list(met.columns), np.where(is_stored, 0, _SHIFT_S)
@@ -138,21 +174,22 @@ class Matcher:
                 columns[index] = (columns[index] + shifts) % QUARTER_S
             shifted = met._replace(columns=columns)
             if (is_at_end := is_amid & ~self._are_amid(shifted, is_stored)).any():
-                chances = self._chances(met, is_stored, groups)
+                chances = self._chances(met, is_stored * copies, groups) * copies
                 np.add.at(self.equal_within_time, owners[is_at_end], chances[is_at_end])
             by_chance = self._shared(shifted, origins)[0]
             by_chance = by_chance[is_amid[by_chance]]
-            np.add.at(self.equal_by_chance, owners[by_chance], 1)
-            np.add.at(self.equal_either_way, owners[by_chance[np.isin(by_chance, shared)]], 1)
+            np.add.at(self.equal_by_chance, owners[by_chance], copies[by_chance])
+            either_way = by_chance[np.isin(by_chance, shared)]
+            np.add.at(self.equal_either_way, owners[either_way], copies[either_way])
 
-    def _chances(self, met: Rows, is_stored: Array, groups: Array) -> Array:
+    def _chances(self, met: Rows, stored_copies: Array, groups: Array) -> Array:
         """For each row, the share of the stored rows of its time that equal another (Good, 1953)."""
         times, columns = np.zeros(met.size, np.int64), self._by_minute(met).columns
         for index in (index for index, own in enumerate(self._columns) if own.role in ("quarter", "second")):
             numbers = each(columns[index], met.size).astype(np.int64)
             times = np.unique(times * (numbers.max() + 1) + numbers, return_inverse=True)[1]
-        has_equal = is_stored & (np.bincount(groups, is_stored)[groups] > 1)
-        return np.asarray(np.bincount(times, has_equal) / np.maximum(1, np.bincount(times, is_stored)))[times]
+        with_equals = np.bincount(times, stored_copies * (np.bincount(groups, stored_copies)[groups] > 1))
+        return np.asarray(with_equals / np.maximum(1, np.bincount(times, stored_copies)))[times]
 
     def _are_amid(self, met: Rows, is_stored: Array) -> Array:
         """The new rows that lie between the first and the last stored row of their quarter of an hour."""
@@ -172,12 +209,12 @@ class Matcher:
         is_stored, (later, firsts) = origins >= _STORED, self._by_minute(met).equals(self.compared)
         if not len(shared := later[~is_stored[later] & is_stored[firsts]]):
             return shared, NO_ROWS
-        groups = np.arange(met.size)
-        groups[later] = firsts
+        groups = _groups(later, firsts, met.size)
         owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
         if self._seconds:  # Two times of a minute are the same only if one of them may lack its seconds.
             seconds = (each(met.columns[own] % 60, met.size) for own in self._seconds)
-            is_round = np.any([_may_be_cut(own == 0, 2 * owners + is_stored) for own in seconds], axis=0)
+            files, copies = 2 * owners + is_stored, each(self._copies(met), met.size)
+            is_round = np.any([_may_be_cut(own == 0, files, copies) for own in seconds], axis=0)
             later, firsts = met.equals(self.compared)
             is_equal = is_round | np.isin(groups, groups[is_stored & is_round])
             is_equal[later[is_stored[firsts]]] = True
@@ -215,15 +252,25 @@ class Matcher:
         groups, files = groups[order], files[order].astype(np.int64)
         lost = np.flatnonzero(np.diff(groups) == 0)
         won = np.searchsorted(groups, groups[lost], side="right") - 1
-        pairs = (files[lost] << 32 | files[won])[files[lost] != files[won]]
-        pairs, keys = (own.tolist() for own in np.unique(pairs, return_counts=True))
-        self.contests.update({divmod(pair, 1 << 32): own for pair, own in zip(pairs, keys, strict=True)})
-        return np.asarray(rivals[order[lost]])
+        losers, to_other = rivals[order[lost]], files[lost] != files[won]
+        pairs, codes = np.unique((files[lost] << 32 | files[won])[to_other], return_inverse=True)
+        keys = np.bincount(codes, each(at(self._copies(rows), losers[to_other]), len(codes)))
+        for pair, own in zip(pairs.tolist(), keys.tolist(), strict=True):
+            self.contests[divmod(pair, 1 << 32)] += int(own)
+        return np.asarray(losers)
 
 
-def _may_be_cut(is_round: Array, files: Array) -> Array:
+def _groups(later: Array, firsts: Array, size: int) -> Array:
+    """For each row, the first that equals it."""
+    groups = np.arange(size)
+    groups[later] = firsts
+    return groups
+
+
+def _may_be_cut(is_round: Array, files: Array, copies: Array) -> Array:
     """The times on whole minutes, in those files that have far more of them than one in sixty."""
-    return np.asarray(is_round & (np.bincount(files, is_round) > _ROUND_SHARE * np.bincount(files))[files])
+    are_cut = np.bincount(files, is_round * copies) > _ROUND_SHARE * np.bincount(files, copies)
+    return np.asarray(is_round & are_cut[files])
 
 
 def without(rows: Rows, origins: Array) -> Rows:

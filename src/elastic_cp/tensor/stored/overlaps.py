@@ -37,9 +37,11 @@ class Overlap(msgspec.Struct, frozen=True, array_like=True):
         return -(-rows * self.shared // self.fewer) if self.cut_short else self.shared
 
 
-def overlaps_among(groups: Array, owners: Array, is_stored: Array, *, is_sample: bool) -> list[Overlap]:
+def overlaps_among(
+    groups: Array, owners: Array, copies: Array, is_stored: Array, *, is_sample: bool
+) -> list[Overlap]:
     """Equal rows have one of the `groups`. A new row's owner is its piece, and a stored one's its file."""
-    new, old = (_entries(groups[own], owners[own]) for own in (~is_stored, is_stored))
+    new, old = (_entries(groups[own], owners[own], copies[own]) for own in (~is_stored, is_stored))
     firsts, ends = np.searchsorted(old[0], new[0]), np.searchsorted(old[0], new[0], "right")
     if len(beyond := new[0][np.cumsum(ends - firsts) > MOST_MEETINGS]):
         new, old, is_sample = new[:, new[0] <= beyond[0]], old[:, old[0] <= beyond[0]], True
@@ -63,7 +65,8 @@ def largest(overlaps: Iterable[Overlap], count: int = KEPT_PAIRS) -> list[Overla
     return sorted(sums, key=lambda own: (-own.tied, -own.shared))[:count]
 
 
-def _entries(groups: Array, owners: Array) -> Array:
+def _entries(groups: Array, owners: Array, copies: Array) -> Array:
     """Three rows: rising groups, their owners, and how often each has the group's row."""
-    keys, counts = np.unique(groups << 32 | owners, return_counts=True)
+    keys, counts = np.unique(given := groups << 32 | owners, return_counts=True)
+    np.add.at(counts, keys.searchsorted(given[copies > 1]), copies[copies > 1] - 1)
     return np.stack([*np.divmod(keys, 1 << 32), counts])

@@ -329,17 +329,17 @@ class Rewriter:
         return rows._replace(columns=columns)
 
     def _still_wanted(self, rows: Rows) -> Rows:
+        if not (rows.size and self._plan.again):
+            return rows
         is_wanted = np.ones((self._plan.file_of_piece.max() + 1, len(self._weeks)), np.bool_)
         for file, weeks in self._plan.again.items():
             is_wanted[file] = [week in weeks for week in self._weeks.tolist()]
         own_weeks = self._week_by_code[rows.columns[self._dated] if self._dated else 0]
         is_void = rows.columns[VOID] != 0  # It may have lain in any week.
-        wanted = rows.only(is_wanted[each(rows.columns[FILE], rows.size), own_weeks] | is_void)
-        self._passed_over += rows.size - wanted.size
-        return wanted
+        return rows.only(is_wanted[each(rows.columns[FILE], rows.size), own_weeks] | is_void)
 
     def _settled(self, new: Rows) -> Rows:
-        return self._with_dates(self._matcher.settled(new))
+        return self._with_dates(self._matcher.settled(self._matcher.numbered(new)))
 
     def _without_giants(self, bucket: Bucket) -> Rows:
         """Their rows are dealt, and wait for their turn."""
@@ -361,8 +361,8 @@ class Rewriter:
         return Rows.union(rest)
 
     def _no_rows(self) -> giants.Dealt:
-        """Equal rows may differ in their seconds, and in the type of their values."""
-        columns = [at for at in self._matcher.compared if self._columns[at].role not in ("second", "value")]
+        """Equal rows may differ in their seconds."""
+        columns = [at for at in self._matcher.compared if self._columns[at].role != "second"]
         return giants.Dealt(columns, self._pool)
 
     def _step(
@@ -414,14 +414,41 @@ class Rewriter:
             for rows in self._replaced_rows([(file, cut)]):
                 replaced.add(rows)
 
-        def merge(parts: range) -> None:
+        def merge(new: giants.Dealt, stored: giants.Dealt, replaced: giants.Dealt, parts: range) -> None:
             own = Rows.union(pieces) if (pieces := new.rows(parts)) else None
             pieces.clear()
             own = own if own is None or are_settled else self._settled(own)
             self._merge(own, (lambda _: stored.rows(parts)) if has_stored else None, replaced.rows(parts))
 
-        for parts in giants.groups([new, stored, replaced], self._most_rows):
-            merge(parts)
+        for group in giants.groups((new, stored, replaced), self._most_rows):
+            if group.is_crowded:
+                yield from self._merge_copies(group, are_settled=are_settled, has_stored=has_stored)
+            else:
+                merge(*group.dealt, group.parts)
+            yield
+
+    def _merge_copies(self, group: giants.Group, *, are_settled: bool, has_stored: bool) -> Iterator[None]:
+        """Rows are compared as tallies. With a key only the winners are written, and else all, in runs."""
+        matcher, (new, stored, replaced) = self._matcher, group.dealt
+
+        def runs(dealt: giants.Dealt) -> Iterator[Rows]:
+            found = dealt.runs(group.parts, self._most_rows)
+            return map(matcher.numbered, found) if dealt is new and not are_settled else found
+
+        tally = next(iter(matcher.tallied(runs(new))), None)
+        if tally and not are_settled:
+            tally = matcher.settled(tally)
+        if self._plan.ranks is not None:
+            winners = tally and self._with_dates(matcher.untallied(tally))
+            self._merge(winners, (lambda _: stored.rows(group.parts)) if has_stored else None, runs(replaced))
+            return
+        if tally and has_stored and (own := matcher.candidates(self._still_wanted(tally), self._files)).size:
+            matcher.meet(own, Rows.union([*matcher.tallied(runs(stored)), own]))
+        for run in runs(new):
+            self._merge(self._with_dates(run), None, ())
+            yield
+        for run in runs(replaced):
+            self._merge(None, None, [run])
             yield
 
     def _merge(
@@ -429,8 +456,9 @@ class Rewriter:
     ) -> None:
         """`rivals` gives the stored rows of the labels with some hashes."""
         parts, gone = [], np.empty(0, np.int64)
-        if new and new.size and self._plan.again:
-            new = self._still_wanted(new)
+        if new:
+            given, new = new.size, self._still_wanted(new)
+            self._passed_over += given - new.size
         if new and new.size:
             if rivals and (candidates := self._matcher.candidates(new, self._files)).size:
                 new, cancelled = self._matcher.meet(

@@ -1,0 +1,82 @@
+"""An add with more copies of one row or key than it unpacks at once."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+from msgspec.structs import asdict
+
+from elastic_cp.cluster.storage.spills import SpillFolder
+from elastic_cp.tensor.stored import giants
+from elastic_cp.tensor.stored.matching import Matcher
+from elastic_cp.tensor.stored.rows import Rows
+from tests.simulation.spills import small_pool
+from tests.tensor.reading_support import write
+from tests.tensor.stored_support import HeldDataset
+
+
+def test_an_add_does_not_unpack_all_copies_of_one_row(tmp_path, monkeypatch):
+    rows, sizes, settled = 100_000, [], Matcher.settled
+    monkeypatch.setattr(Matcher, "settled", lambda self, new: sizes.append(new.size) or settled(self, new))
+    columns = {name: np.arange(rows) // (rows - 1) for name in ("card", "stop")}
+    dataset = HeldDataset(modes=list(columns))
+    dataset.pool = small_pool(10**6, disk=SpillFolder(tmp_path))
+    dataset.add([write(tmp_path / "taps.parquet", columns)], 1)
+    assert max(sizes) <= 2 * giants.most_rows(dataset.pool)
+
+
+KINDS = {
+    "timed": {"modes": ["card", "stop", "time"]},
+    "untimed": {"modes": ["card", "stop"], "value": "fare"},
+    "keyed": {"modes": ["card", "stop", "time"], "key": ["card", "tap"]},
+}
+
+
+def history(folder, kind, seed, rows, kinds):
+    """One card's rows, most of which are among a few. What each add counted, and the cells at the end."""
+    rng, dataset, told = np.random.default_rng(seed), HeldDataset(**KINDS[kind]), []
+    dataset.pool = small_pool(10**9)
+    for night in range(3):
+        paths = []
+        for name in "ab":
+            own = np.where(rng.random(rows) < 0.7, rng.integers(0, 2, rows), rng.integers(0, kinds, rows))
+            seconds = own // 3 * 86_400 % 1_000_000 + rng.choice([0, 60, 300, 307], rows)
+            columns = {
+                "card": np.zeros(rows, int),
+                "stop": own % 3,
+                "tap": own,
+                "fare": 1 + own / (1 + night),
+            }
+            columns["time"] = np.datetime64("2025-03-03", "s") + seconds
+            paths.append(write(folder / f"{(night + seed) % 3}{name}.parquet", columns))
+        counts = dataset.add(paths, 1)[0].counts
+        told.append(
+            asdict(counts) | {"equals": [np.asarray(own).tolist() for own in asdict(counts.equals).values()]}
+        )
+        told[-1]["contests"] = Counter(
+            dict(zip(counts.contests, told[-1].pop("keys_contested"), strict=True))
+        )
+        told[-1]["overlaps"] = sorted(counts.overlaps, key=repr)
+    return told, dataset.opened_cells(1)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("seed", range(3))
+def test_tallies_count_as_the_rows_do(tmp_path, monkeypatch, kind, seed):
+    ample = history(tmp_path, kind, seed, 600, 9)
+    monkeypatch.setattr(giants, "most_rows", lambda _: 200)
+    monkeypatch.setattr(giants, "PARTS", 1)  # Some figures depend on which rows are compared together.
+    assert history(tmp_path, kind, seed, 600, 9) == ample
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_no_step_has_many_rows_whether_they_are_equal_or_not(tmp_path, monkeypatch, kind):
+    sizes, equals, (ample, cells) = [], Rows.equals, history(tmp_path, kind, 0, 8000, 50_000)
+    monkeypatch.setattr(giants, "most_rows", lambda _: 300)
+    monkeypatch.setattr(giants, "PARTS", 4)
+    monkeypatch.setattr(Rows, "equals", lambda self, own: sizes.append(self.size) or equals(self, own))
+    told, found = history(tmp_path, kind, 0, 8000, 50_000)
+    assert found == cells
+    for name in ("equals", "superseded", "contests", "equal_to_stored", "rows_by_day"):
+        assert [own[name] for own in told] == [own[name] for own in ample]
+    assert max(sizes) <= 4 * 300
