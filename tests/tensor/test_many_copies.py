@@ -10,6 +10,7 @@ from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.tensor.stored import giants
 from elastic_cp.tensor.stored.matching import Matcher
 from elastic_cp.tensor.stored.rows import Rows
+from elastic_cp.tensor.tiles.lanes import Lanes
 from tests.simulation.spills import small_pool
 from tests.tensor.reading_support import write
 from tests.tensor.stored_support import HeldDataset
@@ -80,3 +81,19 @@ def test_no_step_has_many_rows_whether_they_are_equal_or_not(tmp_path, monkeypat
     for name in ("equals", "superseded", "contests", "equal_to_stored", "rows_by_day"):
         assert [own[name] for own in told] == [own[name] for own in ample]
     assert max(sizes) <= 4 * 300
+
+
+def test_one_lane_does_not_become_a_tile_too_large_to_make(tmp_path, monkeypatch):
+    sizes, tile, rows = [], Lanes.tile, np.arange(20_000)
+
+    def measured(self, bucket):
+        sizes.append((made := tile(self, bucket)) and made.rows)
+        return made
+
+    monkeypatch.setattr(Lanes, "tile", measured)
+    dataset = HeldDataset(modes=["card", "stop"])
+    dataset.pool = small_pool(10**7, disk=SpillFolder(tmp_path))
+    dataset.add(
+        [write(tmp_path / f"{n}.parquet", {"card": 0 * rows, "stop": (rows > n) * 1}) for n in range(15)], 1
+    )
+    assert max(filter(None, sizes)) <= 2 * len(rows)

@@ -27,6 +27,9 @@ from elastic_cp.tensor.tiles.lanes import Lanes
 from elastic_cp.tensor.tiles.long_keys import LanesWithLongKeys
 from elastic_cp.tensor.tiles.waiting import Bucket, WaitingTiles
 
+TILING_ROW_BYTES = 40
+"""While a lane becomes a tile: the scratch memory, the tile and its page."""
+
 
 class Built(msgspec.Struct, frozen=True, eq=False):
     block: Block
@@ -62,9 +65,12 @@ class BlockBuilder:
         with self._lock:
             if self._is_sealed:
                 raise RuntimeError("the block is already sorted")
-            if self._lanes.held_bytes >= min(LANE_BYTES, SHARE_FOR_LANES * self._pool.budget):
-                self._tiles.add(self._lanes)
-            self._lanes.add(chunks)
+            room = SHARE_FOR_LANES * self._pool.budget
+            most_rows = int(min(room / TILING_ROW_BYTES, 1 << 62))
+            while chunks:
+                if self._lanes.held_bytes >= min(LANE_BYTES, room) or self._lanes.longest >= most_rows:
+                    self._tiles.add(self._lanes)
+                chunks = chunks[self._lanes.add(chunks, most_rows) :]
 
     def sort(self) -> Extent:
         """Ends the adding, and does most of the work. The layers are the labels that the block has seen."""

@@ -53,6 +53,8 @@ class Lanes:
     def __init__(self, form: RowFormat) -> None:
         self.buckets = 1 << form.bucket_bits
         self.held_bytes = self._forgotten_rows = 0
+        self.longest = 0
+        """No lane has more rows. A giant card puts most into one."""
         self.rows = 0
         """All that were ever added."""
         self._native = ctypes.c_void_p()
@@ -64,13 +66,14 @@ class Lanes:
         details = form.vocabulary_hash, form.bucket_bits, form.grid.hash_ranges, int(form.has_text_ids)
         call("lanes_open", ctypes.byref(self._native), len(fields), codings, vocabularies, *details)
 
-    def add(self, chunks: Sequence[Chunk]) -> None:
-        """Keeps no reference to the chunks."""
-        chunks, held = list(map(plain, chunks)), np.zeros(2, np.int64)
+    def add(self, chunks: Sequence[Chunk], most_rows: int) -> int:
+        """Takes chunks until a lane has so many rows, and returns how many. Keeps no reference to them."""
+        chunks, held = list(map(plain, chunks)), np.zeros(4, np.int64)
         bounds = np.array([(start := address(chunk), start + len(chunk)) for chunk in chunks], np.int64)
-        call("lanes_add", self._native, bounds, len(chunks), held)
-        self.rows, size = held.tolist()
+        call("lanes_add", self._native, bounds, len(chunks), most_rows, held)
+        self.rows, size, self.longest, taken = held.tolist()
         self.held_bytes = max(size, LEAST_ROW_BYTES * (self.rows - self._forgotten_rows))
+        return int(taken)
 
     def tile(self, bucket: int) -> Tile | None:
         """Of the bucket's lane, if that has rows."""
@@ -99,7 +102,7 @@ class Lanes:
 
     def forget(self) -> None:
         call("lanes_empty", self._native)
-        self.held_bytes, self._forgotten_rows = 0, self.rows
+        self.held_bytes, self.longest, self._forgotten_rows = 0, 0, self.rows
 
     def labels(self, field: int) -> Labels:
         """Those of a coded field of the body, in the order of their codes."""

@@ -26,9 +26,10 @@ class LanesWithLongKeys(Lanes):
         super().__init__(form)
         self._field, self._vocabulary = field, form.vocabulary(form.body[field])
 
-    def add(self, chunks: Sequence[Chunk]) -> None:
-        super().add(chunks)
+    def add(self, chunks: Sequence[Chunk], most_rows: int) -> int:
+        taken = super().add(chunks, most_rows)
         self.held_bytes += _COPIES * self._key_bytes()
+        return taken
 
     def tile(self, bucket: int) -> Tile | None:
         if not ((tile := super().tile(bucket)) and self._key_bytes()):

@@ -69,7 +69,7 @@ Status lanes_empty(Lanes *lanes) {
     memset(lanes->ranges, 0, sizeof lanes->ranges);
     for (int f = 0; f < lanes->fields; f++) lanes->coders[f].used = NO_CODES;
     lanes->runs = NULL;
-    lanes->bytes = 0;
+    lanes->bytes = lanes->longest = 0;
     return OK;
 }
 
@@ -389,6 +389,10 @@ static Status make_run(Lanes *lanes, Pending *pending) {
     run->next = lanes->runs;
     lanes->runs = run;
     lanes->rows += pending->counts[BODIES];
+    uint32_t longest = 0;
+    for (int64_t bucket = 0; bucket < buckets; bucket++)
+        if (lane_size(run, bucket).row > longest) longest = lane_size(run, bucket).row;
+    lanes->longest += longest;
     for (int list = 0; list < LISTS; list++) include_ranges(&lanes->ranges[list], &pending->ranges[list]);
     for (int f = HEAD_FIELDS; f < lanes->fields; f++)
         if (lanes->coders[f].coding == INTEGERS) lanes->ranges[BODIES].of[f - HEAD_FIELDS] = lanes->coders[f].used;
@@ -396,10 +400,12 @@ static Status make_run(Lanes *lanes, Pending *pending) {
     return OK;
 }
 
-/* Gives the rows that were ever added, and the bytes that the lanes hold now. */
-Status lanes_add(Lanes *lanes, const Unread *chunks, int64_t count, int64_t *held) {
+/* Stops after the chunk that brings a lane to `most_rows`. Gives the rows that were ever added, the bytes that the
+ * lanes hold now, the most rows in one, and the chunks taken. */
+Status lanes_add(Lanes *lanes, const Unread *chunks, int64_t count, int64_t most_rows, int64_t *held) {
     Pending kinds[2] = {{false}, {true}};
-    for (int64_t i = 0; i < count; i++) {
+    int64_t i = 0;
+    for (; i < count && (!i || lanes->longest < most_rows); i++) {
         Unread unread = chunks[i];
         do {
             SegmentHeader header;
@@ -412,7 +418,7 @@ Status lanes_add(Lanes *lanes, const Unread *chunks, int64_t count, int64_t *hel
     }
     for (Pending *pending = kinds; pending < kinds + 2; pending++)
         if (pending->segments) TRY(make_run(lanes, pending));
-    held[0] = lanes->rows, held[1] = lanes->bytes;
+    held[0] = lanes->rows, held[1] = lanes->bytes, held[2] = lanes->longest, held[3] = i;
     return OK;
 }
 

@@ -50,6 +50,7 @@ typedef struct {
     Run *runs;
     Slab *slabs;
     int64_t rows, bytes, last_labels /* of the last tile, as a guess at the next */;
+    int64_t longest; /* No lane has more rows. */
     Buffer buffers[BUFFERS];
 } Lanes;
 
