@@ -1,6 +1,6 @@
 # One giant card took a fit over `--memory`
 
-Status: open. Cells and a dataset's cards are no longer opened whole. Millions of copies of one row still exceed it, in an add and in a fit's check for repeats.
+Status: fixed.
 
 Found by independent testing (model-run). Two fifths of the cards of 100 million taps were renamed `CASH`. With `--memory 2GB` the four nodes' peak was 2,695 MB, against 1,322 without that card. The result was right.
 
@@ -49,16 +49,42 @@ With nine tenths of the taps on one card, a key of 62 bits, two nodes and `--mem
 | Then one of 4 million | 897 | 591 and 584 |
 | A fit | Not measured | 535 |
 
-The card's node took 603 and 693 MB in the first add, which is more than its half. That was not traced.
+The card's node took 603 and 693 MB in the first add, which is more than its half. The next section has a likely cause.
 
-**What is left.**
+**Millions of copies of one row or key** fell into one part of an add. They are now tallied: one row stands for all of its file's, with their number, and every count of the matcher is weighed by it.
+With a key the winners are written. Without one, all rows are written in runs. A part that is large because the card has many different rows is dealt again.
+Counting only a few copies of each row was not built, since it would change which overlaps are refused.
 
-- The check for repeats. A fit of 40 million rows, nine tenths of them in one cell, took 3,619 MB of its 1,100 before, and takes 1,715 now. With `--allow-overlap` it takes 1,026.
-  Tallying the equal rows of an oversized sample did not help (1,944 MB), and was taken out. By reading, the batches count as crowded, so a large share is sampled and gathered on one node. It has no test yet.
-- An add deals a card's rows by the columns in which they are compared, so millions of copies of one row or key fall in one part. And there are always 128 parts. No fix was built.
+That left 896 MB on a machine of 550. A trace showed that all rows of the card lay in one lane, and that making its tile takes about 40 bytes a row. The lanes are now emptied when the longest needs a tenth of the node's memory.
+Checking that once for each call failed (610 to 835 MB): equal rows take no room in a chunk, so one call brought over 10 million. The native code now stops after the chunk that fills a lane.
+
+Nine tenths of the rows are one row, on two machines of 550 MB. The fuller machine's anonymous memory, in MB:
+
+| | Before, one run | After, three runs |
+|---|---|---|
+| An add of 30 million | 2,247 | 375 to 418 |
+| Then one of 10 million | 793 | 328 to 375 |
+| The same with a key | 3,978 | 444 to 496 |
+| Then one of 10 million | 1,453 | 415 to 438 |
+
+**The check for repeats** samples cells by their hashes. It had two ways to gather tens of millions of rows on one node.
+
+- The sample drew the giant cell. A batch whose sample is over four times its share is now tallied. If its rows differ, the files are sampled again by the columns that tell them apart. Tallying alone had failed (1,944 MB).
+- The share for that second round was judged by each piece's first crowded batch. If that held only copies, all other rows were taken. Every batch now counts, which costs crowded files a pass over their other columns.
+
+| 40 million rows, on the same machines | Before, MB | After, MB |
+|---|---|---|
+| 88% in a cell that the sample draws, with ids | 6,867, in 124 s | 455 and 465, in 28 s |
+| 29% in one cell, in long stretches | 5,516, and failed after 196 s | 560. It was then refused with its figures, since its nonzeros need more. |
+
+The first took 625 MB in one run until `giant_cells.py` sorted fewer rows at a time. The second was not run again after that.
+The input that first showed this (1,715 MB of 1,100) was not kept. Two like it, whose giant was not drawn, took under 1,000 MB before these changes.
+
+**What is still held whole,** by reading. None was seen to exceed the size.
+
 - The searches for a key in two spellings and for lost zeros still unpack a card's rows together.
 - A file of an earlier release has a card's week in one tile, which is read whole.
 - The kernel sees one slice's nonzeros whole, at about 7 bytes each. The other modes' sizes bound their number.
 - A list with more cells than the long mode has labels still takes the five copies, for which [room is left](long-lists-of-outages-were-not-estimated.md).
 
-**Tests.** `tests/tensor/test_giant_slices.py`, `tests/tensor/test_stored_giants.py` and `tests/model/test_paged_special_cases.py`. `tests/tensor/test_open_memory.py` has an expected failure.
+**Tests.** `tests/tensor/test_giant_slices.py`, `tests/tensor/test_stored_giants.py` and `tests/model/test_paged_special_cases.py`. For copies and the sample, `tests/tensor/test_many_copies.py` and `tests/tensor/test_repeat_bound.py`.

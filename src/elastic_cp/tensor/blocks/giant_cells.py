@@ -92,7 +92,8 @@ class GiantCell:
         """For each part, its distinct rows, sorted from the last column on, and how often each comes."""
         for part in dealing.dealt(self._tiles, part_of, self._parts, self._at_once, self._pool):
             found: list[tuple[Array, Array]] = []
-            for own in map(np.atleast_2d, self._numbers(part, columns_of)):
+            runs = (own for tile in part for own in dealing.numbers(tile, columns_of, 1 + self._at_once // 4))
+            for own in map(np.atleast_2d, runs):
                 found.append((own, np.ones(own.shape[1], np.int64)))
                 if sum(len(counts) for _, counts in found[1:]) >= self._at_once / 2:
                     found = [_merged(found)]
