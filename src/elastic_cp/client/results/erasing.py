@@ -112,7 +112,7 @@ class Erasure:
 
     def _loose_forms(self, labels: pa.Array) -> pa.Array:
         """Several rounds of them. Any column may have held bytes, unless the result says which did."""
-        rounds = [loosest(texts := labels.cast(pa.string())), *marks.sought(texts)]
+        rounds = [loose := loosest(texts := labels.cast(pa.string())), *marks.sought(texts, loose)]
         if self._result.summary.typed_modes is None:
             rounds.append(loosest(pc.coalesce(as_hex_digits(texts), texts)))
         return pa.concat_arrays(rounds)

@@ -31,26 +31,41 @@ def ungrouped(texts: pa.Array) -> pa.Array:
     return changed(texts, f"{_THOUSANDS}|{_FOURS}", lambda ids: replaced(_without_cents(ids), ("[^0-9]", "")))
 
 
-def sought(listed: pa.Array) -> tuple[pa.Array, pa.Array]:
+def sought(listed: pa.Array, loose: pa.Array) -> tuple[pa.Array, pa.Array]:
     """The forms by which each listed id meets those with marks, and those without. A plain id is both."""
-    groups = _groups(listed := listed.cast(pa.string()))
-    bare, has_marks = _joined(groups), pc.match_substring(groups, " ")
-    is_none = pc.or_(pc.equal(groups, ""), pc.match_substring_regex(listed, _LIKE_A_REMARK))
-    with_marks, without = (
-        pc.if_else(is_none, loosest(listed), pc.if_else(has_marks, own, bare))
-        for own in (groups, _as_unmarked(bare))
-    )
-    return with_marks, without
+    bare = _joined(groups := _groups(listed := listed.cast(pa.string())))
+    is_plain = pc.or_(pc.equal(bare, loose), _is_no_id(listed, groups))
+    return _pattern(loose), pc.if_else(is_plain, loose, as_unmarked(bare))
 
 
 def offered(labels: pa.Array, loose: pa.Array) -> tuple[np.ndarray, pa.Array]:
     """Forms of the labels, with each one's position. `loose` is their `loosest`."""
-    at = np.flatnonzero(~as_numpy(pc.utf8_is_alnum(loose)))
-    forms = [_as_unmarked(loose)]
+    at = np.flatnonzero(~as_numpy(pc.ascii_is_alnum(loose)))
+    forms = [as_unmarked(loose)]
     if len(at):
-        bare = _joined(groups := _groups(labels.take(as_arrow(at)).cast(pa.string())))
-        forms += [bare, pc.if_else(pc.match_substring(groups, " "), groups, _as_unmarked(bare))]
-    return np.concatenate([np.arange(len(loose)), at, at]), pa.concat_arrays(forms)
+        texts, loose = (own.take(as_arrow(at)).cast(pa.string()) for own in (labels, loose))
+        bare = _joined(groups := _groups(texts))
+        forms += [bare, pc.if_else(pc.match_substring(groups, " "), groups, as_unmarked(bare))]
+        is_other = pc.not_equal(pc.utf8_lower(texts), loose)  # Any other's pattern is among those.
+        forms.append(_pattern(loose.filter(is_other)))
+        at = np.concatenate([at, at, at[as_numpy(is_other)]])
+    return np.concatenate([np.arange(len(labels)), at]), pa.concat_arrays(forms)
+
+
+def as_unmarked(bare: pa.Array) -> pa.Array:
+    """No other form ends in a space."""
+    return pc.binary_join_element_wise(bare.cast(pa.string()), "", " ")
+
+
+def _pattern(loose: pa.Array) -> pa.Array:
+    """It depends only on the `loosest` form, so it also finds the labels that have the same."""
+    groups = _groups(loose)
+    own = pc.if_else(pc.match_substring(groups, " "), groups, _joined(groups))
+    return pc.if_else(pc.or_(pc.ascii_is_alnum(loose), _is_no_id(loose, groups)), loose, own)
+
+
+def _is_no_id(texts: pa.Array, groups: pa.Array) -> pa.Array:
+    return pc.or_(pc.equal(groups, ""), pc.match_substring_regex(texts, _LIKE_A_REMARK))
 
 
 def _groups(texts: pa.Array) -> pa.Array:
@@ -73,8 +88,3 @@ def _without_cents(texts: pa.Array) -> pa.Array:
 
 def _joined(groups: pa.Array) -> pa.Array:
     return loosest(pc.replace_substring(groups, " ", ""))
-
-
-def _as_unmarked(bare: pa.Array) -> pa.Array:
-    """No other form ends in a space."""
-    return pc.binary_join_element_wise(bare, "", " ")

@@ -1,9 +1,9 @@
 """Labels that a dataset must never hold again. It keeps only salted digests of them.
 
 A digest is a sieve, which spares nearly all labels the rest, and BLAKE2b of the label keyed by the salt.
-A listed label has two exact ones, as the column's text and as an integer. Then come its loosest form and
-those of `marks.py`. They find the labels that may be the same, and the bits above a sieve say what becomes of
-those.
+A listed label has an exact one as the column's text, and an integer has another. Then come the one or two
+forms of `marks.py`. They find the labels that may be the same, and the bits above a sieve say what becomes of
+those. The longest list fits a job's record with three digests a label. Only `1.000` to `999.000` take four.
 """
 
 import enum
@@ -103,9 +103,8 @@ def digests(
     """Of labels `as_stored`, in their order. `as_listed` has the user's spelling of each."""
     texts = Labels.from_strings(labels)
     written = text_array([(as_listed or {}).get(label, label) for label in labels])
-    loose, marked, unmarked = _loosest(texts), *map(Labels.from_arrow, marks.sought(written))
-    bare = Labels.from_strings([str(own).rstrip() for own in unmarked.to_list()])
-    forms = texts, texts, loose, marked, unmarked, bare
+    loose = _loosest(texts)
+    forms = texts, texts, *map(Labels.from_arrow, marks.sought(written, loose.to_arrow().cast("string")))
     table, is_due = np.empty((len(labels), len(forms)), DIGEST), np.ones((len(labels), len(forms)), np.bool_)
     for at, own in enumerate(forms):
         table["sieve"][:, at] = _sieves(own, salt)
@@ -114,15 +113,11 @@ def digests(
     as_integers = _integer_sieves([labels[at] for at in plain], salt)
     # Where both sieves are one, the second digest is set apart for `Erased._is_anothers`.
     table["sieve"][plain, 1] = as_integers ^ (as_integers == table["sieve"][plain, 0])
-    pairs = enumerate(zip(bare.to_list(), loose.to_list(), strict=True))
-    numbers = {at: own for at, (own, usual) in pairs if own != usual and _is_plain_integer(own)}
-    table["sieve"][list(numbers), 5] = _integer_sieves(list(numbers.values()), salt)
-    is_due[:, 3:5] = table["hash"][:, 3:5] != table["hash"][:, 2:4]
-    is_due[:, 5] = np.isin(np.arange(len(labels)), list(numbers))
     kinds = np.full((len(labels), len(forms) - 2), _Kind.APART if are_exact else _Kind.NEAR, np.uint32)
     if not are_exact:
         kinds[[at for at, own in enumerate(loose.to_list()) if _UUID.fullmatch(own)], 0] = _Kind.SAME
     table["sieve"][:, 2:] |= kinds << _SIEVE_BITS
+    is_due[:, 1::2] = table[:, 1::2] != table[:, ::2]
     return table[is_due].tobytes()
 
 
@@ -180,12 +175,12 @@ class Erased:
         return is_erased, doubted
 
     def _near(self, labels: Labels, loose: Labels) -> Iterator[tuple[int, bytes]]:
-        yield from self._matches(labels if labels.text is None else loose, _Kind.NEAR)
-        if labels.text is not None:
-            places, forms = marks.offered(labels.to_arrow(), loose.to_arrow())
-            yield from (
-                (int(places[at]), own) for at, own in self._matches(Labels.from_arrow(forms), _Kind.NEAR)
-            )
+        if labels.text is None:
+            yield from self._matches(Labels.from_arrow(marks.as_unmarked(labels.to_arrow())), _Kind.NEAR)
+            return
+        yield from self._matches(loose, _Kind.NEAR)
+        places, forms = marks.offered(labels.to_arrow(), loose.to_arrow())
+        yield from ((int(places[at]), own) for at, own in self._matches(Labels.from_arrow(forms), _Kind.NEAR))
 
     def _exact_matches(self, labels: Labels) -> list[tuple[int, bytes]]:
         matches = list(self._matches(labels, _Kind.EXACT))
