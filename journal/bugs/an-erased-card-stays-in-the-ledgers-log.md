@@ -9,7 +9,9 @@ Cases: none
 
 **Fix.** An add no longer writes the riders of its filters. Its record has a token of each label's hashes, so a misspelled one is still refused, and the client puts the label back into the message. The dataset keeps such a filter as it keeps a list. After the add, the client names the labels of all columns but the long one, so that reports still show `operator=Tram`.
 
-A local ledger that has datasets also empties its log every ten seconds and at `cluster down`, and overwrites freed pages. It syncs before it takes the write lock, and waits for no reader. It does not do so with under 8 MB free, where the log needs its room.
+A local ledger that has datasets also empties its log every ten seconds and at `cluster down`, and overwrites freed pages. It syncs before it takes the write lock, and waits for no reader. It does not do so with under 8 MB free, where the log needs its room. At first the emptied log gave that room away. Independent testing of the fixes (model-run) then had another program fill the disk, and no job could be deleted. Now the log sets 5 MB aside again at once, on file systems that can.
+
+At first a filter that listed two spellings, as `operator!=Test,TEST`, was refused as misspelled: only its text had shown that a label occurs beside a near one. Independent testing of the fixes (model-run) found that. Now its hashes show it (`test_an_adds_filter_may_list_both_spellings`).
 
 **Still open.** etcd's log can keep a label that was in a fit's `--where`, a list of `--unknown`, a refusal's message, a filter of a second column of ids, or an earlier release's add. It also keeps the filters' hashes, against which a guessed id can be tried.
 

@@ -1,16 +1,21 @@
 """An id that a list writes with other marks is erased or refused, and never counted as absent."""
 
+import base64
+import itertools
 import random
+import uuid
 
 import pyarrow as pa
 import pytest
 
 from elastic_cp import InputError, erase
+from elastic_cp.client.lists import MOST_LISTED
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions, Mode
 from elastic_cp.tensor.stored import erasures
 from tests.cli.test_erased_spellings import add, dataset  # noqa: F401
 from tests.client.handmade import even_matrices, write_result
+from tests.tensor.reading_support import save
 
 SALT = bytes(range(erasures.SALT_BYTES))
 CASES = [
@@ -92,3 +97,34 @@ def test_an_erased_id_does_not_come_back_with_marks(add, dataset):  # noqa: F811
     assert add(["K1", "12-3"]).erased == 0
     with pytest.raises(InputError, match="'K-2', which was erased"):
         add(["K1", "K-2"])
+
+
+FORMS = {
+    "dash": "C-{}".format,
+    "digits": "12-{}".format,
+    "fours": lambda number: f"1234 5678 {number % 10_000:04} {number // 10_000:04}",
+    "mail": "r{}@Example.org".format,
+    "decimal": "{}.50".format,
+    "quoted": "'{}".format,
+    "uuid": lambda number: str(uuid.UUID(int=2**127 + number)),
+    "base64": lambda number: base64.b64encode(number.to_bytes(4) * 4).decode(),
+}
+
+
+@pytest.mark.parametrize("form", FORMS.values(), ids=FORMS)
+def test_marks_take_no_more_digests(form):
+    labels = list(map(form, range(100_000, 100_100)))
+    assert len(erasures.digests(labels, SALT)) <= 3 * erasures.DIGEST.itemsize * len(labels)
+
+
+def test_the_longest_list_may_have_marks(add, dataset):  # noqa: F811
+    forms = itertools.cycle(FORMS.values())
+    labels = [next(forms)(100_000 + number) for number in range(MOST_LISTED)]
+    add([*labels[:8], "K1"])
+    assert dataset.erase({"card": labels}).erased == 8
+
+
+@pytest.mark.parametrize("spellings", [["Test", "TEST"], ["07", "7"]])
+def test_an_adds_filter_may_list_both_spellings(dataset, tmp_path, spellings):  # noqa: F811
+    save(path := tmp_path / "taps.csv", {"card": ["K1", "K2", "K3"], "operator": [*spellings, "Bus"]})
+    assert dataset.add(path, modes=["card", "operator"], where=f"operator!={','.join(spellings)}").rows == 1

@@ -36,6 +36,8 @@ KEPT_LOG_BYTES = 16 << 20
 """The log grows for as long as a reader is paused, and by default never shrinks again."""
 RESERVE_BYTES = 8 << 20
 """Twice CHECKPOINT_PAGES, after which the log is reused."""
+_LOG_BYTES = 5 << 20
+"""A little over CHECKPOINT_PAGES. An emptied log keeps this room, lest another program take it."""
 _DATASETS = "datasets/"
 _HAS_PREFIX = "key >= ? AND substr(key, 1, length(?)) = ?"
 
@@ -72,7 +74,7 @@ def empty_log(path: Path) -> None:
 
 
 def _empty_log(database: sqlite3.Connection, file: Path, every_s: float) -> None:
-    """It waits for nobody, and syncs before taking the write lock. On a full disk the log keeps its room."""
+    """It waits for nobody, and syncs before taking the write lock. On a full disk it does nothing."""
     path = sqlite_files.checkpoint_lock(file)
     if abs(time.time() - path.stat().st_mtime) < every_s or not _has_room(file):
         return
@@ -86,6 +88,7 @@ def _empty_log(database: sqlite3.Connection, file: Path, every_s: float) -> None
         _, frames, moved = database.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
         if moved == frames:
             database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+            files.set_aside(Path(f"{file.resolve()}-wal"), _LOG_BYTES)
         os.utime(lock)
     finally:
         os.close(lock)

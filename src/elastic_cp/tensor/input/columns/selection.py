@@ -159,12 +159,18 @@ def _named(own: Filter, mode: Mode, found: frozenset[object], options: InputOpti
     texts = [str(label) for label in found]
     asked = as_arrow(np.array(list(found), np.int64)) if mode.kind == "integer" else text_array(texts)
 
-    def is_respelled(label: str) -> bool:
+    def is_found(hashes: str) -> bool:
+        if left_out.among(asked, hashes).any():
+            return True
         with suppress(cells.BadCell):  # It only resembles one that another of the labels stands for.
-            return bool(listed("--where", mode, veiling.hashes_of(label, own, options), asked, options).any())
+            return bool(listed("--where", mode, hashes, asked, options).any())
         return False
 
-    return [label for label in own.labels if label in texts or (texts and is_respelled(label))]
+    return [
+        label
+        for label in own.labels
+        if label in texts or (texts and is_found(veiling.hashes_of(label, own, options)))
+    ]
 
 
 def listed(option: str, mode: Mode, hashes: str, labels: pa.Array, options: InputOptions) -> np.ndarray:
