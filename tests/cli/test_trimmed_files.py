@@ -159,6 +159,29 @@ def test_a_trimmed_file_brings_back_its_unloaded_week(add, dataset, tmp_path, op
     assert (dataset.show().rows_by_day, dataset.show().unloaded_weeks) == (whole, ())
 
 
+def test_a_trimmed_file_with_dropped_days_brings_back_its_week(add, dataset, tmp_path):
+    add("a.csv", ROWS, key=KEY, count_rows=True, drop_before=day(1))
+    rows = dataset.erase({"card": [GONE]}).rows
+    dataset.unload(day(1))
+    write(tmp_path / "a.csv", LEFT)
+    assert (dataset.add(tmp_path).rows, dataset.show().unloaded_weeks) == (rows, ())
+
+
+@pytest.mark.parametrize("had_dropped_rows", [False, True])
+def test_a_dropped_row_that_a_file_gains_supersedes_its_key_in_an_unloaded_week(
+    add, dataset, tmp_path, had_dropped_rows
+):
+    first, later = ([row | {"km": 1.0} for row in taps(number) if row["card"] != GONE] for number in (2, 7))
+    add("a.csv", first, key=KEY, count_rows=True, drop_before=day(1))
+    add("b.csv", later := later + LEFT[:5] * had_dropped_rows)
+    rows = dataset.erase({"card": [GONE]}).rows
+    dataset.unload(day(2))
+    gained = write(tmp_path / "b.csv", [*later, first[0] | {"time": ROWS[0]["time"]}])
+    with contextlib.nullcontext() if had_dropped_rows else pytest.raises(InputError, match="has changed"):
+        dataset.add(gained)
+        assert dataset.add(tmp_path).rows == rows - 1
+
+
 def test_a_file_with_more_superseded_rows_than_a_table_holds_may_lose_an_erased_rider(dataset, tmp_path):
     def written(name, ids, station):
         columns = {"card": ids % 5000, "id": ids, "station": np.full(len(ids), station)}

@@ -152,10 +152,10 @@ class _Comparison:
             return Likeness.NONE
         is_due = ~np.isin(idle[2], [Fate.UNLOADED, *[Fate.VOID] * bool(weeks)])
         keys, rows, fates = (own[is_due] for own in idle)
-        may_be_absent = np.isin(
-            fates, [Fate.ABSENT, *[Fate.VOID] * (max(numbers) < self._dataset.dropped_from)]
-        )
-        may_be_absent &= not self._dataset.unloaded  # Nothing tells the keys of an unloaded week.
+        has_dropped = max(numbers) < self._dataset.dropped_from
+        may_be_absent = np.isin(fates, [Fate.ABSENT, *[Fate.VOID] * has_dropped])
+        # Nothing tells an unloaded week's keys. But a file with dropped rows is read again to meet them.
+        may_be_absent &= has_dropped or not self._dataset.unloaded
         winners = await self._compute(
             lambda: sorted({own for at in numbers for own in _winners(self._added, at)} - {*numbers})
         )
