@@ -11,7 +11,7 @@ Cases: none
 
 **Wrong guess.** That an upload hid the first copy. It showed without one.
 
-**Fix.** With a key, a folder's only file is looked for at its own path too, unless the dataset has no other.
+**Fix.** With a key, a folder's only file is looked for at its own path too, unless the dataset has no other, or another folder has moved in the same add. The first fix lacked the last condition, and so refused a feed that was copied together with its one file of corrections.
 Larger folders that are copied whole still count as moved. Otherwise a feed that is copied to a disk that sorts earlier would lose every later correction to its old files, in silence.
 
-**Tests.** `test_a_copy_of_a_file_that_stays_in_another_folder_needs_no_word`, `test_a_feed_that_is_copied_whole_has_moved`.
+**Tests.** `test_a_copy_of_a_file_that_stays_in_another_folder_needs_no_word`, `test_a_feed_that_is_copied_whole_has_moved` and the one after it. Seed 21 always runs.

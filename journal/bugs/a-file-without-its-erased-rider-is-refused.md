@@ -29,11 +29,12 @@ The first fix left these refused:
 | A key twice | The count gives up such keys too. The readers list their rows in order, and the last must be the stored one |
 | A row that superseded one of its own was dropped or unloaded | Its key is sought in the later files that the add names |
 | Its own rows are in an unloaded week | They are stored as they are now, as without a key |
+| It has dropped rows, and a week is unloaded | It is read again when the week comes back, so those rows meet the week's keys then. It used to wait for a week that only it could bring back |
 | A trimmed `.gz` is unpacked | Its plain digest was that of the untrimmed file, and is now taken anew |
 
-**What nothing can tell.** If a key is neither stored nor in a named later file, the row looks like one that was added to the file, so it is refused. While a week is unloaded its keys are unknown, so a file with dropped rows waits until the week is back.
+**What nothing can tell.** If a key is neither stored nor in a named later file, the row looks like one that was added to the file, so it is refused. While a week is unloaded its keys are unknown, so a file that has gained its first dropped row is refused.
 
 **Tests.** `tests/cli/test_trimmed_files.py`, `test_a_keyed_file_with_dropped_rows_may_lose_an_erased_rider` and `test_a_trimmed_file_is_known_in_every_packing`.
 
 **Cost.** Comparing a file of six million rows took 0.6 to 0.8 s on three cores, and adding it 0.9 to 1.1 s.
-A keyed file whose sums differ is read twice more for each 80,000 such rows, or fewer on over 16 nodes, and dropped rows' keys are sought in the whole dataset. That was not timed.
+A keyed file whose sums differ is read twice more for each 80,000 such rows, or fewer on over 16 nodes, and dropped rows' keys are sought in the whole dataset. That grows with the square of its size: on a shared machine, 2 million rows with a drop and 300,000 corrections took 34 s, and their add 0.9 s.

@@ -213,3 +213,16 @@ def test_a_feed_that_is_copied_whole_has_moved(add, tmp_path, files):
     shutil.copytree(tmp_path / "old", tmp_path / "new")
     write(tmp_path / "new/5.csv", CORRECTIONS)
     assert add(tmp_path / "new") == 50
+
+
+def test_a_folders_only_file_moves_with_the_folders_that_are_copied_beside_it(add, tmp_path):
+    old, new = tmp_path / "srv", tmp_path / "data"
+    add(
+        [
+            write(old / "taps_fixes/0.csv", CORRECTIONS),
+            *(write(old / f"taps/{at}.csv", taps(at)) for at in (0, 1)),
+        ]
+    )
+    shutil.copytree(old / "taps", new / "taps")
+    shutil.copytree(old / "taps_fixes", new / "taps/fixes")
+    assert add(new) == 50

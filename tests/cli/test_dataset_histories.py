@@ -184,7 +184,7 @@ def outcome(call, *arguments, **options):
         return error
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("DATASET_HISTORIES", 8))))
+@pytest.mark.parametrize("seed", sorted({*range(int(os.environ.get("DATASET_HISTORIES", 8))), 21}))
 def test_a_dataset_has_the_tensor_of_its_files_or_both_refuse(cluster, tmp_path, seed):
     history, dataset, result = History(seed, tmp_path), cluster.dataset(f"history-{seed}"), None
     rng, allowed = history.rng, TIDY + (REPEATS if history.options["key"] else [])

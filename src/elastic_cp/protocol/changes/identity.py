@@ -6,7 +6,8 @@ Rules:
   are a second file: with a key it takes its own place in the order, and without one it is refused.
 - Files that an add does not name have moved with their folder, unless one of them is found to have stayed.
 - A folder that was copied whole has moved too, since a feed may be copied before its old place is cleared.
-  But with a key, the copy of a folder's only file is a second file, if the dataset has others.
+  But with a key, the copy of a folder's only file is a second file, if the dataset has other folders, and
+  none of those has moved in this add.
 - A table from memory is one input. It is in only if all its parts are.
 """
 
@@ -237,7 +238,7 @@ class _Listing:
         def has_moved(move: tuple[str, str], files: list[int], unnamed: list[int]) -> bool:
             if any(is_at(at, moved(self._paths[at], dict([move]))) for at in unnamed[-WITNESSES:]):
                 return True
-            is_lone = len(files) == 1 < len(self._paths) and not unnamed
+            is_lone = len(files) == 1 < len(self._paths) and not (unnamed or seen)
             if options.key and is_lone and is_at(files[0], self._paths[files[0]]):
                 return False
             is_next = series.has_both(self._paths[files[0]], self.named[files[0]].file.path)
@@ -247,8 +248,9 @@ class _Listing:
                 raise InputError(doubt)
             return not doubt
 
-        series, seen = Series(self._paths.values() if self._elsewhere else ()), {}
-        for move, (files, unnamed) in self._by_move().items():
+        series, seen = Series(self._paths.values() if self._elsewhere else ()), dict[str, str]()
+        largest_first = sorted(self._by_move().items(), key=lambda own: -sum(map(len, own[1])))
+        for move, (files, unnamed) in largest_first:
             if move and has_moved(move, files, unnamed):
                 seen[move[0]] = move[1]
                 continue

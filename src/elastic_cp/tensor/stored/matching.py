@@ -64,8 +64,6 @@ class Matcher:
         """Those that are equal both at their own time and at the other."""
         self.amid_stored = np.zeros(len(file_of_piece), np.int64)
         """Those whose times lie among the stored rows', whether they equal one or not."""
-        self.equal_within_time = np.zeros(len(file_of_piece))
-        """How many of those chance would make equal, of the ones whose other time lies beyond the stored."""
         self.contests = Counter[tuple[int, int]]()
         """By the numbers of two files, the keys that the first has lost to the second."""
         self.overlaps: list[Overlap] = []
@@ -172,24 +170,11 @@ class Matcher:
             columns, shifts = list(met.columns), np.where(is_stored, 0, _SHIFT_S)
             for index in (index for index, own in enumerate(self._columns) if own.role == "second"):
                 columns[index] = (columns[index] + shifts) % QUARTER_S
-            shifted = met._replace(columns=columns)
-            if (is_at_end := is_amid & ~self._are_amid(shifted, is_stored)).any():
-                chances = self._chances(met, is_stored * copies, groups) * copies
-                np.add.at(self.equal_within_time, owners[is_at_end], chances[is_at_end])
-            by_chance = self._shared(shifted, origins)[0]
+            by_chance = self._shared(met._replace(columns=columns), origins)[0]
             by_chance = by_chance[is_amid[by_chance]]
             np.add.at(self.equal_by_chance, owners[by_chance], copies[by_chance])
             either_way = by_chance[np.isin(by_chance, shared)]
             np.add.at(self.equal_either_way, owners[either_way], copies[either_way])
-
-    def _chances(self, met: Rows, stored_copies: Array, groups: Array) -> Array:
-        """For each row, the share of the stored rows of its time that equal another (Good, 1953)."""
-        times, columns = np.zeros(met.size, np.int64), self._by_minute(met).columns
-        for index in (index for index, own in enumerate(self._columns) if own.role in ("quarter", "second")):
-            numbers = each(columns[index], met.size).astype(np.int64)
-            times = np.unique(times * (numbers.max() + 1) + numbers, return_inverse=True)[1]
-        with_equals = np.bincount(times, stored_copies * (np.bincount(groups, stored_copies)[groups] > 1))
-        return np.asarray(with_equals / np.maximum(1, np.bincount(times, stored_copies)))[times]
 
     def _are_amid(self, met: Rows, is_stored: Array) -> Array:
         """The new rows that lie between the first and the last stored row of their quarter of an hour."""

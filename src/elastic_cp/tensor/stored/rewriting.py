@@ -129,8 +129,7 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     equal_by_chance: dict[int, int]
     equal_either_way: dict[int, int]
     amid_stored: dict[int, int]
-    equal_within_time: dict[int, int]
-    """All four as in the matcher."""
+    """All three as in the matcher."""
     timed: list[str]
     """The columns of times in which it has met a time of day."""
     overlaps: list[Overlap]
@@ -300,7 +299,6 @@ class Rewriter:
             {piece: int(matcher.equal_by_chance[piece]) for piece in shared},
             {piece: int(matcher.equal_either_way[piece]) for piece in shared},
             {piece: count for piece, count in enumerate(matcher.amid_stored.tolist()) if count},
-            {piece: round(float(own)) for piece, own in enumerate(matcher.equal_within_time) if own},
             timed,
             matcher.overlaps,
             sorted(self._weeks_of_files),
