@@ -94,7 +94,6 @@ Two machines of four nodes were filled by `6a687fa`, and started again with memo
 
 ## What is left
 
-- [One giant card's rows](bugs/a-giant-slice-exceeds-the-memory.md) are held whole in a dataset, though packed.
 - The long mode's labels and margins stay in memory, so very many cards are still refused. The peak is where a block's labels are joined.
 - A sampled score's guides hold five copies of the private rows. The other losses' momentum after a failure holds some too, which the estimate does not know.
 - Every node searches, with 250 MB, or 850 under least squares. Fewer searchers would let more nodes train.
