@@ -11,4 +11,6 @@ Cases: storage-13
 
 **Fix.** The folder that holds the path by its name is resolved first, and the climb makes no checks.
 
-**Test.** `a_listing_does_not_look_at_other_data_folders` in `tests/tensor/test_searching.py`.
+**It came back** with the search for manifests above a folder, which climbed to the root and checked each step. The test did not ask for manifests, and only a run of all the earlier cases showed it. That climb now stays in the data folders that hold the input.
+
+**Tests.** `a_listing_does_not_look_at_other_data_folders` and the next in `tests/tensor/test_searching.py`.

@@ -98,5 +98,7 @@ def test_a_dataset_outlives_a_fault_at_each_change(tmp_path):
         history.begin_a_fit()
         history.check_the_fits()
         assert history.dataset.add(list(history.feed.files)).version == len(history.versions) - 1
+        receipts = {name for name in history.on_disks() if name.split("/")[1] == "erasures"}
+        assert len(receipts) == 1, "only that of its one erasure outlasts a dataset, for a restore"
         history.dataset.delete()
-        assert until(lambda: not history.on_disks(), 60)
+        assert until(lambda: history.on_disks() == receipts, 60)

@@ -101,6 +101,17 @@ def test_a_listing_does_not_look_at_other_data_folders(tmp_path, monkeypatch):
     assert looked and str(tmp_path / "results") not in looked
 
 
+@pytest.mark.parametrize("pattern", ["own", "own/day=1", "own/day=1/a.csv", "own/*/*.csv"])
+def test_nor_does_the_search_for_manifests_above_it(tmp_path, monkeypatch, pattern):
+    wanted, looked = table(tmp_path / "own/day=1/a.csv"), []
+    (tmp_path / "results").mkdir()
+    lstat = os.lstat
+    monkeypatch.setattr(os, "lstat", lambda path, **how: looked.append(str(path)) or lstat(path, **how))
+    listing = search.Search([str(tmp_path / "results"), str(tmp_path / "own")], on_manifest=print)
+    assert list(listing.expand(str(tmp_path / pattern))) == [str(wanted)]
+    assert looked and str(tmp_path / "results") not in looked
+
+
 @pytest.mark.parametrize(
     ("link", "target", "pattern"),
     [

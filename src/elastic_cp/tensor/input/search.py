@@ -16,6 +16,7 @@ from elastic_cp import objects
 from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.access import (
+    around,
     check_allowed,
     entries,
     exists,
@@ -180,16 +181,22 @@ class Search:
 
     def _take_manifests_above(self, path: str, is_there: Callable[[str], bool], *, is_file: bool) -> None:
         """An export's manifest describes each of its files and partitions, and each folder that it lists."""
+        near = around(path, self._allowed)
+
+        def may_be_read(manifest: str) -> bool:
+            is_near = objects.is_url(manifest) or is_allowed(os.path.dirname(manifest), near)
+            return is_near and is_allowed(manifest, self._allowed) and is_there(manifest)
+
         while is_file or "=" in os.path.basename(path):
             path, is_file = os.path.dirname(path), False
-            self._take_manifest(path, lambda each: is_allowed(each, self._allowed) and is_there(each))
+            self._take_manifest(path, may_be_read)
         folder = path = path.rstrip("/")
         while self._on_manifest and not _is_top(folder):
             folder = os.path.dirname(folder)
             if folder not in self._listed_folders:
                 self._listed_folders[folder], manifest = set(), os.path.join(folder, MANIFEST)
                 with suppress(InputError):  # What lies above the input need not be open to us.
-                    if is_allowed(manifest, self._allowed) and is_there(manifest):
+                    if may_be_read(manifest):
                         self._listed_folders[folder] = _folders_in(_content(manifest))
             if path[len(folder) :].strip("/") in self._listed_folders[folder]:
                 self._take_manifest(folder, lambda _: True)
