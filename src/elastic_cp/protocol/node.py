@@ -12,7 +12,15 @@ from elastic_cp.protocol.access import keys
 from elastic_cp.protocol.access.leaving import leave
 from elastic_cp.protocol.access.rendering import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
-from elastic_cp.protocol.changes import cut_times, late_options, lost_zeros, receipts, speller, trimming
+from elastic_cp.protocol.changes import (
+    cut_times,
+    held_rows,
+    late_options,
+    lost_zeros,
+    receipts,
+    speller,
+    trimming,
+)
 from elastic_cp.protocol.changes import messages as changes
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
@@ -187,6 +195,10 @@ class Roles:
             lost_zeros.ShowZeros: (
                 functools.partial(lost_zeros.show_zeros, session, parts),
                 ("block", "mode"),
+            ),
+            held_rows.CountHeldRows: (
+                functools.partial(held_rows.count, session, parts),
+                ("block", "first", "end"),
             ),
             trimming.SumStoredRows: (
                 functools.partial(trimming.sum_stored_rows, session, parts),

@@ -84,10 +84,11 @@ async def with_their_rows(
 
 
 async def likeness(
-    view: View, dataset: DatasetRecord, notes: Notes, numbers: list[int], source: Source
+    view: View, dataset: DatasetRecord, notes: Notes, numbers: list[int], source: Source, *, by_sample: bool
 ) -> Likeness:
     """Of a file to the stored ones with those numbers, in a dataset with a key."""
-    return await (await _comparison(view, dataset, notes, [source])).by_key(numbers, source, {})
+    comparison = await _comparison(view, dataset, notes, [source])
+    return await comparison.by_key(numbers, source, None, by_sample=by_sample)
 
 
 async def _comparison(
@@ -112,15 +113,25 @@ class _Comparison:
         first_day = day_of(dataset.before or date.min)
         self._absent = sums.Absent(notes.erased, dataset.salt, dated_by, first_day, tuple(dataset.unloaded))
 
-    async def by_key(self, numbers: list[int], source: Source, named: Mapping[int, Source]) -> Likeness:
-        """If more keys differ than a table gives up, they are compared in shares."""
+    async def by_key(
+        self,
+        numbers: list[int],
+        source: Source,
+        named: Mapping[int, Source] | None,
+        *,
+        by_sample: bool = False,
+    ) -> Likeness:
+        """If more keys differ than a table gives up, they are compared in shares. A sample is the first.
+
+        Without `named`, a key that is stored nowhere counts as corrected if such a correction may be gone.
+        """
         if not self._columns.key:
             return Likeness.NONE
         cells = min(source.file.rows, key_sums.MOST_CELLS, ALL_CELLS // len(self._view.workers))
         cells, found = max(cells, FEWEST_CELLS), Likeness.CURRENT
         surplus = await self._surplus(numbers, source, Wanted(cells))
         shares = max(1, -(-key_sums.size(surplus) // (2 * cells)))
-        for share in range(shares):
+        for share in range(1 if by_sample else shares):
             if shares > 1:
                 surplus = await self._surplus(numbers, source, Wanted(cells, (share, shares)))
             if not (found := min(found, await self._judged(numbers, source, surplus, named))):
@@ -132,7 +143,7 @@ class _Comparison:
         return np.asarray(read - stored)
 
     async def _judged(
-        self, numbers: list[int], source: Source, surplus: Array, named: Mapping[int, Source]
+        self, numbers: list[int], source: Source, surplus: Array, named: Mapping[int, Source] | None
     ) -> Likeness:
         """`surplus` has the file's rows, less those that the dataset has of those files."""
         cells = surplus.shape[-1]
@@ -156,18 +167,20 @@ class _Comparison:
         may_be_absent = np.isin(fates, [Fate.ABSENT, *[Fate.VOID] * has_dropped])
         # Nothing tells an unloaded week's keys. But a file with dropped rows is read again to meet them.
         may_be_absent &= has_dropped or not self._dataset.unloaded
-        winners = await self._compute(
-            lambda: sorted({own for at in numbers for own in _winners(self._added, at)} - {*numbers})
-        )
-        others = sorted({*range(len(self._added))} - {*winners})
-        theirs = await stored_in(winners, keys)
+        later = await self._compute(lambda: winners(self._added, numbers))
+        others = sorted({*range(len(self._added))} - {*later})
+        theirs = await stored_in(later, keys)
         taken = await self._compute(lambda: key_sums.keys_in(theirs))
         if taken is None or (await stored_in(others, keys[may_be_absent])).any():
             return Likeness.NONE
         is_taken = key_sums.are_among(keys, taken)
         unexplained = keys[~(is_taken | may_be_absent)]
+        if named is None:
+            if len(unexplained) and self._incomplete.intersection(later):
+                return Likeness.CORRECTED
+            named = {}
         # The rows that superseded them may be gone too, and are then sought in the later files.
-        for at in sorted(self._incomplete.intersection(named, winners)):
+        for at in sorted(self._incomplete.intersection(named, later)):
             if len(unexplained):
                 unexplained = np.setdiff1d(unexplained, (await self._listed(named[at], unexplained))[1])
         if len(unexplained):
@@ -227,8 +240,12 @@ def _idle_rows(listed: Array, own: Array, surplus: Array) -> tuple[Array, Array,
     return keys[idle], rows[idle], fates[idle]
 
 
+def winners(files: Sequence[Added], numbers: Sequence[int]) -> list[int]:
+    """The other files that may have the keys that these have lost."""
+    return sorted({own for at in numbers for own in _winners(files, at)} - {*numbers})
+
+
 def _winners(files: Sequence[Added], number: int) -> list[int]:
-    """The later files that may have the keys that this one has lost."""
     found, due, place = {number}, [number], files[number].sorted_as
     while due and len(found) < len(files):
         rivals = files[due.pop()].lost_to
