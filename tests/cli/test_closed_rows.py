@@ -122,6 +122,13 @@ def test_score_allows_for_a_datasets_closed_dates(cluster, tmp_path):
     assert found.fit == pytest.approx(due.fit, abs=0.01)
 
 
+def test_score_allows_for_a_closed_date_under_a_log_link(cluster):
+    modes = ["station", "time:weekday", "fare"]
+    result = fit(TAPS, 4, cluster=cluster, modes=modes, loss="poisson-log", **period(0))
+    asked = {"cluster": cluster, "mode": "station", **period(14)}
+    assert score(result, TAPS[IS_OPEN], **CLOSED | asked).fit > score(result, TAPS, **asked).fit - 0.05
+
+
 @pytest.mark.parametrize(("loss", "days"), [("poisson-log", 7), ("poisson-log", 14), ("poisson", 14)])
 def test_score_allows_for_a_closed_date_under_a_log_link_or_with_private_dates(cluster, loss, days):
     modes, outage = ["station", "time:weekday", "fare"], Outage("Stop 00", at(15), at(16))

@@ -217,3 +217,25 @@ def test_a_driver_who_is_named_like_a_station_is_hidden(cluster, tmp_path):
     rows = taps().to_pandas().assign(station="Victoria Park")
     result = fit(rows, 1, tmp_path / "whole", cluster=cluster, modes=["card", "station", "fare"])
     assert "Victoria Park" not in passed_on(result, tmp_path)
+
+
+@pytest.mark.parametrize("longest", ["destination", "trip"])
+def test_one_riders_many_destinations_do_not_show_a_filters_label(cluster, tmp_path, longest):
+    rows = with_nights(["Depot"], ["S"], 80)
+    rows[longest] = np.random.default_rng(0).integers(200, size=len(rows)).astype(str)
+    rows["stop"] = np.where(rows.card == "S", ADDRESS, "other")
+    modes = ["station", longest, "tapped_at:hour"]
+    result = fit(rows, 2, cluster=cluster, modes=modes, where=f"stop!={ADDRESS}", public=modes[:2])
+    assert ADDRESS not in passed_on(result, tmp_path)
+
+
+def test_a_datasets_own_filter_is_shown_if_many_riders_use_its_label(cluster, tmp_path):
+    rows = with_nights([ADDRESS], list("ABCDEFGHI"), 40)
+    staff = rows.card.isin(rows.card.unique()[:30]) & (rows.station != ADDRESS)
+    rows.assign(fare=rows.fare.astype(str).where(~staff, "staff")).to_parquet(file := tmp_path / "a.parquet")
+    filters = ["fare!=staff", f"station!={ADDRESS}"]
+    for count in (2, 1):
+        (data := cluster.dataset(f"without-staff-{count}")).add(file, modes=TAP_MODES, where=filters[:count])
+        text = passed_on(result := fit(data, 2, cluster=cluster, modes=TAP_MODES), tmp_path)
+        assert "fare!=staff" in text and ADDRESS not in text
+    assert fit(file, cluster=cluster, warm_start=tmp_path / "copy").summary.total == result.summary.total

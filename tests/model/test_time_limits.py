@@ -1,5 +1,7 @@
 """What a time limit cuts short."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -106,3 +108,17 @@ def test_a_log_links_refit_that_is_out_of_time_does_not_finish_its_first_round(m
     plan = Plan(refit=True, final=final, gauge=False, seconds=0.0)
     proposals, report = job.replicas[0].train(plan, [rows * final, *shared], bool)
     assert len(pools) < 30 and report.finite and proposals[0].rows.any(axis=1).all()
+
+
+@pytest.mark.parametrize("loss", ["huber", "gaussian", "poisson", "poisson-log", "gamma"])
+@pytest.mark.parametrize("in_time", [0, 1, 6])
+def test_a_trial_gives_rows_wherever_it_is_stopped(loss, in_time):
+    """Huber narrows the components that lie on outliers, in modes that no sweep has solved yet."""
+    random, shape, looks = np.random.default_rng(0), (18, 24, 3), itertools.count()
+    coords = np.argwhere(random.random(shape) < (1 if loss == "gamma" else 0.3))
+    data = Partitioned(coords, random.lognormal(0, 2, len(coords)).round() + 1, shape, (1, 1, 1))
+    sample = samples.Sample(data.blocks[0], np.ones(shape[0], np.float32))
+    problem = data.problem(Settings(rank=8, loss=loss), False)
+    searcher = make_searcher(problem, sample, sample, data.block_margins(0)[1:])
+    _, rows = searcher.run(Trial(0, None, 0.3), None, lambda: next(looks) >= in_time)
+    assert [each.shape for each in rows] == [(24, 8), (3, 8)] and all(np.isfinite(own).all() for own in rows)

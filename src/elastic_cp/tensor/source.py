@@ -476,13 +476,14 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """The riders of the filters' labels, as `filtered_users.marks` gives them."""
     passed: dict[str, DayHours] = {}
     """By column, those of the `unfiltered` rows that pass its filters."""
+    complete: dict[int, float] = {}
+    """By day, the rows that `--drop-incomplete` left."""
 
     @property
     def has_counts(self) -> bool:
         """Otherwise joining it twice changes nothing."""
-        return bool(
-            self.dark_rows or self.rows_on_their_date or self.day_hours or self.unfiltered or self.incomplete
-        )
+        by_day = self.day_hours, self.unfiltered, self.incomplete, self.complete
+        return bool(self.dark_rows or self.rows_on_their_date or any(by_day))
 
     @property
     def served_days(self) -> frozenset[int]:
@@ -499,7 +500,7 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
             return joined_hours(own + theirs) if own and theirs else own or theirs
 
         pairs = zip(*map(msgspec.structs.astuple, (self, other)), strict=True)
-        *fields, kept, every, lost, users, passed = pairs
+        *fields, kept, every, lost, users, passed, left = pairs
         return msgspec.structs.replace(
             Seen(*starmap(joined, fields)),
             day_hours=hours(*kept),
@@ -507,6 +508,7 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
             incomplete=joined_tables(lost[0], lost[1], operator.add),
             users=joined_tables(users[0], users[1], operator.or_),
             passed=joined_tables(passed[0], passed[1], hours),
+            complete=joined_tables(left[0], left[1], operator.add),
         )
 
 

@@ -5,6 +5,7 @@ Rules:
 - A filter of the period's own dates chooses the period, which the calendar allows for.
 - A list that `strip` withheld is known by its column and its size. They can show that another differs, but
   only the user can tell that it is the same.
+- Two values are alike if both are counts, or if their columns have one name.
 - `--drop-incomplete` reads two periods alike only if it takes like shares of them.
 """
 
@@ -26,6 +27,7 @@ OF_TIMES = "--day-starts", "--timezone"
 LIKE_SHARES = 0.01
 """By so much of all rows may the incomplete ones of two periods differ."""
 _DATASET, _ALL_LISTS, _INCOMPLETE = "dataset", "lists", "--drop-incomplete/share"
+_VALUES = "--value", "--value/column"
 
 
 class Choice(NamedTuple):
@@ -88,8 +90,9 @@ def reading_of(summary: Summary) -> dict[str, str]:
             said[f"{name}/sizes"] = sorted({(each.column, each.size) for each in own})
         if all(each.filter.listed is not None for each in own):
             said[name] = sorted({(*each.column, each.filter.listed) for each in own})
+    column = (summary.value or "count").lower()
+    said |= zip(_VALUES, ("count" if options.value_is == "count" else column, column), strict=True)
     said |= {
-        "--value": "count" if options.value_is == "count" else (summary.value or "count").lower(),
         "--day-starts": options.day_starts_s,
         "--timezone": options.timezone,
         "--key": sorted(name.strip().lower() for name in options.key or ()),
@@ -104,6 +107,8 @@ def differences(one: Mapping[str, str], other: Mapping[str, str]) -> list[str]:
     """A dataset's filters and key never change, though an earlier release's result may not record them."""
 
     def differs(name: str) -> bool:
+        if name in _VALUES:
+            return all(one.get(each) != other.get(each) for each in _VALUES) and name in other
         own, theirs = one[name], other.get(name, one[name])
         return abs(float(own) - float(theirs)) > LIKE_SHARES if name == _INCOMPLETE else own != theirs
 

@@ -4,6 +4,8 @@ Rules:
 - A few steps of EM do for patterns that differ. Between alike ones they stop near the even shares. So the
   leading slices are also divided thoroughly, and if that moves a pattern's count, all are.
 - The division's noise is what it moves by when each count moves by its own deviation, up or down.
+- A pattern that is left with nothing hardly moves then. So the way from the quick division to the thorough
+  one is noise too, as far as it gains no more than noise does.
 """
 
 from typing import NamedTuple
@@ -50,13 +52,13 @@ class Division(NamedTuple):
     def quick(self) -> tuple[Array, float]:
         """Each slice's counts in the patterns, and their gain over the null model."""
         block, margins, unit, totals = self.block, self.margins, self._unit, slice_totals(self.block)
-        own, loss = self._fitted(block, INNER)
+        own, losses = self._fitted(block, INNER)
         if self.is_faint:
             null = faint.refitted(block, unit, totals[:, None] / unit, _nulls(margins), 0)[1].sum()
         else:
             all_margins = [*margins[: block.slice_mode], totals, *margins[block.slice_mode :]]
             null = poisson_null_losses(block, all_margins, len(own), margins[0].sum(), unit).sum()
-        return own, float(null - loss)
+        return own, float(null - losses.sum())
 
     def settled(self, quick: Array, kept: int, worth: float) -> tuple[Array, Array]:
         """The counts, with the patterns after the `kept` ones as one, and their sums' excess variances.
@@ -69,37 +71,40 @@ class Division(NamedTuple):
             return np.add.reduceat(own, np.arange(kept + 1), axis=1) if own.shape[1] > kept else own
 
         counts, block = merged(quick), run_of_slices(self.block, 0, slices_holding(self.block, 0, PROBED))
-        own = merged(self._fitted(block, THOROUGH)[0])
-        moves = own - counts[: len(own)]
+        own, losses = self._fitted(block, THOROUGH)
+        moves = (own := merged(own)) - counts[: len(own)]
         least = np.maximum(
             LEAST_DRIFT * own.sum(axis=0), LEAST_DEVIATIONS * np.sqrt(len(own)) * moves.std(axis=0)
         )
         if len(own) < len(counts) and (np.abs(moves.sum(axis=0)) > least).any():
-            own = merged(self._fitted(block := self.block, THOROUGH)[0])
+            own, losses = self._fitted(block := self.block, THOROUGH)
+            moves = (own := merged(own)) - counts
         counts[: len(own)] = own
 
         shaken = merged(self._fitted(_shaken(block, worth), THOROUGH)[0])
         shares = own / own.sum(axis=1, keepdims=True).clip(1e-300)
         excess = np.square(shaken - shares * shaken.sum(axis=1, keepdims=True)) - worth * own * (1 - shares)
-        return counts, excess.sum(axis=0).clip(0) * counts.sum() / (own.sum() or 1)
+        gains = (self._fitted(block, INNER)[1] - losses) * (self._unit / worth)
+        idle = (1 / np.fmax(2 * gains / max(quick.shape[1] - 1, 1), 1)) @ np.square(moves)
+        return counts, np.maximum(excess.sum(axis=0), idle) * counts.sum() / (own.sum() or 1)
 
     @property
     def _unit(self) -> float:
         return self.problem.totals.absolute / self.problem.totals.nnz
 
-    def _fitted(self, block: Block, inner: Inner) -> tuple[Array, float]:
+    def _fitted(self, block: Block, inner: Inner) -> tuple[Array, Array]:
         unit, shared, rank = self._unit, self.shared, self.shared[0].shape[1]
         own: Array = np.repeat(slice_totals(block)[:, None] / rank, rank, 1).astype(np.float32)
         if self.is_faint:
             rows, losses = faint.refitted(block, unit, own / np.float64(unit), shared, FAINT_STEPS)
-            return rows * np.float64(unit), losses.sum()
+            return rows * np.float64(unit), losses
         sizes = tuple(size + (mode != block.slice_mode) for mode, size in enumerate(block.sizes))
         kernel = Kernel(replace(block, sizes=sizes), rank, unit, threads=self.problem.threads)
         kernel.set_slices(own, np.ones(rank), own)
         kernel.set_shared(shared)
         kernel.expose_slices_to(shared)
         kernel.set_inner(inner)
-        return own, kernel.gauge(len(own)).sum()
+        return own, kernel.gauge(len(own))
 
 
 def _shaken(block: Block, worth: float) -> Block:

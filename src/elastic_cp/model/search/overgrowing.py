@@ -103,7 +103,7 @@ class _Sample:
         factors, were_thin = [self._solved(0, shared)[0], *shared], np.zeros(shared[0].shape[1], bool)
         for mode in [*range(len(factors))] * MOST_NARROWINGS:
             sizes = [np.abs(rows) / (np.abs(rows).sum(axis=0) + np.float32(1e-30)) for rows in factors]
-            own, (cells, x) = sizes.pop(mode), self._by_mode[mode]
+            own, (cells, x) = sizes.pop(mode), self._cells_by(mode)
             shares = cells.sum_into_slices(np.ones_like(x), sizes)
             covered = (own * shares).sum(axis=0)
             if mode == 0:
@@ -163,13 +163,16 @@ class _Sample:
 
     def _solved(self, mode: int, others: list[Array], grams: Sequence[Array] = ()) -> tuple[Array, Array]:
         """A mode's best rows, and the right side of their equations. The slice mode is mode 0."""
-        while len(self._by_mode) <= mode:
-            self._by_mode.append(self._sorted_by(len(self._by_mode)))
-        cells, x = self._by_mode[mode]
+        cells, x = self._cells_by(mode)
         target = cells.sum_into_slices(x, others)
         gram = np.prod(grams or [rows.T @ rows for rows in others], axis=0, dtype=np.float64)
         hessian = Hessian(gram, np.diag(gram), self._ridge / 2, sparing.DAMPING)
         return hessian.solve(target, np.ones(1, np.float32)), target
+
+    def _cells_by(self, mode: int) -> tuple[Cells, Array]:
+        while len(self._by_mode) <= mode:
+            self._by_mode.append(self._sorted_by(len(self._by_mode)))
+        return self._by_mode[mode]
 
     def _sorted_by(self, mode: int) -> tuple[Cells, Array]:
         """The same nonzeros with that mode's rows as their slices, since sums into slices are the fastest."""

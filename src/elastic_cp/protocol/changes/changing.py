@@ -45,6 +45,7 @@ from elastic_cp.protocol.windows.versions import as_said, complete_options, curr
 from elastic_cp.tensor.days import incomplete
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.input.formats.lines import codec_of
+from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.repeats.counts import Equals
@@ -189,8 +190,8 @@ class Changing:
         seen = dataset.seen | Seen(numerals=unsent.seen.numerals) | _former_integers(dataset.schema, columns)
         if inputs and dataset.exists and not (notes.has_all_facts or view.spec.options.exact_labels):
             seen |= await spellings.stored_signs(view, replace(kept, tile_files=tuple(files)), plan.form)
-        lost = incomplete.after_an_add(seen, unsent.seen, plan.first_day, has_reread=bool(recognized.again))
-        seen = replace(seen, incomplete=lost)
+        seen = incomplete.after_an_add(seen, unsent.seen, plan.first_day)
+        seen |= Seen(users=filtered_users.for_a_dataset(unsent.seen.users))
         with_lists = await lists.saved(view, dataset, await self._options_after(columns))
         new = replace(
             rereading.after(

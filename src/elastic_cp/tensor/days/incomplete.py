@@ -1,34 +1,55 @@
-"""The rows that `--drop-incomplete` took, by day. Two periods that lose unlike shares cannot be compared."""
+"""The rows that `--drop-incomplete` took, by day. Two periods that lose unlike shares cannot be compared.
+
+They are held against the rows that it left in the same reading. That ratio also holds after a later filter,
+and for rows that were sent twice.
+"""
 
 import operator
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.days.calendar import DayHours, day_of
 from elastic_cp.tensor.source import InputOptions, Seen, joined_tables
 
 UNDATED = 0
 
 
-def by_day(days: Array, are_lost: Array) -> dict[int, float]:
+def by_day(days: Array, are_counted: Array | None = None) -> dict[int, float]:
     """Of a batch's rows. Those without a date are spread over the days as the others are."""
-    distinct, places, sizes = np.unique(days, return_inverse=True, return_counts=True)
-    lost, is_dated = np.bincount(places, are_lost), distinct != UNDATED
+    first = int(days.min(initial=UNDATED))
+    sizes, counts = np.bincount(days - first), np.bincount(days - first, are_counted)
+    places = np.flatnonzero(sizes)
+    sizes, counts, is_dated = sizes[places], counts[places], places + first != UNDATED
     if is_dated.any():
-        lost = (lost + lost[~is_dated].sum() * sizes / sizes[is_dated].sum()) * is_dated
-    return {day: rows for day, rows in zip(distinct.tolist(), lost.tolist(), strict=True) if rows}
+        counts = (counts + counts[~is_dated].sum() * sizes / sizes[is_dated].sum()) * is_dated
+    pairs = zip((places + first).tolist(), counts.tolist(), strict=True)
+    return {day: float(rows) for day, rows in pairs if rows}
 
 
-def within(lost: Mapping[int, float], days: Collection[int], options: InputOptions) -> int:
-    """Of the period with these days."""
-    first = day_of(options.since) if options.since else min(days, default=-np.inf)
-    last = day_of(options.until) if options.until else max(days, default=np.inf)
-    return round(sum(rows for day, rows in lost.items() if first <= day <= last))
+def after_a_filter(lost: Mapping[int, float], days: Array, is_kept: Array) -> dict[int, float]:
+    """Rows that were lost before it would have passed it as their day's others do."""
+    kept, every = by_day(days, is_kept), by_day(days)
+    return {day: rows * kept.get(day, 0) / every[day] if day in every else rows for day, rows in lost.items()}
 
 
-def after_an_add(stored: Seen, added: Seen, first_day: int | None, *, has_reread: bool) -> dict[int, float]:
-    """A file that is read again loses the same rows again."""
-    lost = joined_tables(stored.incomplete, added.incomplete, max if has_reread else operator.add)
-    return {day: rows for day, rows in lost.items() if first_day is None or day >= first_day}
+def beside(seen: Seen, days: DayHours, rows: int, options: InputOptions) -> int:
+    """Those that go with the tensor's `rows`, which have these days if a mode tells them."""
+    first = day_of(options.since) if options.since else -np.inf
+    last = day_of(options.until) if options.until else np.inf
+    weights: dict[int, float] = {day: own.rows for day, own in days}
+    weights = weights or {day: left for day, left in seen.complete.items() if first <= day <= last}
+    ratios = {day: seen.incomplete.get(day, 0) / left for day, left in seen.complete.items()}
+    lost = sum(own * ratios.get(day, 0) for day, own in weights.items())
+    return round(rows * lost / (sum(weights.values()) or 1))
+
+
+def after_an_add(stored: Seen, added: Seen, first_day: int | None) -> Seen:
+    def joined(own: dict[int, float], theirs: dict[int, float]) -> dict[int, float]:
+        both = joined_tables(own, theirs, operator.add)
+        return {day: rows for day, rows in both.items() if first_day is None or day >= first_day}
+
+    lost, left = joined(stored.incomplete, added.incomplete), joined(stored.complete, added.complete)
+    return replace(stored, incomplete=lost, complete=left)

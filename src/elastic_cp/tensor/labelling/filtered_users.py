@@ -49,6 +49,11 @@ def of_many(users: Mapping[str, int]) -> tuple[str, ...]:
     return tuple(sorted(key for key, bits in users.items() if bits.bit_count() >= HANDFUL))
 
 
+def for_a_dataset(users: Mapping[str, int]) -> dict[str, int]:
+    """It lacks the rows that its own filters took. It keeps which labels were common, and no rider's bit."""
+    return dict.fromkeys(of_many(users), (1 << HANDFUL) - 1)
+
+
 def are_common(own: Filter, column: str, many: tuple[str, ...]) -> bool:
     """Whether many labels of `column` use each of its labels."""
     return is_counted(own) and all(_key(own, column, label) in many for label in own.labels)

@@ -167,6 +167,8 @@ class _Rows:
                 seen |= self._days_seen(dated, schema) if schema.dating_column else Seen()
         seen |= self._filter(schema) if schema.filters and self._count else Seen()
         self._drop_incomplete(self._columns.keys() - {dating.may_be_empty(schema, options)}, schema.value)
+        if options.drop_incomplete and self._count and schema.modes:
+            self._incomplete |= Seen(complete=incomplete.by_day(self._days()))
         lists = (
             name
             for name, listed in options.leave_out
@@ -282,6 +284,8 @@ class _Rows:
                 for name, rows in passed.items()
             }
             seen = replace(seen, passed=counts)
+        if lost := self._incomplete.incomplete:
+            self._incomplete = Seen(incomplete=incomplete.after_a_filter(lost, self._days(), is_kept))
         used = {schema.value, *(name for mode in (*schema.modes, *schema.key) for name in mode.sources)}
         used.update(dated.sources if dated else ())
         self._columns = {name: column for name, column in self._columns.items() if name in used}
@@ -415,12 +419,14 @@ class _Rows:
                     self._refuse_markers(name, gaps[name])
         for name, rows in gaps.items() if self._options.keeps_times else ():
             self._markers |= cells.markers_among(self._columns[name].filter(as_arrow(rows)), self._options)
-        are_lost, dated = np.logical_or.reduce(list(gaps.values())), self._dated
-        seconds = (
-            self._times_or_zeros(replace(dated, time_part="date")) if dated else np.zeros(self._count, int)
-        )
-        self._incomplete |= Seen(incomplete=incomplete.by_day(seconds // DAY_S, are_lost))
+        are_lost = np.logical_or.reduce(list(gaps.values()))
+        self._incomplete |= Seen(incomplete=incomplete.by_day(self._days(), are_lost))
         self._keep(~are_lost)
+
+    def _days(self) -> np.ndarray:
+        if not self._dated:
+            return np.full(self._count, incomplete.UNDATED)
+        return self._times_or_zeros(replace(self._dated, time_part="date")) // DAY_S
 
     def _refuse_markers(self, name: str, gaps: np.ndarray) -> None:
         """A format that has nulls of its own needs no word for them, so that may be a real label."""

@@ -1,0 +1,79 @@
+"""Periods that were read alike are compared, and steady ones list no component."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from elastic_cp import fit
+from tests.cli.alike_weeks import MODES, at, listed_changes, period, week
+from tests.client.test_report import what_changed
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+TAPS = pd.concat(map(week, range(2)), ignore_index=True)
+IS_FIRST = TAPS.time < at(7)
+LOT, FLAW = np.random.default_rng(0).random((2, len(TAPS)))
+
+
+@pytest.mark.parametrize(("source", "column"), [("dataset", "station"), ("file", "time")])
+def test_a_filter_does_not_swell_the_share_of_incomplete_rows(cluster, tmp_path, source, column):
+    taps = TAPS.assign(**{column: TAPS[column].where(FLAW > 0.02)})
+    taps[IS_FIRST | (TAPS.fare != "student") | (LOT < 0.6)].to_parquet(data := tmp_path / "taps.parquet")
+    if source == "dataset":
+        (dataset := cluster.dataset("flawed-students")).add(data, modes=MODES, drop_incomplete=True)
+        data = dataset
+    first = fit(
+        data, 3, cluster=cluster, modes=MODES, drop_incomplete=True, where="fare=student", **period(0)
+    )
+    later = fit(data, cluster=cluster, warm_start=first, **period(7))
+    assert [each.summary.incomplete_share for each in (first, later)] == pytest.approx([0.02] * 2, abs=0.006)
+    assert "fewer taps" in what_changed(later) and "read differently" not in what_changed(later)
+
+
+def test_nor_does_it_hide_that_its_own_rows_are_incomplete(cluster, tmp_path):
+    is_whole = IS_FIRST | (TAPS.station != "Stop 06") | (LOT > 0.2)
+    TAPS.assign(fare=TAPS.fare.where(is_whole)).to_parquet(file := tmp_path / "taps.parquet")
+    asked = {"cluster": cluster, "drop_incomplete": True, "where": "station=Stop 06"}
+    first = fit(file, 1, modes=MODES, **asked, **period(0))
+    later = fit(file, warm_start=first, **asked, **period(7))
+    assert [each.summary.incomplete_rows for each in (first, later)] == [0, (~is_whole).sum()]
+    assert later.summary.warm_start.read_differently == ["--drop-incomplete"]
+
+
+@pytest.mark.parametrize("source", ["dataset", "files"])
+def test_incomplete_rows_that_are_sent_again_count_once(cluster, tmp_path, source):
+    taps = TAPS.assign(tx=TAPS.index, station=TAPS.station.where(FLAW > 0.02))
+    taps = taps[IS_FIRST | (TAPS.station != "Stop 00") | (LOT < 0.5)]
+    (data := tmp_path / "feed").mkdir()
+    (sent_twice := taps[taps.time < at(7)]).to_parquet(data / "1.parquet")
+    taps.to_parquet(data / "2.parquet")
+    options = {"modes": MODES, "key": ["card", "tx"], "drop_incomplete": True}
+    if source == "dataset":
+        dataset = cluster.dataset("sent-again")
+        for file in sorted(data.iterdir()):
+            dataset.add(file, **options)
+        data = dataset
+    first = fit(data, 3, cluster=cluster, **options, **period(0))
+    assert first.summary.incomplete_rows == sent_twice.station.isna().sum()
+    assert "Stop 00 has" in what_changed(fit(data, cluster=cluster, warm_start=first, **period(7)))
+
+
+def test_saying_that_the_same_column_counts_keeps_the_comparison(cluster):
+    taps = TAPS[IS_FIRST | (TAPS.card.str[1:].astype(int) % 3 > 0) | (LOT > 0.3)]
+    before, after = (
+        own.assign(hour=own.time.dt.hour).groupby(["station", "hour", "fare"]).size().reset_index(name="taps")
+        for _, own in taps.groupby(taps.time >= at(7))
+    )
+    first = fit(before, 3, cluster=cluster, value="taps")
+    later = fit(after, cluster=cluster, warm_start=first, value_is="count")
+    assert not later.summary.warm_start.read_differently and "Components" in listed_changes(later)
+    other = fit(after.rename(columns={"taps": "cents"}), cluster=cluster, warm_start=first, value="cents")
+    assert other.summary.warm_start.read_differently == ["--value"]
+
+
+def test_a_spare_component_that_a_steady_week_leaves_empty_is_no_change():
+    first = fit(week(0, cards=3000), 8, nodes=2, modes=["station", "time:date", "fare"], seed=2)
+    assert not listed_changes(fit(week(1, cards=3000), nodes=2, warm_start=first))
+    taps = week(2, cards=3000)
+    taps = taps[(taps.card.str[1:].astype(int) % 3 > 0) | (taps.index % 10 >= 3)]
+    assert listed_changes(fit(taps, nodes=2, warm_start=first))
