@@ -9,8 +9,8 @@ Cases: none
 
 **Cause.** That release recorded no strays, so its result does not tell such a date from one that had full service.
 
-**Fix.** When such a result is opened, that date becomes partial (`client/results/old_closed_dates.py`). So `--per-week` refuses it and says to fit the period again, and the report and `anomalies` do not judge its days. A weekday that has no other date is unobserved: it is named, and left out.
+**Fix.** When such a result is opened, that date becomes partial (`client/results/old_closed_dates.py`). So `--per-week` leaves its weekday empty, or where the table would sum over it, says to fit the period again. The report and `anomalies` do not judge its days. A weekday that has no other date is unobserved: it is named, and left out.
 
-**Cost.** That also holds for a closed date that had full service. A copy that e85b66e stripped of its dates tells nothing, and is read as before.
+**Cost.** That also holds for a closed date that had full service. While such a date is partial, a warm start scales nothing to the calendar, and its total is the inputs' own. A copy that e85b66e stripped of its dates tells nothing, and is read as before.
 
 **Test.** `tests/cli/test_closed_rows.py`, on a result edited to that state.

@@ -11,8 +11,10 @@ Cases: none
 | A stripped list was swapped for one of the same size. | A digest would let the list be guessed. | It is named as unchecked. A warm start treats it as changed, and `anomalies` leaves such a baseline out, until `--read-alike`. |
 | In `anomalies`, a later dataset left out a list of its own, and the earlier input was gone. | Neither input has the rows that it takes. | The earlier model has them, so the list is tried on its rows. Without that mode it is refused until `--read-alike`. |
 
-**Cost.** A warm start from a stripped copy with a private filter now needs `--read-alike` for its changes. A dataset's record has a number for each day with incomplete rows.
+**What the first fix got wrong,** as independent testing of the fix (model-run) found. It divided all lost rows by the fitted ones. With 2% lost in both weeks, `--where fare=student` or a week that was sent twice under `--key` made the shares differ, and falls of 40% and 49% went unlisted. Readers now count the complete rows beside the lost ones, and only their ratio by day is used.
 
-**Left.** An earlier release counted no incomplete rows, so its results and adds cannot tell. `anomalies` lists the cells that incomplete rows have left short, as it does for any lost rows.
+**Cost.** A warm start from a stripped copy with a private filter now needs `--read-alike` for its changes. A dataset's record has two numbers for each day that was added with `--drop-incomplete`, and every batch that is read with it is counted by day.
 
-**Test.** `tests/cli/test_read_alike.py`.
+**Left.** A dataset's ratio is of all rows that its adds read. So it does not tell a loss within a fit's filter from one outside, and a row that was sent again whole still counts as lost once. An earlier release counted no incomplete rows, so its results and adds cannot tell. `anomalies` lists the cells that incomplete rows have left short, as it does for any lost rows.
+
+**Test.** `tests/cli/test_read_alike.py` and `tests/cli/test_like_periods.py`.

@@ -168,11 +168,16 @@ def test_an_earlier_releases_closed_date_with_rows_is_no_whole_day(cluster, tmp_
     summary["options"]["closed"] = [str(at(18).date())]
     file.write_text(json.dumps(summary))
     for old in (result.path, Result(result.path).strip(tmp_path / "copy")):
-        if days == 7:
-            assert expected(old, ["weekday"], per_week=True)["expected"][4].as_py() is None
-        else:
+        figures = expected(old, ["weekday"], per_week=True)["expected"].to_pylist()
+        assert figures.pop(4) is None and figures == pytest.approx([len(TAPS) / 42] * 6, rel=0.04)
+        if days == 14:
             with pytest.raises(InputError, match=r"closed date 2025-03-21.*fit that period again"):
-                expected(old, ["weekday"], per_week=True)
+                expected(old, ["station"], per_week=True)
         assert not anomalies(old, TAPS, ["station", "weekday"], **period(28, days))
     later = fit(TAPS, cluster=cluster, warm_start=result.path, **period(28, days))
-    assert listed_changes(later) == ["+4.7"] * (days == 14)  # The whole input's own total.
+    if days == 7:
+        assert not listed_changes(later) and "None of these changed" in what_changed(later)
+    else:  # The inputs' own totals do differ, and the page says why.
+        totals = f"from {result.summary.total:,.0f} to {later.summary.total:,.0f}"
+        assert len(listed_changes(later)) == 1 and totals in what_changed(later)
+        assert "an earlier release fitted a closed date that had rows" in what_changed(later)

@@ -21,7 +21,7 @@ from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days, time_of
 from elastic_cp.client.results.observed import WHOLE, Doubts, doubts_at
-from elastic_cp.client.results.old_closed_dates import doubtful_dates
+from elastic_cp.client.results.old_closed_dates import doubtful_dates, is_cut_elsewhere
 from elastic_cp.client.results.strays import doubts_of_filling, without_strays
 from elastic_cp.client.results.sums import MOST_SORTED, Scales, summed
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
@@ -75,7 +75,7 @@ def expected(
     names = [result.summary.names.called(name) or name.strip() for name in names]
     axes, path = _axes(result, names), None if out is None else check_table_file(out, EXPECTED)
     modes, observed = [axis.mode for axis in axes], None
-    doubts, weekdays = doubts_of_filling(result), result.summary.weekdays * per_week
+    doubts, weekdays = doubts_of_filling(result), _whole_weekdays(result, names) if per_week else []
     if lacking := gaps(result, doubts, weekdays):
         note = f"{result.location} observed too little of {', '.join(lacking)} to tell what is expected there"
         warnings.warn(
@@ -137,15 +137,24 @@ def _axes(result: ResultFolder, names: list[str]) -> list[_Axis]:
     return [*axes, _Axis(str(days), dict(zip(asked, distinct.T.copy(), strict=True)), groups.ravel())]
 
 
-def _for_one_week(result: ResultFolder, by: Sequence[str]) -> tuple[float, Scales]:
-    """What the whole model is multiplied by, and what each label of its days is."""
-    summary = result.summary
-    if summary.may_be_cut and (closed := doubtful_dates(summary)):
+def _whole_weekdays(result: ResultFolder, by: Sequence[str]) -> list[int]:
+    """A weekday counts as unobserved if it has an earlier release's closed date. The table must keep it apart."""
+    summary, days = result.summary, mode_of_days(result)
+    if not (summary.may_be_cut and (closed := doubtful_dates(summary))):
+        return summary.weekdays
+    is_apart = days in by or ("weekday" in by and "weekday" not in result.modes)
+    if not (days and is_apart and has_the_dates(result, days)):
         raise InputError(
             f"{result.location} has rows on the closed date {closed[0]}, and its release did not record how "
             "many, which --per-week needs; fit that period again, or omit --per-week"
         )
-    if not any(summary.weekdays) or summary.may_be_cut:
+    return [own * all(each.weekday() != day for each in closed) for day, own in enumerate(summary.weekdays)]
+
+
+def _for_one_week(result: ResultFolder, by: Sequence[str]) -> tuple[float, Scales]:
+    """What the whole model is multiplied by, and what each label of its days is."""
+    summary = result.summary
+    if not any(summary.weekdays) or is_cut_elsewhere(summary):
         raise InputError(
             f"{result.location} does not tell how many whole days it has, which --per-week needs; "
             "fit a mode of time, and name the period with --since and --until"

@@ -16,6 +16,13 @@ def doubtful_dates(summary: Summary) -> list[date]:
     return sorted({*summary.dates}.difference(summary.slight_dates).intersection(closed))
 
 
+def is_cut_elsewhere(summary: Summary) -> bool:
+    """Whether a weekday without such a date may have a partial one."""
+    if not (summary.weekday_bounds and (days := {each.weekday() for each in doubtful_dates(summary)})):
+        return summary.may_be_cut
+    return any(low < high for day, (low, high) in enumerate(summary.weekday_bounds) if day not in days)
+
+
 def with_closed_dates_in_doubt(summary: Summary) -> Summary:
     if not ((doubtful := doubtful_dates(summary)) and summary.weekday_bounds):
         return summary
