@@ -138,7 +138,7 @@ def _axes(result: ResultFolder, names: list[str]) -> list[_Axis]:
 
 
 def _whole_weekdays(result: ResultFolder, by: Sequence[str]) -> list[int]:
-    """A weekday counts as unobserved if it has an earlier release's closed date. The table must keep it apart."""
+    """One with an earlier release's closed date is unobserved. The table must keep it apart."""
     summary, days = result.summary, mode_of_days(result)
     if not (summary.may_be_cut and (closed := doubtful_dates(summary))):
         return summary.weekdays
