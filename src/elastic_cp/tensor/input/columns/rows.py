@@ -426,7 +426,7 @@ class _Rows:
     def _days(self) -> np.ndarray:
         if not self._dated:
             return np.full(self._count, incomplete.UNDATED)
-        return self._times_or_zeros(replace(self._dated, time_part="date")) // DAY_S
+        return np.asarray(self._times_or_zeros(replace(self._dated, time_part="date")) // DAY_S)
 
     def _refuse_markers(self, name: str, gaps: np.ndarray) -> None:
         """A format that has nulls of its own needs no word for them, so that may be a real label."""
