@@ -27,6 +27,6 @@ At first a filter that listed two spellings, as `operator!=Test,TEST`, was refus
 
 So each erasure and each deleted job would send 70 MB through the ledger, where [one long list already stops it on thin links](a-long-list-stops-a-ledger-on-thin-links.md). It was not taken. Sealing all such labels with a key in the dataset's files was not built.
 
-**Cost.** Results of a new dataset show a filter of its long column as `card!=...`. A local ledger with datasets syncs three more times in ten seconds.
+**Cost.** Results of a new dataset show a filter of its long column as `card!=...`. A local ledger with datasets syncs three more times in ten seconds, and keeps 5 MB for its log. That probably explains why an add took 50 s for 35 where each sync took 1.2 s, and 128 for 72 at 2.6 s (one run each, on busy cores, with other changes between).
 
 **Tests.** `tests/cluster/test_replaced_values.py` and `tests/cluster/test_riders_in_etcd.py`. The latter's `test_the_rider_of_a_deleted_fits_filter_leaves_etcd` is expected to fail.

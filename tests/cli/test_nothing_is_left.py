@@ -18,6 +18,7 @@ from tests.tensor.reading_support import save
 COLUMNS = ("card", "account", "station", "time", "fare", "trip")
 MODES = ["card", "account", "station", "time:hour-of-week"]
 REGULARS, STAFF = [f"CARD-{number:03}-X" for number in range(40)], "STAFF-CARD-X"
+STAFF_ACCOUNT = "STAFF-ACCOUNT-X"
 LATEST = "s3://lake/results/latest"
 
 
@@ -44,6 +45,7 @@ class History:
                 clock = f"{day(at)} {draw.randrange(6, 23):02}:{draw.randrange(60):02}:07"
                 fare, trip = "staff" if card.startswith("LEFT") else "adult", len(self.sent) + len(rows) + 50
                 account = f"ACCOUNT-{REGULARS.index(card) // 2 if card in REGULARS else 99:02}-X"
+                account = STAFF_ACCOUNT if card == STAFF else account
                 rows.append((card, account, f"S{draw.randrange(4)}", clock, fare, trip))
         save(
             path := self.folder / f"{self.weeks}.csv",
@@ -54,7 +56,7 @@ class History:
             path,
             modes=list(COLUMNS[:4]),
             key=self.key,
-            where=["fare!=staff", f"card!={STAFF}"],
+            where=["fare!=staff", f"card!={STAFF}", f"account!={STAFF_ACCOUNT}"],
             unknown=[
                 {"card": card, "start": day(days[0]), "end": f"{day(days[0])} 05:00"} for card in blocked
             ],
@@ -94,11 +96,11 @@ class History:
         """A fit comes before the earlier results are seen to."""
         cards = [REGULARS[0], STAFF, *self.draw.sample(REGULARS[:16], 3)]
         labels, earlier = (
-            {"card": cards, "account": [f"ACCOUNT-{self.draw.randrange(10, 20)}-X"]},
+            {"card": cards, "account": [STAFF_ACCOUNT, f"ACCOUNT-{self.draw.randrange(10, 20)}-X"]},
             [*self.results, *self.urls - {LATEST}],
         )
         new = [label.encode() for own in labels.values() for label in own if label not in self.erased]
-        # Only the filter names the staff's card, and an add does not write that down.
+        # Only the filters name the staff. An add writes their account down, but not their card.
         assert places_of(new, self.folder / "cluster").keys() >= set(new) - {STAFF.encode()}
         assert places_of(new, self.objects()).keys() >= set(new) & self.fitted != set()
         self.dataset.erase(labels)
