@@ -76,6 +76,12 @@ def test_long_lists_are_written_in_small_entries_and_erased_whole(sizes):
     asyncio.run(story())
 
 
+def test_a_job_is_announced_after_its_lists_and_before_its_record():
+    ledger, known = Ledger(), set()
+    asyncio.run(Registry(ledger).create_job(job_with(100_000), lambda: known.update(ledger)))
+    assert ledger.keys() - known == {"jobs/job"}
+
+
 def test_an_erasure_beside_a_writer_and_a_reader_leaves_no_piece_and_shows_no_part_of_a_list():
     record, more = job_with(100_000), job_with(100_000, 100_001)
 

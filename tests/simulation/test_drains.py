@@ -2,11 +2,14 @@
 
 import asyncio
 from datetime import date
+from types import SimpleNamespace
 
 import pytest
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.placement import copysets
+from elastic_cp.protocol.epochs.view import Blind
+from elastic_cp.protocol.listing.readers import readers
 from tests.simulation import inputs, test_datasets, users
 from tests.simulation.checkers.records import is_sound, kept_files
 from tests.simulation.scenarios import (
@@ -253,3 +256,14 @@ def test_a_queued_add_keeps_the_last_machine_that_has_its_shared_folder(is_the_l
         await world.control.drain(leaving, undo=True)
 
     test_datasets.play(story, World(0, 5))
+
+
+def test_a_drained_machine_reads_both_folders_if_the_others_have_lost_one():
+    first, second, drained = nodes = [SimpleNamespace(machine=f"m{number}") for number in range(3)]
+    blind = Blind({"lake/a.csv": {"m0", "m1"}}, dict.fromkeys(["m0", "m1"], "lake is not mounted"))
+    view = SimpleNamespace(workers=[first, second], members=nodes, blind=blind, hung={})
+    for path in ("lake/a.csv", "data/b.csv"):
+        source = SimpleNamespace(file=SimpleNamespace(path=path), upload=None, machines=None)
+        assert readers(view, source) == [drained]
+    del blind.faults["m1"]
+    assert readers(view, source) == [second]

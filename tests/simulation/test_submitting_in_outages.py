@@ -53,6 +53,19 @@ def test_a_submission_ends_as_a_stall_and_advises_no_waiting_for_half_an_upload(
     play(story, World(0))
 
 
+def test_a_submission_that_ends_before_its_record_is_written_names_no_job():
+    async def story(world):
+        usual, world.control = world.control, world.control.with_stall_timeout(8)
+        world.ledger.stranded.extend([world.client, *world.places])
+        with submissions.collected() as advised, pytest.raises(Stalled):
+            await users.submit(world)
+        world.control = usual
+        world.ledger.stranded.clear()
+        assert not advised and not world.records
+
+    play(story, World(0))
+
+
 @pytest.mark.parametrize("timeout_s", [8, 3600])
 def test_an_upload_waits_as_long_for_a_second_machine(timeout_s):
     async def story(world):

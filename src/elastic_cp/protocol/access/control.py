@@ -119,8 +119,7 @@ class Control:
         job = new_job_id(submitted_at)
         sending = bool(uploads or warm_start)
         record = JobRecord(id=job, submitted_at=submitted_at, spec=spec, uploading=sending)
-        submissions.begun(job)
-        await self.registry.create_job(self._noted(record, "submitted"))
+        await self.registry.create_job(self._noted(record, "submitted"), lambda: submissions.begun(job))
         if sending:
             complete = None
             try:

@@ -199,10 +199,12 @@ class Registry:
         records.sort(key=lambda record: (record.turn, record.submitted_at, record.id))
         return {record.id: record for record in records}, unreadable
 
-    async def create_job(self, record: JobRecord) -> JobRecord:
+    async def create_job(self, record: JobRecord, announce: Callable[[], None] = lambda: None) -> JobRecord:
+        """`announce` is called once the job may come to exist, which its long lists can delay."""
         numbered = replace(record, turn=await self._swap("turn", int, lambda last: (last or 0) + 1))
         if await self.add_lists(record):
             numbered = replace(numbered, has_long_lists=True)
+        announce()
         return await self._swap(f"jobs/{record.id}", JobRecord, lambda found: found or numbered)
 
     async def update_job(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:

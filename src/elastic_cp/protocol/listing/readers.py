@@ -37,13 +37,12 @@ def readers(view: View, source: Source) -> Sequence[Member]:
         able = _holders_in(view, source.upload.name)
     elif source.machines is not None:
         able = [node for node in view.members if node.machine in source.machines]
-    if blind := view.blind.machines.get(source.file.path):
-        able = [node for node in able if node.machine not in blind]
-        if not (able or source.machines or source.upload):  # Drained machines may be the ones that see it.
-            able = [node for node in view.members if node.machine not in blind]
-    faults = view.blind.faults
+    blind, faults = view.blind.machines.get(source.file.path, set()), view.blind.faults
+    able = [node for node in able if node.machine not in blind]
     if faults and not source.upload:
         able = [node for node in able if node.machine not in faults] or (able if source.machines else [])
+    if (blind or faults) and not (able or source.machines or source.upload):  # Drained machines may see it.
+        able = [node for node in view.members if node.machine not in {*blind, *faults}]
     if able:
         return hung_reads.able_despite(view, able, source) if view.hung else able
     trouble = f"no usable node can read {source.file.path}"
