@@ -1,20 +1,21 @@
-# A last day that `--where` had emptied was not in an unnamed period
+# A last day that `--where` has emptied is not in an unnamed period
 
-Status: fixed.
+Status: open.
 Cases: none
 
-**Found by** a review of this journal (model-run). A fit of one station, which has no rows on Sunday, had a period of six days. With `--until` it had seven.
+**Found by** a review of this journal (model-run). A fit of one station, which has no rows on Sunday, has a period of six days. With `--until` it has seven.
 
-**Cause.** Of the rows that a filter left out, the readers kept only the dates, so a served day looked like one with a stray row. With neither end named, a dataset's fit did not even keep those.
+**Cause.** An end that is not named is the first or last date with a row that the filters keep.
 
-**What failed.** We let those dates extend the period. Sunday then counted, but one stray row of another station made an eighth day of zeros, which lowers every daily figure by an eighth.
+**Tried.** At first we let every emptied date extend the period. One stray row of another station then made an eighth day of zeros. Two fuller fixes landed, and independent testing of datasets (model-run) broke both:
 
-**Fix.** The readers of files and of tiles count each date's rows and hours before the filter. An emptied end counts, as a named one would, if by those counts it is a whole day and has a twentieth of a usual day's rows. Outages are folded over that period. A dataset with filters of its own keeps its adds' counts.
+1. The readers of files and of tiles counted each date's rows and hours before the filter, and an emptied end counted if it had been a whole day (c4ebfb1d). `--where week=11` on three weeks then gave 21 dates for 7, and `anomalies` listed every day of an ordinary week.
+2. They also counted the rows that pass each column's filters. A filter added no ends if most of its rows were on dates of which it kept 80% (718c94a0). With a quarter of the rows filed a week late, `week=10` gave 21 dates for 7, and 3,489 taps a week for 10,468. A partition by UTC day, in a city at UTC-8, gave 21 dates for 2 with no late row at all.
 
-**A regression of that fix**, found by independent testing of datasets (model-run). `--where week=11` on three weeks gave 21 dates for 7, since only a filter of the dated column itself was known to choose by date. `anomalies` then listed every day of an ordinary week. Now the readers also count the rows that pass each column's filters, and `picked_dates.py` takes a filter that keeps its dates nearly whole for one that picks them. Only those dates can be emptied ends.
+Both silently made an ordinary partition's figures 3 to 10 times too low, which is worse than the bug. They are undone, with their counts and passes.
 
-A label that means both a period and a part of the rows, as `north-week-11` does, has the same counts as a station that was open for one week. Its other dates are days of zeros until `--since` and `--until` name the period. Between the ends, every emptied date still counts.
+**Why the bytes cannot tell.** Take three weeks in which label `A` has a part of each date's rows in the first week, and none later. If `A` is a station that then shut, the period has 21 days. If it is a delivery whose other rows came late, or one region's file for that week, the period has 7. The files can be the same byte for byte, so any rule is wrong for one of them, and another threshold only moves the error. Refusing both would refuse every filter of a partition. `--since` and `--until` say which is meant.
 
-**Tests.** `test_a_last_day_that_a_filter_has_emptied_is_in_the_period` and the next in `tests/cli/test_what_input_cannot_tell.py`, and the last five in `tests/cli/test_emptied_dates.py`.
+**What stayed fixed.** Between the first and last kept rows, a dataset's fit without `--since` and `--until` now counts emptied dates as a fit of its files does.
 
-**Cost.** One more pass over the dated column, and one for each filtered column, unless both ends are named. It was not timed. The days that an earlier release's add emptied have no counts, so at an end they still need `--since` or `--until`.
+**Tests.** An expected failure in `tests/cli/test_what_input_cannot_tell.py`, with the stray row beside it. The partitions, and the agreement of a dataset with its files, are in `tests/cli/test_emptied_dates.py`.

@@ -86,47 +86,36 @@ def test_a_row_that_is_left_out_needs_no_time(cluster, flaw, weeks):
     assert fit(rows, cluster).summary.weekdays == [weeks] * 7
 
 
-def busy_until(day, rows):
-    return pd.concat([taps_on("Busy", range(day)), taps_on("Busy", [day])[:rows]])
-
-
-ENDS = {
-    "whole days": (busy_until(6, 100), 7),
-    "a stray row": (busy_until(7, 1), 7),
-    "a stray row in a short week": (busy_until(6, 1), 6),
-    "a cut day": (pd.concat([busy_until(6, 50)] * 4), 6),
-}
-
-
-@pytest.mark.parametrize("ends", ENDS)
-def test_an_emptied_end_is_in_the_period_if_it_was_whole(cluster, tmp_path, ends):
-    busy, days = ENDS[ends]
-    taps = pd.concat([busy, taps_on("Quiet", [1, 2, 4])], ignore_index=True)
-    taps.assign(time=taps.time + pd.to_timedelta(taps.index // 100, "s")).to_csv(
-        path := tmp_path / "taps.csv", index=False
-    )
+@pytest.mark.parametrize(
+    ("period", "weekdays"),
+    [({}, [0, 1, 1, 1, 1, 0, 0]), ({"since": "2025-03-03", "until": "2025-03-09"}, [1] * 7)],
+    ids=["unnamed", "named"],
+)
+def test_a_dataset_counts_the_emptied_dates_that_its_files_do(cluster, tmp_path, period, weekdays):
+    taps = pd.concat([taps_on("Busy", range(7)), taps_on("Quiet", [1, 2, 4])], ignore_index=True)
+    taps.to_csv(path := tmp_path / "taps.csv", index=False)
     whole, chosen = (cluster.dataset(tmp_path.name + name) for name in "ab")
     whole.add(path, modes=["card", "station", "time"])
     chosen.add(path, modes=["card", "station", "time"], where="station=Quiet")
     for source in (path, whole, chosen):
-        assert fit(source, cluster, "hour").summary.weekdays == [1] * days + [0] * (7 - days)
+        assert fit(source, cluster, "hour", **period).summary.weekdays == weekdays
 
 
 def test_an_outage_of_an_emptied_end_is_no_day_of_zeros(cluster):
     taps = pd.concat([taps_on("Busy", range(7)), taps_on("Quiet", range(6))])
     dark = [{"station": "Quiet", "start": "2025-03-09", "end": "2025-03-10"}]
-    result = fit(taps, cluster, "hour", unknown=dark)
+    result = fit(taps, cluster, "hour", unknown=dark, until="2025-03-09")
     assert len(result.summary.dates) == 7 and per_week(result) == pytest.approx(700, rel=1e-3)
     assert elastic_cp.verify(result, taps).agrees
 
 
 PICKED = {
     "week=11": 7,
-    "week=11 station=Quiet": 7,
+    "week=11 station=Quiet": 6,
     "week!=10 week!=12 station=Busy": 7,
     "day=2025-03-10,2025-03-11": 2,
     "day:date=2025-03-10..2025-03-16": 7,
-    "card!=3 station=Quiet": 21,
+    "card!=3 station=Quiet": 20,
 }
 
 
@@ -160,9 +149,18 @@ def test_a_week_is_picked_among_the_days_that_an_add_has_emptied(cluster, three_
     assert result.summary.weekdays[:6] == [1] * 6
 
 
-def test_a_week_with_late_rows_still_picks_its_dates(cluster):
-    taps = taps_on("Busy", range(21))
-    filed = taps.time + pd.to_timedelta((taps.index % 10 == 0).astype(int), "D")
-    taps["week"] = filed.dt.isocalendar().week
-    result = elastic_cp.fit(taps, 1, modes=["card", "time:hour"], where="week=11", cluster=cluster)
-    assert len(result.summary.dates) == 8
+THREE_WEEKS = taps_on("Busy", range(21))
+ROW, DAY = THREE_WEEKS.index, (THREE_WEEKS.time - MONDAY).dt.days
+PARTITIONS = {
+    "a tenth is a day late": ((DAY + (ROW % 10 == 0)) // 7, 8),
+    "a quarter is a week late": (1 + DAY // 7 + (ROW % 4 == 0), 7),
+    "days of another zone": (DAY + (THREE_WEEKS.time.dt.hour >= 14) - 9, 2),
+}
+
+
+@pytest.mark.parametrize("filing", PARTITIONS)
+def test_a_partition_has_only_the_dates_of_its_rows(cluster, filing):
+    parts, dates = PARTITIONS[filing]
+    taps = THREE_WEEKS.assign(part=parts)
+    result = elastic_cp.fit(taps, 1, modes=["card", "time:hour"], where="part=1", cluster=cluster)
+    assert len(result.summary.dates) == dates

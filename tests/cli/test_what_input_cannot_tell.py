@@ -21,6 +21,7 @@ def test_weekdays_that_are_numbered_from_sunday_are_not_misnamed(cluster):
     assert "Tuesday" not in what_changed(later)
 
 
+@still("a-filter-can-empty-an-unnamed-end")
 def test_a_last_day_that_a_filter_has_emptied_is_in_the_period(cluster):
     taps = Outage("Stop 00", at(6), at(7)).taken_from(week(0))
     assert len(fit(taps, 1, cluster=cluster, modes=MODES, where="station=Stop 00").summary.dates) == 7

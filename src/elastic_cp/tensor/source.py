@@ -213,11 +213,6 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     @property
-    def may_empty_an_end(self) -> bool:
-        """Whether `--where` may leave out all the rows of an end that is not named."""
-        return bool(self.where) and not (self.since and self.until)
-
-    @property
     def day_starts_s(self) -> int:
         hours, minutes = map(int, (self.day_starts or "0:0").split(":"))
         return 60 * (60 * hours + minutes)
@@ -468,21 +463,17 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """For the dated column, and then each of `dating.other_times`: the rows that have their date there."""
     day_hours: DayHours = ()
     """Those of the kept rows, by a dated column that is no mode."""
-    unfiltered: DayHours = ()
-    """Those of the rows before `--where` chose among them, if an end of the period is not named."""
     incomplete: dict[int, float] = {}
     """By day, the rows that `--drop-incomplete` took."""
     users: dict[str, int] = {}
     """The riders of the filters' labels, as `filtered_users.marks` gives them."""
-    passed: dict[str, DayHours] = {}
-    """By column, those of the `unfiltered` rows that pass its filters."""
     complete: dict[int, float] = {}
     """By day, the rows that `--drop-incomplete` left."""
 
     @property
     def has_counts(self) -> bool:
         """Otherwise joining it twice changes nothing."""
-        by_day = self.day_hours, self.unfiltered, self.incomplete, self.complete
+        by_day = self.day_hours, self.incomplete, self.complete
         return bool(self.dark_rows or self.rows_on_their_date or any(by_day))
 
     @property
@@ -500,14 +491,12 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
             return joined_hours(own + theirs) if own and theirs else own or theirs
 
         pairs = zip(*map(msgspec.structs.astuple, (self, other)), strict=True)
-        *fields, kept, every, lost, users, passed, left = pairs
+        *fields, kept, lost, users, left = pairs
         return msgspec.structs.replace(
             Seen(*starmap(joined, fields)),
             day_hours=hours(*kept),
-            unfiltered=hours(*every),
             incomplete=joined_tables(lost[0], lost[1], operator.add),
             users=joined_tables(users[0], users[1], operator.or_),
-            passed=joined_tables(passed[0], passed[1], hours),
             complete=joined_tables(left[0], left[1], operator.add),
         )
 

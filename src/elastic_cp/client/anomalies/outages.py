@@ -14,7 +14,7 @@ from elastic_cp.client.results.observed import UNOBSERVED, folding_of, own_doubt
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import decoded
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, day_of, hours_of
-from elastic_cp.tensor.days.period import day_shares, period_of, spanned_days
+from elastic_cp.tensor.days.period import day_shares, period_of
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.unknown.folding import Folding
 from elastic_cp.tensor.input.unknown.matching import matched, modes_of_time
@@ -32,8 +32,7 @@ def observed(
         return np.ones((1, 1, 1))
     parts = day_shares(margin.days, period_of(margin.days, options, margin.seen))
     schema = _schema(result, options, margin.columns)
-    days = spanned_days(margin.days, options, margin.seen)
-    return _observed(result, schema, options, days, parts, margin.clock, axes, like)
+    return _observed(result, schema, options, list(dict(margin.days)), parts, margin.clock, axes, like)
 
 
 def _observed(

@@ -39,7 +39,6 @@ from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
 from elastic_cp.protocol.windows.local import local_codes
 from elastic_cp.tensor import margins
 from elastic_cp.tensor.days.calendar import day_of
-from elastic_cp.tensor.days.period import with_counts_of_adds
 from elastic_cp.tensor.input.reading import merge_schemas
 from elastic_cp.tensor.input.search import Manifest
 from elastic_cp.tensor.margins import Clock, Margin
@@ -190,7 +189,6 @@ async def _sum_window(
     margin.seen |= Seen(days=frozenset(map(day_of, window.options.closed or ())))
     margin.unknown = window.options.unknown
     if stored := window.inputs.dataset:
-        margin.seen = with_counts_of_adds(margin.seen, stored.seen, window.options)
         margin.applied = options_of_result(InputOptions(), stored.options, stored.schema).where
     return margins.with_columns(margin, window.inputs.schema)
 

@@ -12,7 +12,7 @@ from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows.versions import with_outages
-from elastic_cp.tensor.days.calendar import DayHours, date_of, day_of
+from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.source import InputOptions, Schema, Seen
 from elastic_cp.tensor.stored import precedence, unlisting
 from elastic_cp.tensor.stored.pruning import Pruner
@@ -63,17 +63,7 @@ def with_dates_left_out(dataset: DatasetRecord, seen: Seen) -> DatasetRecord:
         for own in served
         if own >= (dataset.before or date.min) and not dataset.rows_by_day.get(day_of(own))
     )
-    both = dataset.seen | Seen(unfiltered=seen.unfiltered, passed=seen.passed)
-
-    def undropped(days: DayHours) -> DayHours:
-        return tuple((day, own) for day, own in days if day >= day_of(dataset.before or date.min))
-
-    passed = {name: undropped(days) for name, days in both.passed.items()}
-    return replace(
-        dataset,
-        options=replace(options, closed=closed, emptied=tuple(emptied)),
-        seen=replace(dataset.seen, unfiltered=undropped(both.unfiltered), passed=passed),
-    )
+    return replace(dataset, options=replace(options, closed=closed, emptied=tuple(emptied)))
 
 
 async def saved(view: View, dataset: DatasetRecord, new: Kept) -> DatasetRecord:

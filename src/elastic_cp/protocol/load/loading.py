@@ -25,7 +25,7 @@ from elastic_cp.protocol.load.masking import Loaded, masking
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.days import incomplete
 from elastic_cp.tensor.days.calendar import joined_hours
-from elastic_cp.tensor.days.period import checked_period, spanned_days, with_counts_of_adds
+from elastic_cp.tensor.days.period import checked_period
 from elastic_cp.tensor.days.two_columns import with_same_dates
 from elastic_cp.tensor.input.columns.dating import require_one_period
 from elastic_cp.tensor.input.unknown.matching import modes_of_time
@@ -82,15 +82,10 @@ async def load(view: View, inputs: Inputs) -> None:
     schema = with_same_dates(inputs.schema, unsent.seen) if spec.options.dated_by else inputs.schema
     days = joined_hours(day for tally in tallies for day in tally.hours)
     days = unsent.seen.day_hours if schema.near_dates else days
-    dated = (
-        with_counts_of_adds(unsent.seen, inputs.dataset.seen, spec.options) if inputs.dataset else unsent.seen
-    )
-    tensor = Loaded(
-        schema, problem, sharding, dictionaries, layer_sizes, spanned_days(days, spec.options, dated)
-    )
+    tensor = Loaded(schema, problem, sharding, dictionaries, layer_sizes, list(dict(days)))
     masked = await masking(view, tensor, unsent.seen)
     parts = [schema.modes[mode].time_part for mode in modes_of_time(schema)]
-    period = checked_period(days, spec.options, masked.named_days, dated, parts)
+    period = checked_period(days, spec.options, masked.named_days, unsent.seen, parts)
     if period.day_shares:  # Only the first folding tells which of the absent dates were declared.
         masked = await masking(view, tensor._replace(day_shares=period.day_shares), unsent.seen)
     equals = Equals.total([tally.equals for tally in tallies])

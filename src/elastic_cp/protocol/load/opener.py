@@ -81,5 +81,4 @@ async def open_block(
         _, portions = await both(compute(partial(open_buckets, step, portions)), read(following))
         progress.note_step(session, ends, step := following)
     await compute(partial(open_buckets, step, portions))
-    seen = await compute(window.take_seen)
-    return replace(await compute(opener.finish), rows=window.kept), Unsent(window.dropped, 0, seen)
+    return replace(await compute(opener.finish), rows=window.kept), Unsent(window.dropped, 0, window.seen)

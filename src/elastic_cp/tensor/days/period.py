@@ -6,8 +6,7 @@ Rules:
   last hours may be cut. Nothing in the rows tells, so such a date is partial: it counts as neither 0 nor 1.
 - In less than a week no weekday comes twice. There the first dates are thin if together they are so beside
   each of the others. But Monday to Friday or Saturday is a working week, and is taken as a whole one is.
-- A date whose rows `--where` has all left out is a day too. At an end that is not named, it must have been
-  a whole day before that, and no filter may have picked other dates.
+- A date whose rows `--where` has all left out is a day too, unless it lies beyond an end that is not named.
 - A last date that ends at the hour at which the first began, whole weeks later, is one day with it.
 - A closed date with a few rows is no day. Nor is one within the period that has only the end of a night.
   Their rows are *strays*.
@@ -17,13 +16,11 @@ Rules:
 import functools
 import operator
 from collections.abc import Collection, Iterable
-from datetime import date
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.tensor.days import picked_dates
 from elastic_cp.tensor.days.calendar import (
     DAYS_A_WEEK,
     DAYTIME,
@@ -93,7 +90,6 @@ def checked_period(
 def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) -> Period:
     if not days:
         return Period()
-    options = _with_emptied_ends(days, options, seen)
     all_days, days = days, _without_strays(days, options, seen)
     counted = tuple(sorted({*dict(days), *_chosen(days, options, seen)}))
     options = options.closed_by_filters(seen)
@@ -126,48 +122,6 @@ def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) 
     common = (_in_all(own) if (own := _on(whole, [weekday])) else 0 for weekday in range(DAYS_A_WEEK))
     hours = tuple(zip(common, lacking, strict=True))
     return Period(counted, slight, tuple(sorted(partial)), hours, strays=_strays(all_days, counted, usual))
-
-
-def spanned_days(days: DayHours, options: InputOptions, seen: Seen) -> list[int]:
-    """Those with rows, and the ends of the period that `--where` has emptied."""
-    return sorted({*dict(days), *_emptied_ends(days, options, seen)})
-
-
-def with_counts_of_adds(seen: Seen, of_adds: Seen, options: InputOptions) -> Seen:
-    """Of a job on a dataset, whose stored rows do not show the days that its own filters have emptied."""
-    if not (options.emptied and of_adds.unfiltered):
-        return seen
-    picked = picked_dates.among(picked_dates.among(of_adds.unfiltered, of_adds), seen)
-    return replace(seen, unfiltered=picked, passed={})
-
-
-def _with_emptied_ends(days: DayHours, options: InputOptions, seen: Seen) -> InputOptions:
-    """They are as sure as named ones."""
-    spanned = spanned_days(days, options, seen)
-    first, last = spanned[0], spanned[-1]
-    since, until = (
-        date_of(first) if first < days[0][0] else None,
-        date_of(last) if last > days[-1][0] else None,
-    )
-    return replace(options, since=options.since or since, until=options.until or until)
-
-
-def _emptied_ends(days: DayHours, options: InputOptions, seen: Seen) -> list[int]:
-    """The dates beyond those with rows that were whole days before `--where` chose among the rows."""
-    since, until = day_of(options.since or date.min), day_of(options.until or date.max)
-    unfiltered = tuple((day, own) for day, own in seen.unfiltered if since <= day <= until)
-    unfiltered = picked_dates.among(unfiltered, seen)
-    if not (beyond := {day: own for day, own in unfiltered if days and not days[0][0] <= day <= days[-1][0]}):
-        return []
-    period, usual = period_of(unfiltered, options), _usual([own.amount for _, own in unfiltered])
-    whole = {*period.days}.difference(period.partial_days, period.slight_days, seen.skipped_days)
-    if days[-1][0] in period.slight_days:  # That stands for the first date already.
-        whole.discard(period.days[0])
-    return [
-        day
-        for day, own in beyond.items()
-        if day in whole and own.amount >= QUIET * usual and not period.weekday_hours[weekday_of(day)][1]
-    ]
 
 
 def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:

@@ -100,8 +100,7 @@ class Coded:
         dark_before = window.seen.dark_rows
         self._kept = [(cut, window.rows(0, cut)) for cut in cuts]
         self._numbers: dict[int, Array] = {}
-        dark_rows = window.seen.dark_rows - dark_before
-        self.seen = replace(window.take_seen(), dark_rows=dark_rows)
+        self.seen = replace(window.seen, dark_rows=window.seen.dark_rows - dark_before)
         self._dropped = window.dropped - before
         self.values = (
             as_values(self._column(VALUE), cuts[0].value_type)

@@ -15,8 +15,8 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.bindings import PADDING_BYTES, RANGES_WORDS, call
 from elastic_cp.tensor.days import two_columns
-from elastic_cp.tensor.days.calendar import DayHours, day_of, joined_hours
-from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
+from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import dating, selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
@@ -57,17 +57,6 @@ class Question(msgspec.Struct, frozen=True, dict=True):
     @property
     def dated(self) -> Mode | None:
         return self.schema.dated_mode or self.stored.dated_mode
-
-    @functools.cached_property
-    def counted(self) -> int | None:
-        """The column by which the rows are counted before any is left out."""
-        return self.column_of(self.dated) if self.dated and self.options.may_empty_an_end else None
-
-    @functools.cached_property
-    def filtered(self) -> dict[str, int]:
-        """The columns of the filters, but for that of the riders, who stand for no dates."""
-        columns = {mode.source.lower(): self.column_of(mode) for mode in self.schema.filters}
-        return {name: column for name, column in columns.items() if column is not None}
 
     @functools.cached_property
     def columns(self) -> tuple[Column, ...]:
@@ -151,8 +140,6 @@ class Window:
         """By file and column: for each of the file's own codes the common one, or LEFT_OUT."""
         self._seconds: list[dict[int, Array]] = [{} for _ in files]
         """Likewise its time, for the columns of dates that are compared."""
-        self._unfiltered: list[tuple[Array, Array]] = []
-        """By file: the quarters of the `counted` column; their rows, and those that pass each `filtered`."""
         self._counted: list[list[tuple[Filter, int, Array]]] = [[] for _ in files]
         """By file: the filters whose riders are counted, their columns, and each code's place in them."""
         for index in question.read_columns:
@@ -161,11 +148,6 @@ class Window:
                     [column.no_labels(), *(file.lists[index] for file in files)]
                 )
                 self.lists[index] = labels = self._on_its_calendar(column, labels)
-                if index == question.counted:
-                    self._unfiltered = [
-                        (labels.values[own], np.zeros((1 + len(question.filtered), len(own)), np.int64))
-                        for own in codes
-                    ]
                 if index in (*question.rivals, *question.unfitted, *question.other_times):
                     for tables, own in zip(self._seconds, codes, strict=True):
                         tables[index] = labels.values[own] * QUARTER_S
@@ -221,13 +203,11 @@ class Window:
         if cut.is_live is None and not (
             has_void or None in question.sifted or self._darkness or self._seconds[file]
         ):
-            self._count_unfiltered(file, cut, slice(None))
             return None, cut.size
         is_kept = np.ones(cut.size, np.bool_) if cut.is_live is None else cut.is_live
         if has_void:
             is_kept &= each(cut.numbers(VOID), cut.size) == 0
         live = int(np.count_nonzero(is_kept))
-        self._count_unfiltered(file, cut, is_kept)
         if None in question.sifted:
             is_kept &= np.repeat(
                 self._wanted(question.stored.modes[question.dataset.long_mode].name, cut.labels), cut.lengths
@@ -246,28 +226,6 @@ class Window:
                 question.schema, [seconds[at][rows] for at in question.other_times]
             )
         return is_kept, live
-
-    def _count_unfiltered(self, file: int, cut: Cut, live: Array | slice) -> None:
-        if (column := self.question.counted) is not None:
-            _, rows = self._unfiltered[file]
-            quarters = each(cut.numbers(column), cut.size)[live]
-            rows[0] += np.bincount(quarters, minlength=rows.shape[1])
-            for passed, at in zip(rows[1:], self.question.filtered.values(), strict=True):
-                codes = self.codes[file][at].take(each(cut.numbers(at), cut.size)[live])
-                passed += np.bincount(quarters[codes != LEFT_OUT], minlength=len(passed))
-
-    def take_seen(self) -> Seen:
-        """It counts the unfiltered rows since the last call."""
-
-        def days(at: int) -> DayHours:
-            counts = ((own, rows[at], rows[at].astype(float)) for own, rows in self._unfiltered)
-            return joined_hours(day for own in counts for day in hours_of_quarters(*own))
-
-        passed = {name: own for at, name in enumerate(self.question.filtered, 1) if (own := days(at))}
-        seen = replace(self.seen, unfiltered=days(0), passed=passed)
-        for _, rows in self._unfiltered:
-            rows[:] = 0
-        return seen
 
     def _compare_periods(self, seconds: dict[int, Array], is_kept: Array) -> None:
         question, options = self.question, self.question.options

@@ -267,25 +267,16 @@ class _Rows:
         options, dated = self._options, schema.dated_mode or schema.dating_column
         timed = (mode for mode, own in zip(schema.filters, options.where, strict=True) if own.time_part)
         self._drop_incomplete([name for mode in timed for name in mode.sources], None)
-        seen = self._days_seen(dated, schema, counts=options.may_empty_an_end) if dated else Seen()
-        is_kept, passed = np.ones(self._count, np.bool_), dict[str, np.ndarray]()
+        seen = self._days_seen(dated, schema) if dated else Seen()
+        is_kept = np.ones(self._count, np.bool_)
         for number, mode in enumerate(schema.filters):
             own = self._passing(number, mode)
-            passed[mode.source.lower()] = own.is_kept & passed.get(mode.source.lower(), True)
             if filtered_users.is_counted(options.where[number]):
                 seen |= self._users(options.where[number], mode, own.is_kept, schema)
             seen, is_kept = seen | own.seen, is_kept & own.is_kept
             if dated and mode.source == dated.source and not mode.time_part:  # As with 20250311.
                 due = self._apart(dated, own.is_kept)._days_seen(dated, schema).touched_days
                 seen |= Seen(skipped_days=seen.touched_days - due)
-        if dated and seen.unfiltered:
-            counts = {
-                name: self._apart(dated, rows)._days_seen(dated, schema, counts=True).unfiltered
-                for name, rows in passed.items()
-            }
-            seen = replace(seen, passed=counts)
-        if lost := self._incomplete.incomplete:
-            self._incomplete = Seen(incomplete=incomplete.after_a_filter(lost, self._days(), is_kept))
         used = {schema.value, *(name for mode in (*schema.modes, *schema.key) for name in mode.sources)}
         used.update(dated.sources if dated else ())
         self._columns = {name: column for name, column in self._columns.items() if name in used}
@@ -313,7 +304,7 @@ class _Rows:
                     seen |= Seen(users=filtered_users.marks(own, mode.source, places[places >= 0], hashes))
         return seen
 
-    def _days_seen(self, dated: Mode, schema: Schema, *, counts: bool = False) -> Seen:
+    def _days_seen(self, dated: Mode, schema: Schema) -> Seen:
         """A flawed time is refused later, and only if its row is kept."""
         if not self._count:
             return Seen()
@@ -321,13 +312,12 @@ class _Rows:
         if empty is None and dated.clock_column:
             empty = cells.missing_cells(self._columns[dated.clock_column], self._options, nan_is_empty=True)
         if empty is not None and empty.any():
-            return self._apart(dated, ~empty)._days_seen(dated, schema, counts=counts)
+            return self._apart(dated, ~empty)._days_seen(dated, schema)
         try:
             times = self._times(replace(dated, time_part="date"))
         except InputError:
             return Seen()
-        seen = selection.days_seen(times, dated, schema, self._options)
-        return replace(seen, unfiltered=two_columns.hours_of_rows(times)) if counts else seen
+        return selection.days_seen(times, dated, schema, self._options)
 
     def _within_period(self, dated: Mode, schema: Schema) -> np.ndarray:
         is_kept = selection.within_period(self._times(replace(dated, time_part="date")), self._options)
