@@ -277,6 +277,8 @@ class _Rows:
             if dated and mode.source == dated.source and not mode.time_part:  # As with 20250311.
                 due = self._apart(dated, own.is_kept)._days_seen(dated, schema).touched_days
                 seen |= Seen(skipped_days=seen.touched_days - due)
+        if lost := self._incomplete.incomplete:
+            self._incomplete = Seen(incomplete=incomplete.after_a_filter(lost, self._days(), is_kept))
         used = {schema.value, *(name for mode in (*schema.modes, *schema.key) for name in mode.sources)}
         used.update(dated.sources if dated else ())
         self._columns = {name: column for name, column in self._columns.items() if name in used}
