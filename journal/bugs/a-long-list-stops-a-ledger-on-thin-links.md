@@ -24,6 +24,8 @@ Three ledger hosts with 1 Mbit/s between them, on three busy cores, one run each
 | Pieces, always read 16 to a page | The ledger went on, but no leader took the job up in 80 s |
 | Pieces, read one by one, in two runs | Done after 44 and 30 s, with a stall of 3 to 5 s while the leader read them |
 
+In one independent run at 1 Mbit/s, an erasure of 19,000 labels took 99 s, with no answer from the coordinator for about 25 s.
+
 **Cost.** A list takes a commit for every 16,000 bytes, so up to 125, which is slow on a ledger with slow disks. Each piece leaves an empty key behind.
 
 **Test.** `tests/cluster/test_thin_links.py`. [A dataset's own lists](a-datasets-long-list-stops-a-ledger-on-thin-links.md) are still one entry.

@@ -13,4 +13,4 @@ Cases: none
 
 **Cost.** A comparison of dates for each row, in a fit with `--dated-by` and two columns of times. It was not timed. `result.json` has a new field, `of_other_dates`.
 
-**Not covered.** Without `--dated-by`, nothing says which column is meant, and the first mode of days is taken. So it is if `--by weekday` can be had from no other mode.
+**Not covered.** Without `--dated-by`, nothing says which column is meant, and the first mode of days is taken. So it is if `--by weekday` can be had from no other mode. Days of issue [that are mostly the rows' own](cards-issued-on-the-day-set-the-clock.md) still pass.

@@ -51,3 +51,18 @@ def test_files_have_their_datasets_period_under_another_start_of_the_day(cluster
     dataset.add(taps, modes=["card", "station", "time"], day_starts="04:00", where="time:weekday=mon..fri")
     stored = fit(dataset, 1, cluster=cluster, modes=MODES[:3], day_starts=day_starts)
     assert fit(taps, cluster=cluster, warm_start=stored).summary.dates == stored.summary.dates
+
+
+@pytest.mark.xfail(
+    strict=True, reason="journal/bugs/cards-issued-on-the-day-set-the-clock.md", raises=AssertionError
+)
+def test_anomalies_do_not_go_by_days_of_issue_that_are_mostly_the_rows_own(cluster):
+    def issued(taps):
+        cards = pd.factorize(taps.card, sort=True)[0]
+        ages = pd.to_timedelta((cards % 5 > 2) * (1 + cards % 3), "D")
+        return with_days(taps).assign(issued=(taps.time - ages).dt.strftime("%F"))
+
+    first, later = issued(week(0, cards=200)), issued(pd.concat([week(n, cards=200) for n in (1, 2)]))
+    result = fit(first, 1, cluster=cluster, modes=["issued", "station", "time:hour"], dated_by="day")
+    shut = anomalies(result, later[later.station != "Stop 00"], ["station"], cluster=cluster)[0]
+    assert shut.expected == pytest.approx(2 * (first.station == "Stop 00").sum(), rel=0.1)
