@@ -7,6 +7,7 @@ from elastic_cp.cluster import local
 from tests.cli.running import run
 from tests.cluster.machines import Machines
 from tests.cluster.test_backups import follow, write_all
+from tests.cluster.test_machine_starts import small_disk
 from tests.cluster.waiting import eventually
 from tests.simulation.checkers.changes import Contents
 from tests.simulation.feeds import write_feed
@@ -91,6 +92,23 @@ def test_the_copy_of_a_local_cluster_says_that_it_lacks_later_erasures(tmp_path)
             assert not dataset.show().erasure
     finally:
         local.down(copy)
+
+
+def test_a_local_cluster_that_has_a_disk_to_itself_is_restored(tmp_path):
+    feed, path, copy = write_feed(tmp_path / "feed", 1), tmp_path / "cluster", tmp_path / "copy"
+    with small_disk(tmp_path / "disk", "size=200m") as disk:
+        path.symlink_to(disk)
+        try:
+            local.up(path, 2)
+            with Cluster(path) as cluster:
+                cluster.dataset("taps").add(list(feed.files), **feed.options)
+            follow(2, CLUSTER=path, COPY=copy)
+            with Cluster(path) as cluster:
+                cluster.dataset("taps").erase({"rider": RIDERS})
+            follow(3, CLUSTER=path, COPY=copy)
+            assert_is_back_and_says_so(path, feed, tmp_path / "result", RIDERS)
+        finally:
+            local.down(path)
 
 
 DATASET, BARE = "nodes/0/files/dataset-1", {"nodes/0/files/a": b"saved"}

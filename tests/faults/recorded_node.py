@@ -206,7 +206,14 @@ class RecordedLedger(Wrapper):
             if (key, dataset.version) not in self._dataset_versions:
                 self._dataset_versions.add((key, dataset.version))
                 files = {file.name: file.stored.checksum for file in dataset.current_files()}
-                self._tap.write("dataset", name=dataset.name, version=dataset.version, files=files)
+                receipts = {
+                    "id": dataset.id,
+                    "erased_in": dataset.erased_in,
+                    "deleted_in": dataset.deleted_in,
+                }
+                self._tap.write(
+                    "dataset", name=dataset.name, version=dataset.version, files=files, **receipts
+                )
         return entry
 
 

@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from tests.simulation import stored_datasets, users
-from tests.simulation.scenarios import followers, holders, play, spoil_a_copy_at_rest
+from tests.simulation.dataset_users import Taps
+from tests.simulation.scenarios import finished, followers, holders, play, spoil_a_copy_at_rest
 from tests.simulation.world import World
 
 
@@ -40,3 +41,20 @@ def test_a_dataset_outlives_machines_that_go_faster_than_a_file_is_copied():
         return holders(world, name)[0]
 
     World(0, 8).run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it must store its labels and its lists")
+def test_an_erasure_needs_no_room():
+    """Simulated disks hold none back, like real ones that were full before the node could."""
+
+    async def story(world):
+        await users.assembled(world)
+        await finished(world, await taps.add([path := min(taps.feed.files)]))
+        for place in world.places:
+            place.platter.full = True
+        job = await taps.erase([taps.feed.files[path][0].rider])
+        await users.until(world, lambda: world.records[job].ended)
+        return world.records[job].reason
+
+    taps = Taps(world := World(0))
+    assert world.run(story) is None

@@ -19,14 +19,14 @@ ROOM = 0.4
 
 
 @functools.cache
-def large_feed(number):
-    return write_feed(Path(inputs.top(), f"large-feed-{number}"), number, taps=2000)
+def large_feed(number, taps):
+    return write_feed(Path(inputs.top(), f"large-feed-{number}-{taps}"), number, taps)
 
 
 class FullDisks:
-    def __init__(self, seed, feed=1):
+    def __init__(self, seed, feed=1, taps=2000):
         self.world = World(seed, 5, 1)
-        self.taps = Taps(self.world, large_feed(feed))
+        self.taps = Taps(self.world, large_feed(feed, taps))
         self.riders = sorted({row.rider for rows in self.taps.feed.files.values() for row in rows})[::20]
 
     async def erase(self):
@@ -62,6 +62,28 @@ def test_an_erasure_needs_no_room_for_a_second_version(feed):
         await disks.assert_completes()
 
     (disks := FullDisks(0, feed)).world.run(story)
+
+
+def test_a_rider_in_one_file_that_is_larger_than_the_room_is_erased_at_once():
+    async def story(world):
+        await users.assembled(world)
+        await finished(world, await (taps := disks.taps).add([path]))
+        await asyncio.sleep(20)
+        smallest = min(own.file.stored.size for own in taps.record.tile_files)
+        for platter in (place.platter for place in world.places):
+            platter.full, platter.limit_bytes = True, platter.used_bytes() + 0.8 * smallest
+        job = await taps.erase([rider])
+        await users.until(world, lambda: world.records[job].ended)
+        assert world.records[job].reason is None and world.records[job].changed.erased
+        assert sum(own.is_struck for own in taps.record.tile_files) == 1
+        disks.free()
+        await users.until(world, lambda: not taps.record.has_struck_rows)
+        taps.check_stored_rows()  # The checker of fits cannot tell so many riders apart.
+
+    disks = FullDisks(0, taps=60000)
+    path = min(disks.taps.feed.files)
+    rider = disks.taps.feed.files[path][0].rider
+    disks.world.run(story)
 
 
 def test_it_outlasts_a_new_leader_a_lost_machine_and_a_cancelled_step():

@@ -5,9 +5,12 @@ from datetime import date
 
 import pytest
 
+from elastic_cp.errors import Stalled
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import delete_dataset
+from elastic_cp.protocol.access.forgetting import forget
 from elastic_cp.protocol.access.overview import delete_job
+from elastic_cp.protocol.access.windows import find_window
 from elastic_cp.protocol.changes import receipts
 from elastic_cp.protocol.core import consenting
 from elastic_cp.protocol.core.datasets import Change
@@ -17,6 +20,7 @@ from tests.simulation.dataset_users import Taps
 from tests.simulation.scenarios import finished, scenario
 from tests.simulation.stored_datasets import NAME, add, erase, on_disks, state_of
 from tests.simulation.test_backups_beside_changes import contents, put_back
+from tests.simulation.test_dataset_sums import OPTIONS, by_station, summed
 from tests.simulation.test_dataset_upkeep import notes
 from tests.simulation.test_going_back import Backup
 from tests.simulation.test_operators_steps import go_back_unseen_over
@@ -30,8 +34,8 @@ def receipts_on(place):
 
 
 class Restore:
-    def __init__(self, seed):
-        self.world = World(seed, 4, 1)
+    def __init__(self, seed, machines=4):
+        self.world = World(seed, machines, 1)
         self.taps = Taps(self.world)
         self.before = {}
         self.paths = sorted(self.taps.feed.files)[:4]
@@ -61,6 +65,7 @@ class Restore:
                 put_back(place, saved[place] | receipts_on(place))
             elif disks == "meant":
                 put_back(place, saved[place] | contents(place) | {f"{record.id}/erasures/meant": b""})
+        self.saved = saved
         backup.restore_ledger()
         world.datasets.records[NAME] = record
         taps.checker.go_back_to(record.version, self.riders)
@@ -70,6 +75,9 @@ class Restore:
     def start(self):
         for place in self.world.places:
             place.start()
+
+    async def reopen(self):
+        await finished(self.world, await self.taps._submit((), {}, change=Change(dataset=NAME, reopens=True)))
 
     async def assert_gone(self, fit):
         """The checker compares every version's rows, and every fit's, with its own."""
@@ -226,15 +234,112 @@ def test_where_the_disks_cannot_tell_no_fit_begins_until_the_operator_does(disks
         assert (await state_of(world)).erasure and not world.records[fit].pin
         assert "dataset reopen taps" in (why := (await world.control.progress(fit)).failure)
         assert why in await notes(world)
-        reopen = Change(dataset=NAME, reopens=True)
-        said = taps.erase(restore.riders) if word == "erase" else taps._submit((), {}, change=reopen)
-        await finished(world, await said)
+        for rider in restore.riders if word == "erase" else ():  # No erasure tells that it is the last.
+            await finished(world, await taps.erase([rider]))
+            await asyncio.sleep(40)
+            assert not world.records[fit].pin
+        await restore.reopen()
         assert (await finished(world, fit)).layout.dataset.version == taps.record.version
         await asyncio.sleep(40)
         assert not (await state_of(world)).erasure and not await notes(world)
         assert not any("new-disk" in name for place in world.places for name in receipts_on(place))
 
     (restore := Restore(0)).world.run(story)
+
+
+@pytest.mark.parametrize("case", ["empty", "empty, restored twice", "forgotten", "empty beside a kept disk"])
+def test_a_machine_that_starts_empty_or_is_forgotten_does_not_vouch_for_the_erasures(case):
+    """The first two machines had the receipts. The third was off during the erasures."""
+
+    async def story(world):
+        await restore.play()
+        (first, second, third), taps = world.places, restore.taps
+        new_disk = restore.saved[first] | {f"{taps.record.id}/erasures/new-disk": b""}
+        put_back(first, {} if "kept" in case else new_disk)
+        put_back(second, {})
+        put_back(third, {} if case in ("empty", "empty, restored twice") else restore.saved[third])
+        backup, record = Backup(world), taps.record
+        for place in (first, third) if case == "forgotten" else world.places:
+            place.start()
+        await asyncio.sleep(40)
+        if case == "forgotten":
+            await forget(world.control, second.machine)
+        if "twice" in case:
+            for place in world.places:
+                place.kill()
+            put_back(first, new_disk)
+            backup.restore_ledger()
+            world.datasets.records[NAME] = record
+            await consenting.give(world.control.registry, is_loss_known=True)
+            restore.start()
+        fit = await taps.fit()
+        await asyncio.sleep(40)
+        (leader := world.leader).kill()
+        leader.start()
+        await asyncio.sleep(40)
+        assert not world.records[fit].pin and "dataset reopen taps" in await notes(world)
+        await finished(world, await taps.erase(restore.riders))
+        await restore.reopen()
+        assert (await finished(world, fit)).layout.dataset.version == taps.record.version
+        await asyncio.sleep(40)
+        assert not any("new-disk" in name for place in world.places for name in receipts_on(place))
+
+    (restore := Restore(0, machines=3)).world.run(story)
+
+
+@pytest.mark.parametrize("case", ["one empty", "one new beside unrestored ones"])
+def test_one_lost_disk_raises_no_doubt(case):
+    async def story(world):
+        await restore.play("one new")
+        first, *others = world.places
+        if case == "one empty":
+            put_back(first, {})
+        else:
+            for place in others:
+                put_back(place, restore.saved[place] | receipts_on(place), is_marked=False)
+            put_back(others[0], contents(others[0]))
+        fit = await restore.taps.fit()
+        restore.start()
+        await restore.assert_gone(fit)
+
+    (restore := Restore(0)).world.run(story)
+
+
+@pytest.mark.parametrize("disks", ["all new", "carried"])
+def test_who_reads_without_a_job_gets_no_erased_rider_either(disks):
+    async def story(world):
+        await restore.play(disks)
+        restore.start()
+        if disks == "all new":
+            for read in (summed(world), find_window(world.control, NAME, OPTIONS)):
+                with pytest.raises(Stalled, match="dataset reopen taps"):
+                    await read
+            await finished(world, await restore.taps.erase(restore.riders))
+            await restore.reopen()
+        sums = await summed(world)
+        assert (last := restore.taps.checker.versions[-1]).erased and sums == by_station(last)
+
+    (restore := Restore(0)).world.run(story)
+
+
+def test_disks_that_are_replaced_after_a_deletion_learn_that_it_had_erasures():
+    async def replace_disks(restore):
+        await delete(restore)
+        await finished(restore.world, await restore.taps.add(restore.paths[:2]))
+        for place in restore.world.places[1:]:
+            place.kill()
+            put_back(place, {})
+            place.start()
+            await asyncio.sleep(60)
+
+    async def story(world):
+        await restore.play("one new", then=replace_disks)
+        fit = await restore.taps.fit()
+        restore.start()
+        await asyncio.sleep(40)
+        assert not world.records[fit].pin and "dataset reopen taps" in await notes(world)
+
+    (restore := Restore(0, machines=3)).world.run(story)
 
 
 def test_an_erasure_is_not_confirmed_without_its_receipt():

@@ -1,6 +1,7 @@
 """D1 to D4. Each version's rows are worked out from the input and from the changes that were confirmed."""
 
 import math
+import re
 from collections import Counter, defaultdict
 from datetime import date, datetime
 
@@ -48,13 +49,29 @@ def lacking(record, disks):
 
 def litter(record, disks):
     names = {name for own in disks for name in own if name.startswith("dataset-")}
-    names = {name for name in names if name.split("/")[1] not in ("records", "erasures")}
+    names = {
+        name for name in names if name.split("/")[1] != "records" and not _is_a_needed_receipt(record, name)
+    }
     return sorted(names - _kept(record).keys())
 
 
+def _is_a_needed_receipt(record, name):
+    """That of a dataset's latest erasure, or one from before its deletion."""
+    found = re.fullmatch("(.*)/erasures/([0-9]+)-.*", name)
+    return found and any(
+        each["id"] == found[1] and (int(found[2]) == each["erased_in"] or int(found[2]) < each["deleted_in"])
+        for each in _last(record)
+    )
+
+
+def _last(record):
+    return {
+        each["name"]: each for each in sorted(record["dataset"], key=lambda each: each["version"])
+    }.values()
+
+
 def _kept(record):
-    last = {each["name"]: each for each in sorted(record["dataset"], key=lambda each: each["version"])}
-    return {name: checksum for each in last.values() for name, checksum in each["files"].items()}
+    return {name: checksum for each in _last(record) for name, checksum in each["files"].items()}
 
 
 def _versions(record, findings):

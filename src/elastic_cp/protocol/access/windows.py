@@ -3,6 +3,7 @@
 It pins no version. All its files are named by one record, so a change can only make it begin again.
 """
 
+import asyncio
 import functools
 import math
 from collections.abc import Callable, Sequence
@@ -10,6 +11,7 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
+from elastic_cp.errors import Stalled
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.fetching import INVENTORY_TIMEOUT_S
@@ -19,7 +21,8 @@ from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Unreachable
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.core.stored import Named
-from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.core.tasks import first, now
+from elastic_cp.protocol.jobs.messages import WhyUnready
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Get
@@ -32,6 +35,8 @@ from elastic_cp.tensor.stored.reading import NO_ROWS
 
 T = TypeVar("T")
 
+READY_WITHIN_S, ASK_AGAIN_S = 15.0, 0.5
+
 
 class FoundWindow(NamedTuple):
     record: DatasetRecord
@@ -43,6 +48,7 @@ class FoundWindow(NamedTuple):
 
 async def find_window(control: Control, name: str, given: InputOptions) -> FoundWindow:
     """Raises Unreachable if no running node has one of its files."""
+    await _until_ready(control, name)
     record, _ = existing(name, await control.registry.dataset(name))
     stored = await read_whole(control, record.outages, Unknown) if record.outages else record.options.unknown
     inputs, options = window_of(name, replace(record, options=replace(record.options, unknown=stored)), given)
@@ -50,6 +56,20 @@ async def find_window(control: Control, name: str, given: InputOptions) -> Found
     inventory = await _find(control, files)
     holders = {file.name: inventory.of(file.name) for file in files}
     return FoundWindow(record, readable(inputs, inventory), options, holders)
+
+
+async def _until_ready(control: Control, name: str) -> None:
+    """A restore may have undone erasures. If no leader answers, the record must show none."""
+    deadline, why = now() + READY_WITHIN_S, None
+    while (answer := await control.ask_leader(WhyUnready(name))) != "":
+        why = answer or why
+        if now() > deadline or not (why or await control.alive()):
+            if why or existing(name, await control.registry.dataset(name))[0].may_lack_erasures:
+                raise Stalled(
+                    why or f"dataset {name} was restored, and no coordinator says that it may be read"
+                )
+            return
+        await asyncio.sleep(ASK_AGAIN_S)
 
 
 async def read_whole(control: Control, file: Named, kind: type[T]) -> T:

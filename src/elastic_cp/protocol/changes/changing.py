@@ -88,7 +88,7 @@ class Changing:
             removes = self._erases() or drops or (change.clears and dataset.has_struck_rows)
             if self.inputs or removes or self._kept() is not dataset or declares:
                 changed, dataset = await self._make_version(changed)
-            elif change.reopens and dataset.may_lack_erasures:
+            elif change.reopens and dataset.is_unconfirmed:
                 changed = replace(changed, version=dataset.version + 1)
                 await claims.commit(view, dataset, replace(dataset, reopened_in=changed.version), changed)
         if change.erases and dataset.erased_in:
@@ -138,8 +138,8 @@ class Changing:
 
     def _erases(self) -> bool:
         has_new_labels = self._notes.erased != self._stored_notes.erased
-        ends_a_doubt = self._dataset.may_lack_erasures and not self._repeats_erasures()
-        return bool(self._change.erases) and (has_new_labels or ends_a_doubt)
+        ends_the_note = self._dataset.may_lack_erasures and not self._repeats_erasures()
+        return bool(self._change.erases) and (has_new_labels or ends_the_note)
 
     async def _have_files_changed(self) -> bool:
         """Only with a key do their paths matter. A trimmed file could not be recognized once it has moved."""

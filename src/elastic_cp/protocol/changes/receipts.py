@@ -161,12 +161,8 @@ async def hand_out(cluster: Cluster, caller: Caller, record: DatasetRecord, list
                 lacking += 1
             elif any(stub in copies.get(each, ()) for each in nodes):
                 return
-            else:
-                empty = packing.as_array(b"")
-                if await is_done(
-                    node, Put(node.incarnation, f"{folder}/{stub}", packing.checksum(empty), empty)
-                ):
-                    return
+            elif await is_done(node, _stub(node, record, stem)):
+                return
 
     async def lose_patience() -> list[None]:
         await changed.until(lambda: len(served) >= SAVED_AT_COPIES)
@@ -175,6 +171,24 @@ async def hand_out(cluster: Cluster, caller: Caller, record: DatasetRecord, list
 
     await first(few_at_a_time(map(serve, wanting.values()), SENT_AT_ONCE), lose_patience())
     return len(served)
+
+
+async def tell_of_deleted(
+    caller: Caller, record: DatasetRecord, listings: Listings, spared: set[str]
+) -> None:
+    """Gives new disks a stub of each receipt from before a deletion, since they will pass for old ones."""
+    stems = [stem for stem in by_stem(spared) if stem.version < record.deleted_in]
+    known, nodes = defaultdict[str, set[Stem]](set), {node.machine: node for node in listings}
+    for node, names in saved_records.copies_in(record, listings, RECEIPTS).items() if stems else ():
+        known[node.machine].update(by_stem(names))
+    lacking = ((nodes[machine], stem) for machine, own in known.items() for stem in stems if stem not in own)
+    puts = (ask(caller, node.address, _stub(node, record, stem), SLOW_COPY_S) for node, stem in lacking)
+    await few_at_a_time(puts, SENT_AT_ONCE)
+
+
+def _stub(node: Member, record: DatasetRecord, stem: Stem) -> Put:
+    empty = packing.as_array(b"")
+    return Put(node.incarnation, f"{record.id}/{RECEIPTS}/{stem.name(STUB)}", packing.checksum(empty), empty)
 
 
 async def read(

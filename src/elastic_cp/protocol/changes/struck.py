@@ -27,14 +27,14 @@ async def chosen(
     if change.clears:
         return {own.file.name for own in _next_step(dataset, change.clears, len(view.blocks))}, set()
     files = [own for own in dataset.tile_files if own.file.name in with_erased]
-    return (set(), with_erased) if await _lacks_room(view, dataset, files) else (with_erased, set())
+    return (set(), with_erased) if await _lacks_room(view, files) else (with_erased, set())
 
 
-async def _lacks_room(view: View, dataset: DatasetRecord, files: Sequence[TileFile]) -> bool:
+async def _lacks_room(view: View, files: Sequence[TileFile]) -> bool:
     """For rewriting these at once."""
-    if len(files) < 2 or (size := _bytes(files)) * STEPS <= _bytes(dataset.tile_files):
+    if not files:
         return False
-    room, needed = dict[str, float](), SLACK * size
+    room, needed = dict[str, float](), SLACK * _bytes(files)
     for node, free in (await refuges.measure(view.down, view.cluster.members)).items():
         room[node.machine] = max(room.get(node.machine, 0), min(free, needed))
     has_whole_copies = sum(own == needed for own in room.values()) >= SAVED_AT_COPIES

@@ -6,13 +6,12 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import receipts
+from elastic_cp.protocol.changes import receipts, witnesses
 from elastic_cp.protocol.changes.receipts import Stem
-from elastic_cp.protocol.core.backup_folders import MEANT, NEW_DISK, RECEIPTS
+from elastic_cp.protocol.core.backup_folders import MEANT, NEW_DISK
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import Cluster
 from elastic_cp.protocol.storage import saved_records
-from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
 from elastic_cp.protocol.storage.saved_records import Listings
 from elastic_cp.tensor.stored import erasures, unlisting
 
@@ -75,17 +74,11 @@ async def find(cluster: Cluster, record: DatasetRecord, listings: Listings) -> U
         else:
             continue
         found.spared.update(files)
-    copies, are_all = (
-        saved_records.copies_in(record, listings, RECEIPTS),
-        saved_records.are_all(listings, cluster.members),
-    )
-    new = {node.machine for node, each in copies.items() if NEW_DISK in each}
-    away = {node.machine for node in cluster.members.known() if node not in listings}
-    if new and (len(new | away) >= SAVED_AT_COPIES or {node.machine for node in listings} == new):
+    if witnesses.are_too_few(record, listings, cluster.members):
         found.doubt = "it was restored on new disks"
-    if not (record.exists and record.may_lack_erasures):
+    if not (record.exists and record.is_unconfirmed):
         found.doubt = ""
-    if found.doubt or not are_all:
+    if found.doubt or not saved_records.are_all(listings, cluster.members):
         found.spared.add(NEW_DISK)
     return found
 

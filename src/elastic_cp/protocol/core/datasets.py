@@ -227,6 +227,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The version that the operator's latest word made, that it lacks no erasure."""
     marked: tuple[str, ...] = ()
     """The nodes that may still have that restore's mark, which is then no sign of another."""
+    witnesses: dict[str, bool] = {}
+    """The machines at that restore, and whether each has shown a disk from before it."""
     keeps_files: bool = False
     """Nothing leaves a disk, since a backup is being taken."""
     retired: tuple[Retired, ...] = ()
@@ -254,6 +256,11 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     def may_lack_erasures(self) -> bool:
         """Whether it has been restored, with no erasure and no word of the operator's since."""
         return self.restored_in >= max(1, self.erased_in, self.reopened_in)
+
+    @property
+    def is_unconfirmed(self) -> bool:
+        """Whether it has been restored, with no word since. An erasure is none, since more may be due."""
+        return self.restored_in >= max(1, self.reopened_in)
 
     @property
     def has_struck_rows(self) -> bool:

@@ -1,4 +1,4 @@
-"""The leader repeats the erasures that a restore has undone. Until then, no job begins to read that dataset.
+"""The leader repeats the erasures that a restore has undone. Until then, nobody begins to read that dataset.
 
 Where the disks cannot tell which those are, it waits for the operator instead.
 Nor does a job read or change a dataset whose disks show a restore, until the sweep has chosen its version.
@@ -48,9 +48,9 @@ class ErasingAgain:
         if not found.erased:
             return (
                 f"dataset {name} is not read, since it may have riders who were erased after its backup: "
-                f"{found.doubt}. Repeat those erasures with `elastic-cp dataset erase {name} --labels "
-                f"MODE=FILE`, or if there were none, run `elastic-cp dataset reopen {name}`"
-                if self._catalog.datasets[name].may_lack_erasures
+                f"{found.doubt}. Repeat any such erasures with `elastic-cp dataset erase {name} --labels "
+                f"MODE=FILE`, and then run `elastic-cp dataset reopen {name}`"
+                if self._catalog.datasets[name].is_unconfirmed
                 else None
             )
         state = "that begins once its files and machines are back"
@@ -87,12 +87,24 @@ class ErasingAgain:
 
     async def until_ready_for(self, job: str) -> None:
         while (name := self._opened_by(job) or self._changed_by(job)) is not None:
-            if name not in self._seen_on_all:
-                await self._members.changed.until(self._members.settled)
-                await self._glance(name)
+            await self._glance_when_settled(name)
             if not (self._awaits_sweep.get(name) or (self._opened_by(job) and self.why_unready(name))):
                 return
             await self._catalog.changed.wait(GLANCE_S)
+
+    async def verdict(self, name: str) -> str:
+        """For those who read without a job: why they must not yet, or ""."""
+        if name not in self._catalog.datasets:
+            return ""
+        await self._glance_when_settled(name)
+        if (why := self.why_unready(name)) or not self._awaits_sweep.get(name):
+            return why or ""
+        return f"dataset {name} is not read until its restore has been checked; see `elastic-cp status`"
+
+    async def _glance_when_settled(self, name: str) -> None:
+        if name not in self._seen_on_all:
+            await self._members.changed.until(self._members.settled)
+            await self._glance(name)
 
     async def glance_at_all(self) -> None:
         """Briefly, since the leader would otherwise seem silent."""
@@ -144,6 +156,7 @@ class ErasingAgain:
         """Gives the record's own to each machine that lacks it. Returns the files that must not be swept."""
         names = receipts.names_in(record, listings)
         is_saved = await receipts.hand_out(self._cluster, self._down(), record, listings) >= SAVED_AT_COPIES
+        await receipts.tell_of_deleted(self._down(), record, listings, spared)
         if record.erased_in and not is_saved:
             spared = spared.union(*receipts.by_stem(names).values())
         return {f"{record.id}/{RECEIPTS}/{name}" for name in spared & names}

@@ -49,6 +49,12 @@ class GetOverview(Request[Overview], frozen=True):
     """Spares a client the reading of every job that has ever run."""
 
 
+class WhyUnready(Request[str], frozen=True):
+    """Answered with why a dataset must not be read, or ""."""
+
+    dataset: str
+
+
 class GetBackupFlaws(Request[list[str] | None], frozen=True):
     """Answered with why a backup would not be whole, and with None until that is known."""
 

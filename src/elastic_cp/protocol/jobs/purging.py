@@ -162,7 +162,9 @@ class Purging:
                 litter[node] = names
             await asyncio.sleep(0)
         if not keeps_files:
-            await saved_records.save(down, record, saved, members.usable())
+            await saved_records.save(
+                down, record, saved, [own for own in members.usable() if own in listings]
+            )
             await every(
                 members.while_alive(
                     node, ask(down, node.address, Remove(node.incarnation, names), REMOVE_TIMEOUT_S)
@@ -189,6 +191,8 @@ class Purging:
         """Returns the files to spare. An erasure would sweep a later version that may yet be taken up."""
         found = await self._erasing.look(record, listings)
         self._erasing.note_sweep(record.name)
+        if found.doubt:
+            await self._backups.mark_new_disks(record, listings)
         if (
             found.erased
             and self._is_decided(record, listings)
