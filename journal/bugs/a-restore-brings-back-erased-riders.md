@@ -34,7 +34,19 @@ And a disk that was away during a restore with `UNDO_ERASURES=yes` had the mista
 
 Take two clusters with one backup, of which one later erased a rider. Restored on new disks, they are equal in every byte, so no program can be right about both. Only the operator knows.
 
-The script marks a machine that had no folder of the dataset. A confirmed receipt is on two machines at least, so one new disk hides none. If two are new or away, and one of them is new, no fit begins until the operator runs `dataset erase` or `dataset reopen`. The same holds for a later receipt that cannot be read, or that has the salt of a dataset which was begun again.
+The script marks a machine that had no folder of the dataset. A confirmed receipt is on two machines at least, so one new disk hides none. If two are new, empty or away, and one of them is known to be lost, nobody reads the dataset until the operator runs `dataset reopen`. The same holds for a later receipt that cannot be read, or that has the salt of a dataset which was begun again.
+
+**Gaps in that fix,** found by independent testing of datasets (model-run). Each gave erased riders, with exit 0, unless it says otherwise:
+
+| Case | Cause | Fix |
+|---|---|---|
+| One disk is new, and the others start empty or are forgotten: 9,000 rows for 8,781 | Only marked disks and absent machines counted, and nothing remembered them | The record lists the machines at the restore, and each counts once it has shown a disk from before (`changes/witnesses.py`) |
+| `anomalies` and `verify` | Only jobs asked the leader | `find_window` asks too, for up to 15 s |
+| Disks were replaced after `dataset delete` | Only the record's own receipt was copied | Those from before a deletion are copied too |
+| A nightly erasure, or the first of two lists, ended the wait | Any erasure passed for the operator's word | Only `dataset reopen` is that |
+| The local script failed on a mount point, and lost nothing | It moved the folder | It moves the contents |
+
+A machine that has nothing of the dataset but its rows cannot be told from an empty one that the repair has filled. So beside a new disk it makes fits wait, perhaps needlessly. [One gap is left](two-empty-disks-hide-an-erasure.md).
 
 **What the scripts cannot know.** They take a disk that has the dataset's folder for a current one. A machine that was itself put back to a snapshot knows only the erasures up to then. `e85b66e` wrote no receipts, so its erasures get theirs when this release first runs, and its restore script carries none. So the note that the dataset has gone back stays in `status` until the operator's word, also after the cluster's own erasure.
 

@@ -37,8 +37,10 @@ Four real workers on tmpfs each held 9 MB of 3 million rows in 13 weeks, and ano
 | 14 MiB | 16 s | 40 s | 40 s | 40 s |
 | 40 MiB, all rows in one week | 5 s | 13 s | 13 s | 13 s |
 
-**Cost.** On full disks an erasure makes up to about 20 versions, each with its job, and every step waits for the fits that began before it. Each erasure of over a sixteenth of a dataset first asks the nodes for their room.
+**Cost.** On full disks an erasure makes up to about 20 versions, each with its job, and every step waits for the fits that began before it. Each erasure first asks the nodes for their room.
 
-**What any erasure needs.** It must store its labels and its lists, so it still fails cleanly on a disk that was full before the node could hold anything back. If the room does not take one file, the rows are struck, and `status` says that the erasure waits for space.
+At first an erasure in one file, or in under a sixteenth of the dataset, was taken to fit. Independent testing (model-run) had one rider fail where a hundred worked, with files of 1.9 MB and a room of 1.47 MB. Now all are measured, so on full disks even the smallest is struck first.
 
-**Tests.** `tests/cluster/test_erasing_room.py` and `tests/simulation/test_struck_rows.py`, which replaces the expected failure.
+**What any erasure needs.** It must store its labels and its lists, so [it fails without any room](an-erasure-fails-without-any-room.md). If the room does not take one file, the rows are struck, and `status` says that the erasure waits for space.
+
+**Tests.** `tests/cluster/test_erasing_room.py` and `tests/simulation/test_struck_rows.py`.

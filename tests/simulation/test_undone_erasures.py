@@ -287,6 +287,39 @@ def test_a_machine_that_starts_empty_or_is_forgotten_does_not_vouch_for_the_eras
     (restore := Restore(0, machines=3)).world.run(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like machines without the dataset")
+def test_two_empty_disks_beside_two_old_ones_raise_a_doubt():
+    async def story(world):
+        await restore.play()
+        for at, place in enumerate(world.places):
+            put_back(place, restore.saved[place] if at < 2 else {})
+        fit = await restore.taps.fit()
+        restore.start()
+        await asyncio.sleep(40)
+        return world.records[fit].pin
+
+    assert not (restore := Restore(0)).world.run(story)
+
+
+def test_machines_that_have_nothing_of_a_small_dataset_raise_no_doubt():
+    async def story(world):
+        await users.assembled(world)
+        await finished(world, await restore.taps.add(restore.paths[:1]))
+        for number in range(8):
+            world.add_place(f"late{number}").start()
+        await asyncio.sleep(20)
+        for place in world.places:
+            place.kill()
+            put_back(place, contents(place))
+        assert sum(not any("dataset-" in name for name in contents(own)) for own in world.places) >= 2
+        restore.start()
+        await asyncio.sleep(40)
+        assert restore.taps.record.restored_in
+        await finished(world, await restore.taps.fit())
+
+    (restore := Restore(0, machines=3)).world.run(story)
+
+
 @pytest.mark.parametrize("case", ["one empty", "one new beside unrestored ones"])
 def test_one_lost_disk_raises_no_doubt(case):
     async def story(world):
@@ -322,7 +355,7 @@ def test_who_reads_without_a_job_gets_no_erased_rider_either(disks):
     (restore := Restore(0)).world.run(story)
 
 
-def test_disks_that_are_replaced_after_a_deletion_learn_that_it_had_erasures():
+def test_disks_that_are_replaced_after_a_deletion_get_its_receipt():
     async def replace_disks(restore):
         await delete(restore)
         await finished(restore.world, await restore.taps.add(restore.paths[:2]))
@@ -336,8 +369,8 @@ def test_disks_that_are_replaced_after_a_deletion_learn_that_it_had_erasures():
         await restore.play("one new", then=replace_disks)
         fit = await restore.taps.fit()
         restore.start()
-        await asyncio.sleep(40)
-        assert not world.records[fit].pin and "dataset reopen taps" in await notes(world)
+        assert (await finished(world, fit)).layout.dataset.version == restore.taps.record.erased_in == 2
+        assert restore.taps.checker.versions[-1].erased == set(restore.riders)
 
     (restore := Restore(0, machines=3)).world.run(story)
 

@@ -212,7 +212,7 @@ def reopen(
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
 ) -> None:
-    """Say that no rider was erased after the backup from which a dataset was restored."""
+    """Say that you have repeated any erasures after the backup from which a dataset was restored."""
     with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
         changed = connected.dataset(name).reopen(stall_timeout=stall_timeout, on_status=on_status)
     _announce(name, changed, as_json)

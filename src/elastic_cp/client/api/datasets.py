@@ -169,7 +169,7 @@ class Dataset:
             raise InputError(erasures.with_labels(str(error), listed)) from None
 
     def reopen(self, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None) -> Changed:
-        """Says that no rider was erased after the backup from which it was restored."""
+        """Says that you have repeated any erasures after the backup from which it was restored."""
         self._record()
         return self._change(Change(dataset=self.name, reopens=True), stall_timeout, on_status)
 

@@ -141,27 +141,20 @@ async def hand_out(cluster: Cluster, caller: Caller, record: DatasetRecord, list
     lacking = max(LEAST_COPIES, BYTES_OF_COPIES // max(1, notes.stored.size)) - len(served)
     began, changed, path, checksum = now(), Signal(), f"{folder}/{name}", _checksum(name)
 
-    async def is_done(node: Member, request: Put | Copy) -> bool:
-        with contextlib.suppress(Refused, Unreachable, TimeoutError):
-            async with asyncio.timeout(TIMEOUT_S):
-                await caller.call(node.address, request)
-            return True
-        return False
-
     async def serve(nodes: list[Member]) -> None:
         nonlocal lacking
         for node in nodes:
             if lacking > 0:
                 lacking -= 1
                 addresses = tuple(each.address for each in holders[-LEAST_COPIES:])
-                if await is_done(node, Copy(Located(path, checksum, addresses, (me.address,)))):
+                if await _is_done(caller, node, Copy(Located(path, checksum, addresses, (me.address,)))):
                     holders.append(node)
                     served.add(node.machine)
                     return changed.notify()
                 lacking += 1
             elif any(stub in copies.get(each, ()) for each in nodes):
                 return
-            elif await is_done(node, _stub(node, record, stem)):
+            elif await _is_done(caller, node, _stub(node, record, stem)):
                 return
 
     async def lose_patience() -> list[None]:
@@ -173,17 +166,34 @@ async def hand_out(cluster: Cluster, caller: Caller, record: DatasetRecord, list
     return len(served)
 
 
-async def tell_of_deleted(
-    caller: Caller, record: DatasetRecord, listings: Listings, spared: set[str]
-) -> None:
-    """Gives new disks a stub of each receipt from before a deletion, since they will pass for old ones."""
-    stems = [stem for stem in by_stem(spared) if stem.version < record.deleted_in]
-    known, nodes = defaultdict[str, set[Stem]](set), {node.machine: node for node in listings}
-    for node, names in saved_records.copies_in(record, listings, RECEIPTS).items() if stems else ():
-        known[node.machine].update(by_stem(names))
-    lacking = ((nodes[machine], stem) for machine, own in known.items() for stem in stems if stem not in own)
-    puts = (ask(caller, node.address, _stub(node, record, stem), SLOW_COPY_S) for node, stem in lacking)
-    await few_at_a_time(puts, SENT_AT_ONCE)
+async def hand_on(caller: Caller, record: DatasetRecord, listings: Listings, spared: set[str]) -> None:
+    """Those from before a deletion, to new disks, since these will pass for old ones."""
+    copies, nodes = (
+        saved_records.copies_in(record, listings, RECEIPTS),
+        {own.machine: own for own in listings},
+    )
+
+    async def serve(node: Member, stem: Stem, names: list[str]) -> None:
+        if stem.name(STUB) not in names:
+            path = f"{record.id}/{RECEIPTS}/{names[0]}"
+            addresses = tuple(each.address for each in _having(path, listings)[:LEAST_COPIES])
+            if await _is_done(caller, node, Copy(Located(path, _checksum(names[0]), addresses))):
+                return
+        await _is_done(caller, node, _stub(node, record, stem))
+
+    for stem, names in by_stem(spared).items():
+        if stem.version < record.deleted_in:
+            served = {node.machine for node, own in copies.items() if not set(names).isdisjoint(own)}
+            lacking = (node for machine, node in nodes.items() if machine not in served)
+            await few_at_a_time((serve(node, stem, names) for node in lacking), SENT_AT_ONCE)
+
+
+async def _is_done(caller: Caller, node: Member, request: Put | Copy) -> bool:
+    with contextlib.suppress(Refused, Unreachable, TimeoutError):
+        async with asyncio.timeout(TIMEOUT_S):
+            await caller.call(node.address, request)
+        return True
+    return False
 
 
 def _stub(node: Member, record: DatasetRecord, stem: Stem) -> Put:

@@ -156,7 +156,7 @@ class ErasingAgain:
         """Gives the record's own to each machine that lacks it. Returns the files that must not be swept."""
         names = receipts.names_in(record, listings)
         is_saved = await receipts.hand_out(self._cluster, self._down(), record, listings) >= SAVED_AT_COPIES
-        await receipts.tell_of_deleted(self._down(), record, listings, spared)
+        await receipts.hand_on(self._down(), record, listings, spared)
         if record.erased_in and not is_saved:
             spared = spared.union(*receipts.by_stem(names).values())
         return {f"{record.id}/{RECEIPTS}/{name}" for name in spared & names}
