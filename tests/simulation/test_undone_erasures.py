@@ -298,7 +298,8 @@ def test_two_empty_disks_beside_two_old_ones_raise_a_doubt():
         await asyncio.sleep(40)
         return world.records[fit].pin
 
-    assert not (restore := Restore(0)).world.run(story)
+    restore = Restore(0)
+    assert not restore.world.run(story)
 
 
 def test_machines_that_have_nothing_of_a_small_dataset_raise_no_doubt():

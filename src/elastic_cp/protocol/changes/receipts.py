@@ -152,9 +152,9 @@ async def hand_out(cluster: Cluster, caller: Caller, record: DatasetRecord, list
                     served.add(node.machine)
                     return changed.notify()
                 lacking += 1
-            elif any(stub in copies.get(each, ()) for each in nodes):
-                return
-            elif await _is_done(caller, node, _stub(node, record, stem)):
+            elif any(stub in copies.get(each, ()) for each in nodes) or await _is_done(
+                caller, node, _stub(node, record, stem)
+            ):
                 return
 
     async def lose_patience() -> list[None]:
