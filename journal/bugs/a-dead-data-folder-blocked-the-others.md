@@ -11,6 +11,6 @@ Cases: storage-13
 
 **Fix.** The folder that holds the path by its name is resolved first, and the climb makes no checks.
 
-**It came back** with the search for manifests above a folder, which climbed to the root and checked each step. The test did not ask for manifests, and only a run of all the earlier cases showed it. That climb now stays in the data folders that hold the input.
+**It came back** with the search for manifests above a folder, which climbed to the root and checked each step. The test did not ask for manifests, and only a run of all the earlier cases showed it. The climb now asks whether a manifest is there before it asks whether it may be read. A first mend kept to the data folders that hold the input by name. Independent testing (model-run) showed that it missed a manifest in an outer folder declared by a link, and fitted a cut file.
 
-**Tests.** `a_listing_does_not_look_at_other_data_folders` and the next in `tests/tensor/test_searching.py`.
+**Tests.** `a_listing_does_not_look_at_other_data_folders` and the next two in `tests/tensor/test_searching.py`.

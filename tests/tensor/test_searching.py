@@ -112,6 +112,16 @@ def test_nor_does_the_search_for_manifests_above_it(tmp_path, monkeypatch, patte
     assert looked and str(tmp_path / "results") not in looked
 
 
+@pytest.mark.parametrize("is_declared", [True, False])
+def test_a_manifest_in_an_outer_data_folder_counts_under_any_name(tmp_path, is_declared):
+    inner, found = table(tmp_path / "disk/day=1/a.csv").parent, []
+    (manifest := tmp_path / "disk" / search.MANIFEST).write_text("{}")
+    (tmp_path / "link").symlink_to(tmp_path / "disk")
+    allowed = [str(inner), *[str(tmp_path / "link")] * is_declared]
+    list(search.Search(allowed, on_manifest=found.append).expand(str(inner)))
+    assert [path for path, _ in found] == [str(manifest)] * is_declared
+
+
 @pytest.mark.parametrize(
     ("link", "target", "pattern"),
     [

@@ -93,25 +93,15 @@ def _may_be_folder(entry: os.DirEntry[str]) -> bool:
 
 
 def is_allowed(path: str, allowed: Sequence[str] | None) -> bool:
-    return allowed is None or _holder(path, allowed) is not None
-
-
-def around(path: str, allowed: Sequence[str] | None) -> list[str] | None:
-    """The data folders in which to look above a path. A look outside them all would resolve every one."""
-    if allowed is None:
-        return None
-    holder = _holder(path, allowed)
-    return [folder for folder in allowed if folder == holder or is_within(path, folder)]
-
-
-def _holder(path: str, allowed: Sequence[str]) -> str | None:
     """The likeliest data folder is looked at first, since the mount of another may hang."""
+    if allowed is None:
+        return True
     alike = [folder for folder in allowed if objects.is_url(folder) == objects.is_url(path)]
     if objects.is_url(path):
-        return next((prefix for prefix in alike if objects.is_within(path, prefix)), None)
+        return any(objects.is_within(path, prefix) for prefix in alike)
     real = os.path.realpath(path)
     alike.sort(key=lambda folder: (not is_within(real, folder), not is_within(path, folder)))
-    return next((folder for folder in alike if is_within(real, os.path.realpath(folder))), None)
+    return any(is_within(real, os.path.realpath(folder)) for folder in alike)
 
 
 def check_allowed(path: str, allowed: Sequence[str] | None) -> None:

@@ -16,7 +16,6 @@ from elastic_cp import objects
 from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.access import (
-    around,
     check_allowed,
     entries,
     exists,
@@ -181,11 +180,12 @@ class Search:
 
     def _take_manifests_above(self, path: str, is_there: Callable[[str], bool], *, is_file: bool) -> None:
         """An export's manifest describes each of its files and partitions, and each folder that it lists."""
-        near = around(path, self._allowed)
 
         def may_be_read(manifest: str) -> bool:
-            is_near = objects.is_url(manifest) or is_allowed(os.path.dirname(manifest), near)
-            return is_near and is_allowed(manifest, self._allowed) and is_there(manifest)
+            if objects.is_url(manifest):
+                return is_allowed(manifest, self._allowed) and is_there(manifest)
+            # In this order, since a path outside the data folders resolves them all, and one may hang.
+            return is_there(manifest) and is_allowed(manifest, self._allowed)
 
         while is_file or "=" in os.path.basename(path):
             path, is_file = os.path.dirname(path), False
