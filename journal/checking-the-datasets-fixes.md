@@ -62,6 +62,28 @@ Three new testers tried `35477d63`, and eight more the fixes that followed.
 
 Again no group came back clean. One fix, which kept queued clients off the ledger, was withdrawn. No tester ran the last mends of moved files, options and figures.
 
+### The fourth pass
+
+CI refused the third pass for one test that failed by chance, which was [a real bug](bugs/a-releases-digest-took-another-rider-by-chance.md). Three new testers tried `7d314b76`, and nine more the fixes that followed.
+
+| Part | Finds | Regressions of this pass |
+|---|---|---|
+| The core, with about 50 power cuts that drop unsynced writes | 2 | |
+| An analyst's weeks, and the release's programs | 7 | 4, of the earlier passes |
+| The operator's tools | 5 | 1, of the third pass |
+| Fixes to options and dates | 6 | 5 |
+| To moved, cut and trimmed files | 7 | 4 |
+| To figures and fits | 7 | 4 |
+| To erasures | 3 | 3 |
+| To mounts, long lists and the mends of dates | 3 | 1 |
+| To restores and the room for erasures | 5 | |
+| To memory, and the mends of figures | 4 | 1 |
+| The mends of adds | 4 | 2 |
+
+Three fixes that admitted more input gave silent wrong answers, and were undone: [the cut minute](bugs/a-file-cut-within-a-busy-minute-is-refused.md), [emptied ends](bugs/a-filter-can-empty-an-unnamed-end.md), and a column that looks like a count beside exact times. The mends of emptied ends failed twice before that.
+
+Running every case of the round before showed that [one of its bugs had come back](bugs/a-dead-data-folder-blocked-the-others.md) in the first pass. Its test had kept passing.
+
 ## Tests that changed
 
 The testers also read every changed test. They judged these less strict, and the rest as strict.
@@ -78,7 +100,11 @@ The testers also read every changed test. They judged these less strict, and the
 | `test_results_on_changed_datasets.py` | Two expected failures wanted an answer, and now follow a refusal's advice | Kept, since the bytes cannot tell. A further reader agreed: both check the refusal and then the answer |
 | `test_files_go_by_the_datasets_column_though_it_is_no_mode`, `test_a_week_with_a_long_outage_is_in_the_same_unit` | New expected failures, changed with their fixes: one has another key, and one no longer wants anomalies | A further reader judged both as strict, and so too `test_whose_options_hold.py`, which now expects a refusal of `anomalies --where` |
 | `test_dataset_histories.py` | It answered every question about a move unchecked | It answers only where its own model has a reversal; read again, as strict |
-| `simulation/test_backups_beside_changes.py` | It accepts a repeated erasure of any later version's riders | Still slightly less strict |
+| `simulation/test_backups_beside_changes.py` | It accepts a repeated erasure of any later version's riders | Strict again: it holds the stored rows and the repeated erasures against its model |
+| `test_an_erasure_needs_no_room`, `litter` in `tests/faults`, two tests of `test_closed_rows.py`, `test_nothing_is_left.py` | Replaced by easier cases, or blind to receipts | Restored. One fortnight's page no longer says that nothing changed, and its test checks the totals |
+| The end of `faults/test_datasets.py` | One receipt of erasures now outlasts `dataset delete` | Kept, as meant. One reader judged it less strict, and another as strict for every other file |
+| The distant client in `test_ledger_waits.py`, and the count in `test_later_feeds.py` | The stand-in reports its delay; `anomalies` is no longer checked | Slightly less strict, and not restored |
+| Four tests of `test_emptied_dates.py` | Their fix was undone | They expect the open bug's figures |
 | `test_figure.py` | Its interval became the cap | A case below the cap was added; read again, as strict |
 | `test_long_queue.py` | The queued client was no longer cut off from the ledger | Restored, on the look that `Job.wait` takes. It showed no bug |
 | `test_spilling.py` | Its job waits only if no other machine has room | Kept, as meant |
@@ -129,7 +155,19 @@ And with `120fd82f`, which has the third pass but for its last mends:
 | Seven nightly adds | 15.7, 15.4, 15.7 | 15.8, 15.2, 16.8 |
 | The warm fit after them | 3.5, 3.2, 3.4 | 3.7, 3.6, 3.8 |
 
-By the medians the whole fit still takes 4% longer, and the adds the same. Adds without a key, compressed files, long keys and fits with a cash card were not timed.
+By the medians the whole fit still takes 4% longer, and the adds the same.
+
+And with `8faf3d1b`, which has the fourth pass but for its last mends:
+
+| Seconds | `e85b66e` | After |
+|---|---|---|
+| 3 billion raw taps | 48.6, 44.5, 41.2 | 45.1, 41.9, 42.3 |
+| Its load | 30.4, 26.8, 24.0 | 27.0, 25.0, 25.5 |
+| Seven nightly adds | 16.7, 13.9, 14.7 | 16.3, 15.5, 15.4 |
+| The warm fit after them | 4.2, 3.3, 3.3 | 4.5, 4.5, 4.5 |
+
+The whole fit's median is within the release's range. The adds take 5% longer, and the warm fit 1.2 s, of which 0.9 s are in its search. That is probably the more thorough division among the earlier patterns.
+Adds without a key, compressed files, long keys, `--drop-incomplete`, erasures and fits with a cash card were not timed. A tester saw keyed adds of rolling exports take twice as long as before this pass.
 
 ## Leads
 
@@ -150,4 +188,13 @@ None of these has a script that repeats.
 - By the code: a superseded coordinator may fix an old version's inputs after its successor has written new options.
 - An add took 10 s for 0.4 beside one slow disk, although its zone had another.
 - Fsyncs of 9 s get a warning that blames the network. Once no pause came in 70 s of lost large packets.
-- One random fit with a filter under two different `--day-starts` differed from DuckDB.
+- Beside a job with priority, a `poisson-log` fit made 11% of its exchanges, once. The promised sixth is of the nodes' time, which nobody measured.
+- With one disk of five frozen, adds took 12 to 29 s, and one fit stayed `queued` for 60 s.
+- With only the leader cut off from the ledger, the stall showed after 5.1 s, once.
+- A ledger's leader that lost large packets was not paused in 3 of 6 runs.
+- A leader that dies while it clears a long list may leave it behind. An interrupted command's pieces wait 10 to 20 minutes for the sweep.
+- By the code: `erase --exact-labels` drops the near digests of all earlier erasures, and `score` from a stripped copy with private dates ignores that copy's closed dates.
+- A large erasure shows in the next report as lost ridership, with no word of it.
+- `--dated-by` on `20250303.0` or `03032025` gives no period.
+- At ranks 8 and 16 without a mode of cards, a real fall of 30% is listed for no component.
+- Trimmed files, and merges that an add asks about, take a time that grows with the square of their rows.

@@ -9,42 +9,32 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | Bug | Cases |
 |---|---|
 | [Fifty clients at once wait minutes for small jobs on weak machines](a-burst-of-clients-waits-for-minutes.md) | cluster 21 |
-| [A copy of a folder's only file counts as moved](a-copy-of-a-folders-only-file-counts-as-moved.md) |  |
 | [A damaged copy counts as a copy until it is read](a-damaged-copy-counts-until-it-is-read.md) | cluster 9 |
+| [A dataset's long list can stop a ledger on thin links](a-datasets-long-list-stops-a-ledger-on-thin-links.md) |  |
 | [A ledger of three survives no further fault during `cluster replace`](a-fault-during-a-replacement-stops-a-ledger-of-three.md) |  |
 | [A file that is cut within a busy minute is refused](a-file-cut-within-a-busy-minute-is-refused.md) |  |
-| [A file from which an erased rider was removed is refused as changed](a-file-without-its-erased-rider-is-refused.md) |  |
 | [A last day that `--where` has emptied is not in an unnamed period](a-filter-can-empty-an-unnamed-end.md) |  |
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
-| [A fit refuses the stored header](a-fit-refuses-the-stored-header.md) |  |
-| [One giant card took a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
 | [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A late file in a feed's second dated folder needs a word](a-late-file-in-the-second-folder-needs-a-word.md) |  |
-| [A late marker misses times and dropped rows](a-late-marker-misses-times-and-dropped-rows.md) |  |
-| [A loaded job was not cut anew when no survivor could train two blocks](a-loaded-job-is-not-cut-anew.md) |  |
 | [A log link diverges where a slice has far more cells than the tensor has nonzeros](a-log-link-diverges-on-vast-slices.md) |  |
 | [Under `huber`, a lone slice of outliers takes components](a-lone-slice-of-outliers-takes-components.md) |  |
-| [A long list stops a ledger on thin links](a-long-list-stops-a-ledger-on-thin-links.md) |  |
 | [A part of the input passed for the whole](a-part-passed-for-the-whole-input.md) |  |
+| [A purged archive holds up files whose names do not sort by time](a-purged-archive-holds-up-unordered-names.md) |  |
 | [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
 | [A rarely observed row stays near its warm start's level](a-rarely-observed-row-stays-low.md) |  |
 | [A release's adds recorded too little for two checks](a-releases-adds-recorded-too-little.md) |  |
-| [A restore brought back riders who were erased after the backup](a-restore-brings-back-erased-riders.md) | cluster 24 |
 | [A person's name that ten riders share is shown in a column called `station`](a-shared-name-cannot-be-told-from-a-station.md) |  |
 | [`huber:0.25` fills in thinned counts at 0.3 of their level](a-small-threshold-fills-in-too-low.md) |  |
-| [Patterns that are alike show a change in the same input](alike-patterns-show-a-change-in-the-same-input.md) |  |
 | [An add of tens of thousands of files can change the leader](an-add-of-many-files-changes-the-leader.md) |  |
 | [Cents in a column called `count` are taken for counts](an-amount-called-count.md) |  |
 | [`transform` gives an empty sample of a wide matrix many events](an-empty-sample-of-a-wide-matrix-holds-events.md) |  |
-| [A card that a filter named stays in the ledger's log after its erasure](an-erased-card-stays-in-the-ledgers-log.md) |  |
-| [A large erasure fails on full disks](an-erasure-needs-room.md) |  |
-| [An id with marks erases nobody](an-id-with-marks-erases-nobody.md) |  |
-| [An earlier release's result counts a closed date with rows as a day](an-old-result-counts-a-closed-date-with-rows.md) |  |
+| [A card that a filter named stayed in the ledger's log after its erasure](an-erased-card-stays-in-the-ledgers-log.md) |  |
+| [An erasure fails on disks that hold no room back](an-erasure-fails-without-any-room.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
+| [`anomalies` goes by days of issue if most cards are used on that day](cards-issued-on-the-day-set-the-clock.md) |  |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
-| [Eight digit dates give no period](eight-digit-dates-give-no-period.md) |  |
 | [etcd 3.6 has never run](etcd-3-6-has-never-run.md) |  |
-| [`gamma` can say `converged` too early beside late blocks](gamma-converges-short-beside-late-blocks.md) |  |
 | [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
@@ -52,18 +42,15 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Lost notes stopped erasures and drops](lost-notes-stopped-erasures.md) | cluster 14 |
 | [A dataset is lost if machines vanish faster than their files are copied](machines-can-go-faster-than-the-repair.md) | cluster 2 |
 | [New cards without habits count as growth of the old patterns](new-cards-without-habits-count-as-growth.md) |  |
-| [Outages excuse any order of dates](outages-excuse-any-order-of-dates.md) |  |
 | [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
-| [Some periods that were read differently still pass as alike](readings-that-still-pass-as-alike.md) |  |
 | [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
-| [Under a log link, `score` holds a closed date against the patterns](score-under-a-log-link-expects-closed-dates.md) |  |
 | [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
 | [Small misreadings and false refusals from the records](small-silent-misreadings.md) | input-24 |
-| [Some moves still take back corrections unasked](some-moves-still-take-back-corrections.md) |  |
 | [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
 | [Of several ranks, the wrong one can be kept](the-wrong-rank-can-be-kept.md) |  |
+| [A save waits for a slow holder, or has only two copies, where no other machine can step in](three-machines-cannot-keep-both-promises.md) |  |
 | [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
-| [`verify` of files refuses a key's `6:07:04` that an add took](verify-refuses-an-unpadded-hour.md) |  |
+| [Two empty disks can hide an erasure from a restore](two-empty-disks-hide-an-erasure.md) |  |
 | [A column `weekday` that counts from Sunday is misnamed](weekdays-from-sunday-are-misnamed.md) |  |
 
 ## Fixed
@@ -92,6 +79,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A submission was refused as bad input while its own machine's nodes were starting](a-command-beside-its-machines-start-was-refused.md) |  |
 | [A table beside its converted copy counted twice](a-converted-copy-counted-twice.md) | loader-7 |
 | [A coordinator built on a record that had gone back within its epoch](a-coordinator-wrote-on-a-record-that-had-gone-back.md) |  |
+| [A copy of a folder's only file counted as moved](a-copy-of-a-folders-only-file-counts-as-moved.md) |  |
 | [A copy of a running local cluster joined the original](a-copy-of-a-local-cluster-joined-the-original.md) | operator-5a, operator-5b |
 | [A correction of one tap at hh:mm:00 was refused](a-correction-on-the-minute-was-refused.md) |  |
 | [A damaged Parquet footer lost rows, or aborted the process](a-damaged-footer-lost-rows-or-aborted.md) |  |
@@ -100,12 +88,15 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A dataset ignored how cells were to be read](a-dataset-ignored-how-cells-were-to-be-read.md) |  |
 | [A dataset outgrew its ledger value](a-dataset-outgrew-its-ledger-value.md) | scale-2a, scale-2b |
 | [Using the name of a dataset with a damaged key again stalled the cluster](a-dataset-with-a-damaged-key-keeps-its-name.md) |  |
+| [`anomalies` refused a day that the dataset had as an outage](a-datasets-dark-day-was-missing.md) |  |
 | [A dataset's --dated-by became its fit's own word](a-datasets-dated-by-became-the-fits-own.md) |  |
+| [A dataset's filter moved with a fit's days](a-datasets-filter-moved-with-a-fits-days.md) |  |
 | [A dataset's fit compared options and not rows](a-datasets-fit-compared-options-and-not-rows.md) |  |
 | [A dataset's fit said `loaded` on three machines while its tiles were on two](a-datasets-fit-was-loaded-on-two-copies.md) |  |
 | [A change waited for ever, and a late machine passed for a second restore](a-datasets-operator-was-misled.md) |  |
 | [A dataset's outage is spread over all days in a fit by its column of dates](a-datasets-outage-is-spread-over-a-column-of-dates.md) |  |
 | [A dating column that is no mode was half used](a-dating-column-that-is-no-mode-was-half-used.md) |  |
+| [A day without dating cells left the period](a-day-without-dating-cells-left-the-period.md) |  |
 | [One machine's dead data disk failed every new job](a-dead-data-disk-failed-every-job.md) |  |
 | [One dead data folder blocked reading from the others](a-dead-data-folder-blocked-the-others.md) | storage-13 |
 | [If nobody could call the leader's machine, a job took over a minute](a-deaf-leaders-neighbour-took-the-lease.md) | cluster 27 |
@@ -115,6 +106,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A deposed leader's handlers never returned](a-deposed-leaders-handlers-never-returned.md) |  |
 | [A disk that came after the nodes' start is missed only if a listing has led into it](a-disk-that-no-listing-reached-is-not-missed.md) |  |
 | [`status JOB` from a distant client showed a false stall](a-distant-client-saw-a-false-stall.md) |  |
+| [A distant client was told that a dataset with a lost file was sound](a-distant-client-was-told-guesses.md) |  |
+| [A drain and an add of two shared folders waited for each other](a-drain-and-an-add-waited-for-each-other.md) |  |
+| [A drain freed the last machine that had a queued job's shared folder](a-drain-freed-the-last-mount.md) |  |
 | [A drain stalled a job that was loading, and waited for the save that it was meant to cure](a-drain-stalled-the-job-that-it-was-to-move.md) | storage-5, storage-10, operator-10 |
 | [A drain waited for the whole queue](a-drain-waited-for-the-whole-queue.md) |  |
 | [A drop and a period went by the first column of dates](a-drop-went-by-the-first-column-of-dates.md) | datasets-12, loader-5, loader-17 |
@@ -128,12 +122,14 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A file that moves to the folder above takes back its corrections](a-file-that-moves-up-takes-back-its-corrections.md) |  |
 | [A file that was sent again was skipped](a-file-that-was-sent-again-was-skipped.md) | datasets-7, review-6, record-1a, record-1b |
 | [A file that was trimmed to its header held up late files](a-file-trimmed-to-its-header-held-up-adds.md) |  |
+| [A file from which an erased rider was removed is refused as changed](a-file-without-its-erased-rider-is-refused.md) |  |
 | [One file without seconds let a repeated day into a dataset](a-file-without-seconds-let-a-repeated-day-in.md) | datasets-3a, datasets-3b |
 | [The filling of a dark station was reported as a component's fall](a-filled-station-was-taken-off-a-component.md) |  |
 | [A filter's hash of a rider outlives the rider's erasure](a-filters-hash-outlives-an-erasure.md) |  |
 | [A finalizer deadlocked a node, and an add hung with no fault](a-finalizer-deadlocked-a-node.md) |  |
 | [A fit converged two passes after a recovery, while its loss was rising](a-fit-converged-on-a-rising-loss-after-a-recovery.md) |  |
 | [A fit could not repeat its dataset's list](a-fit-could-not-repeat-its-datasets-list.md) |  |
+| [A fit refused the stored header](a-fit-refuses-the-stored-header.md) |  |
 | [A `fit --cluster` that began while the ledger had no majority ignored `--stall-timeout`](a-fit-that-began-without-the-ledger-ignored-its-timeout.md) |  |
 | [A fit went back to a version that was lost](a-fit-went-back-to-a-lost-version.md) | core-5 |
 | [A fit's only dated mode tells the date](a-fits-only-dated-mode-tells-the-date.md) | erasures-9 |
@@ -142,9 +138,11 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A former ledger host kept the others from being safe to stop](a-former-ledger-host-blocked-drains.md) | upkeep-10 |
 | [A frozen data disk silenced its node](a-frozen-disk-silenced-its-node.md) | storage-12 |
 | [A full disk kept a new machine from starting, and a local cluster from deleting](a-full-disk-kept-machines-and-local-clusters-from-starting.md) |  |
+| [One giant card took a fit over `--memory`](a-giant-slice-exceeds-the-memory.md) |  |
 | [A slow leader's handover was shown as a loss](a-handover-shown-as-a-loss.md) |  |
 | [A new share that hung was called empty](a-hanging-share-was-called-empty.md) |  |
 | [An erasure was complete while the disk below a late mount had the rows](a-hidden-copy-outlived-an-erasure.md) | upkeep-6 |
+| [A mount that a later one hid was left out of a fit](a-hidden-mount-was-left-out.md) |  |
 | [A hub made the log links' prior flatten the other stations](a-hub-strengthened-the-prior.md) |  |
 | [Every listing waited for a hung disk, and showed no stall](a-hung-listing-was-awaited-in-silence.md) |  |
 | [`safe to stop` counted a ledger host whose etcd did not run](a-hung-member-counted-for-safe-to-stop.md) |  |
@@ -157,12 +155,14 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A damaged key that was no longer text stopped every listing](a-key-that-was-no-text-stopped-every-listing.md) |  |
 | [A key's time missed its correction, or met another row](a-keys-time-missed-its-corrections.md) | loader-3, loader-15 |
 | [Kills for lack of memory failed a job that was not using the node](a-lack-of-memory-was-blamed-on-a-bystander.md) |  |
+| [Under a log link, `transform` of a large, sparse sample could be 15% off](a-large-sparse-samples-weights-were-off.md) |  |
 | [A large write to the ledger competed with its own copies](a-large-write-competed-with-its-own-copies.md) |  |
 | [A late block ends a dense table's fit short](a-late-block-ends-a-dense-table-short.md) |  |
 | [A late block made a creeping fit seem converged](a-late-block-made-a-creeping-fit-seem-converged.md) |  |
 | [A data disk that was mounted after the start left the nodes unable to read or write](a-late-data-disk-left-the-nodes-unable-to-write.md) |  |
 | [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
 | [A late file beat an archived correction](a-late-file-beat-an-archived-correction.md) |  |
+| [A late marker missed times and dropped rows](a-late-marker-misses-times-and-dropped-rows.md) |  |
 | [A machine whose shared mount came after its nodes' start stalled every job once it died](a-late-mount-was-not-known-once-its-machine-died.md) |  |
 | [A request that landed late opened an export to object storage again](a-late-request-opened-an-export-again.md) |  |
 | [One S3 request that landed late destroyed or mixed results, and the export ended with 0](a-late-s3-request-destroyed-results.md) | clients-1 |
@@ -178,6 +178,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A ledger that went back while no node ran could pass unseen](a-ledger-that-goes-back-can-pass-unseen.md) | cluster 11 |
 | [A link is refused as a pipe if its disk is mounted during the listing](a-link-whose-disk-comes-in-a-listing-is-refused.md) |  |
 | [A loaded job did not outlive two machines just after a save](a-loaded-job-did-not-outlive-two-machines.md) | cluster 23 |
+| [A loaded job was not cut anew when no survivor could train two blocks](a-loaded-job-is-not-cut-anew.md) |  |
+| [The backup of a local cluster was only a link to it](a-local-backup-was-only-a-link.md) |  |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
 | [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
 | [Under a log link, `predictive_fit` was 0.1 to 0.4 too low on real trips](a-log-links-predictive-fit-was-far-too-low.md) |  |
@@ -187,6 +189,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A lone ledger host with a wrong bit in a key said that the record did not exist](a-lone-ledger-host-has-no-checksum-of-keys.md) | cluster 29 |
 | [Ledger hosts whose disks were not mounted founded a new ledger](a-lone-ledger-host-without-its-disk-founds-a-ledger.md) |  |
 | [A station read `(withheld)` from the second week of its closure](a-long-closure-hid-the-stations-name.md) |  |
+| [A job's long list stopped a ledger on thin links](a-long-list-stops-a-ledger-on-thin-links.md) |  |
 | [A report compared no days where the hours were the longest mode](a-long-mode-of-hours-was-not-compared.md) |  |
 | [A lost greeting hid which machine was cut off](a-lost-greeting-hid-a-cut.md) |  |
 | [A heartbeat that a full queue dropped four times cost a healthy node](a-lost-heartbeat-backed-off.md) | cluster 20 |
@@ -209,6 +212,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A node that was away at a scrub kept its damaged copies for 12 more hours](a-node-that-was-away-missed-its-scrub.md) |  |
 | [A node that was set aside stayed in a view, and a queued job hid the stall](a-node-that-was-set-aside-stayed-in-a-view.md) | history-4 |
 | [A zero or a fraction in a rare spelling was another label](a-number-in-a-rare-spelling.md) | loader-16, loader-20 |
+| [A NumPy number failed a job with an internal error](a-numpy-number-failed-a-job.md) |  |
 | [A label that ten riders had once used stayed public through later warm starts](a-once-common-label-stayed-public.md) |  |
 | [Under a log link, one pass took many times the `--time-limit`](a-pass-outlasts-the-time-limit.md) | fits-19 |
 | [A pause was taken for slowness, and a starved leader for a quick one](a-pause-was-taken-for-slowness.md) |  |
@@ -217,6 +221,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A `cluster resume` that lost nothing said that erasures were undone](a-plain-resume-reported-a-rollback.md) |  |
 | [A plain `cluster resume` counted as consent to lost history](a-plain-resume-was-a-consent.md) |  |
 | [After a power cut just after `cluster replace`, the hosts waited for the replaced one](a-power-cut-after-a-replacement-waited-for-the-old-host.md) | cluster 25 |
+| [A power cut brought back the result that `erase` had replaced](a-power-cut-brought-back-an-erased-result.md) |  |
 | [A job with priority waited for the jobs that stood still for it](a-priority-job-waited-for-those-it-stopped.md) | core-4 |
 | [A file that was moved to `processed/` took back its corrections](a-processed-file-took-back-its-corrections.md) |  |
 | [With `https_proxy` set, the ledger never served](a-proxy-setting-stopped-the-ledger.md) |  |
@@ -228,6 +233,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A refusal named the node's copy of an uploaded file](a-refusal-named-the-nodes-copy-of-an-upload.md) |  |
 | [A refusal for size could say that 2.1 GB does not fit in 2.1 GB](a-refusal-said-that-x-does-not-fit-in-x.md) |  |
 | [A release's dataset kept that release's readers](a-releases-dataset-kept-its-readers.md) |  |
+| [A release's digest took another rider, by chance](a-releases-digest-took-another-rider-by-chance.md) |  |
 | [A hung share that is mounted anew keeps a job stalled for minutes](a-remount-is-noticed-late.md) |  |
 | [A dataset's repair stood still while its machines vanished](a-repair-stood-still-while-machines-vanished.md) |  |
 | [A replaced ledger host took its old member id, never served, and blocked every later replacement](a-replaced-host-took-its-old-id.md) |  |
@@ -237,6 +243,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A restarted job was held to all of its earlier epochs](a-restart-kept-its-fruitless-epochs.md) |  |
 | [A restarted fit kept the old version's outages](a-restarted-fit-kept-the-old-versions-outages.md) |  |
 | [A ledger stopped with two of three hosts up, if one was lost just after a restart](a-restarted-ledger-host-missed-the-others-serving.md) |  |
+| [A restore brought back riders who were erased after the backup](a-restore-brings-back-erased-riders.md) | cluster 24 |
 | [After a restore, clients with an earlier cluster file never learned of a replaced host](a-restore-forgot-replaced-ledger-hosts.md) |  |
 | [A result handed on an outage that had ended](a-result-hands-on-what-no-longer-holds.md) | erasures-5, erasures-8 |
 | [A result in S3 failed under threads, and as an unnamed object](a-result-in-s3-failed-under-threads.md) | clients-18 |
@@ -258,6 +265,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [An overdue version blamed "a disk or a link", and named no machine](a-slow-save-named-no-machine.md) |  |
 | [A small new station redrew patterns at a generous rank](a-small-new-station-redrew-patterns.md) |  |
 | [A small warm-started job never said `loaded`](a-small-warm-job-never-said-loaded.md) | history-11 |
+| [A spare component was listed as collapsed in steady weeks](a-spare-component-collapsed-in-steady-weeks.md) |  |
 | [A native library that was built from older sources was loaded](a-stale-native-library-was-loaded.md) |  |
 | [A stall outlasted the return of a disk by one save](a-stall-outlasted-the-return-of-a-disk.md) |  |
 | [The wait of a stalled job counted against `--time-limit`](a-stall-used-up-the-time-limit.md) |  |
@@ -266,6 +274,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Continuing a stopped fit skipped the search, and converged 5% short](a-stopped-fit-was-continued-without-a-search.md) | losses-4 |
 | [A fold that the time limit cut short was averaged into `predictive_fit`](a-stopped-fold-spoiled-the-predictive-fit.md) |  |
 | [A stripped copy forgets a station that was wholly dark](a-stripped-copy-forgets-a-dark-station.md) |  |
+| [A stripped copy lost a filter such as `fare!=staff`](a-stripped-copy-lost-a-public-filter.md) |  |
 | [A subfolder of corrections stopped every add](a-subfolder-of-corrections-stopped-every-add.md) |  |
 | [A sum left out the machines that a new leader had not yet heard of](a-sum-trusted-a-new-leaders-list-of-nodes.md) |  |
 | [`anomalies --cluster` waits silently and without end behind stalled jobs](a-sum-waited-behind-stalled-jobs.md) |  |
@@ -293,8 +302,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Clients and nodes logged "Fatal error on SSL protocol"](abandoned-ledger-connections-logged-fatal-errors.md) |  |
 | [The advice on dates and times in two columns failed on a dataset](advice-on-two-columns-failed-on-a-dataset.md) |  |
 | [Under `--where`, the advice for a missing date closed the whole week](advice-under-a-filter-closed-the-whole-week.md) |  |
+| [Patterns that are alike showed a change in the same input](alike-patterns-show-a-change-in-the-same-input.md) |  |
 | [After `forget` all nodes were `up` while files lacked their copies, and going by that lost a finished job](all-were-up-after-forget-while-copies-were-wanting.md) |  |
 | [Every node was up while a replaced machine's disk was empty](all-were-up-beside-an-empty-disk.md) | upkeep-7 |
+| [The report of a fit of amounts listed chance as changes](amounts-changed-by-chance.md) |  |
 | [A write whose caller had given up passed for a durable copy](an-abandoned-write-passed-for-a-copy.md) |  |
 | [An accepted fit failed if its dataset was deleted next](an-accepted-fit-lost-its-dataset.md) | record-4 |
 | [After a move, an add deposed one leader after another](an-add-after-a-move-deposed-leaders.md) | review-4 |
@@ -316,20 +327,26 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
 | [Under a log link, `transform` gave an empty sample extreme weights](an-empty-sample-got-extreme-weights.md) |  |
 | [An erasure ended while a stopped machine had the rows](an-erasure-ended-while-a-stopped-machine-had-the-rows.md) |  |
+| [A large erasure failed on full disks](an-erasure-needs-room.md) |  |
 | [After a restore, an erasure overlooked files that the ledger did not know](an-erasure-overlooked-files-without-a-record.md) |  |
 | [An erasure took other riders, and missed listed ones](an-erasure-took-others-and-missed-listed-riders.md) | review-5, datasets-2a, datasets-2b, review-3, review-16 |
 | [`erase` undid another erasure, or a confirmed `--overwrite`](an-erasure-undid-another-writer.md) | connectors-13a, connectors-13b, connectors-13c |
 | [After `--nodes` was lowered, an erasure stayed pending](an-erasure-waited-for-a-removed-node.md) | upkeep-9a, upkeep-9b |
+| [An erasure was complete while an earlier add's uploads had the rider](an-erasure-was-complete-beside-an-upload.md) |  |
 | [A dead disk or an unreadable folder listed as "no files"](an-error-of-the-disk-listed-as-no-files.md) | storage-1, restore-5, input-16 |
 | [A split in which no side had half of the nodes changed leaders for ever](an-even-split-changed-leaders-for-ever.md) |  |
 | [One day's counts by station failed with an `OverflowError`](an-exact-null-model-overflowed.md) |  |
 | [A host with a wrong bit in its database passed it to all, if the ledger resumed from it](an-heir-passes-a-wrong-bit-to-all.md) |  |
+| [An id with marks erased nobody](an-id-with-marks-erases-nobody.md) |  |
 | [An idle dating column cost rows](an-idle-dating-column-cost-rows.md) |  |
 | [An early interrupt left a job with neither its id nor advice, and a closed terminal gave status 1](an-interrupt-left-a-job-unnamed.md) | clients-23 |
+| [An interrupted command named a job that was never made](an-interrupt-named-a-job-that-was-never-made.md) |  |
 | [After an interrupted `erase`, a second said "holds none of them"](an-interrupted-erasure-left-the-rider.md) | connectors-2a, connectors-2b, connectors-16, answers-12 |
 | [An interrupted export to S3 left the cards' rows in open uploads](an-interrupted-s3-export-left-cards.md) | clients-7 |
 | [A refusal that quoted a name which is not UTF-8 wedged the job](an-odd-file-name-wedged-the-coordinator.md) | design-4 |
 | [A disk from before a restore won a plain `resume`, and the jobs since the restore were lost](an-old-disk-won-a-plain-resume.md) |  |
+| [An earlier release's result counted a closed date with rows as a day](an-old-result-counts-a-closed-date-with-rows.md) |  |
+| [In an earlier release's result, a dark station hid a whole weekday](an-old-results-dark-station-hid-a-weekday.md) |  |
 | [An open result answered from its replacement, and a command with another job's result](an-open-result-answered-from-its-replacement.md) | clients-2, clients-19, clients-22 |
 | [An outage of the ledger in the middle of a submission ignored `--stall-timeout`](an-outage-during-a-submission-ignored-the-timeout.md) |  |
 | [A station's outage of four days hid its component's fall](an-outage-hid-a-components-fall.md) |  |
@@ -358,6 +375,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`anomalies` refused a station's outage if the result had no stations](anomalies-refused-an-outage-of-another-column.md) |  |
 | [`anomalies` takes each cent for an event](anomalies-takes-cents-for-counts.md) |  |
 | [`anomalies` took filters that it could not try for alike](anomalies-took-unknown-filters-for-alike.md) |  |
+| [`anomalies` took days of issue for the rows' days, whatever `--dated-by` said](anomalies-went-by-days-of-issue.md) |  |
 | [Another feed's deleted files held up every add](another-feeds-deleted-files-held-up-adds.md) |  |
 | [Another name for a local folder fitted one machine's part](another-name-for-a-local-folder-fitted-one-part.md) |  |
 | [`assign` dropped a card's patterns beside a giant station](assign-dropped-patterns-beside-a-giant-station.md) |  |
@@ -393,6 +411,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Each comparison judged for itself whether two periods were read alike](each-comparison-judged-readings-itself.md) |  |
 | [Each try on full disks restarted the clock of `--stall-timeout`](each-try-restarted-the-stall-timeout.md) | history-7 |
 | [A client or machine of an earlier release rewrote newer jobs without their newer fields](earlier-release-rewrote-jobs.md) | operator-7, operator-12 |
+| [Dates of eight digits gave no period](eight-digit-dates-give-no-period.md) |  |
 | [A date that `--where` had emptied did not count as a day](emptied-dates-did-not-count.md) |  |
 | [Emptied disks still counted as failed, and a stalled add blocked a drop](emptied-disks-still-counted-as-failed.md) |  |
 | [Ended jobs swamped the ledger](ended-jobs-swamped-the-ledger.md) | design-3 |
@@ -403,6 +422,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [After many erasures, an add deposed one leader after another](erasures-swelled-every-request.md) | scale-1 |
 | [The manual let an operator go from an early etcd 3.5 to 3.6](etcd-3-6-needs-a-late-3-5.md) | cluster 26 |
 | [A host whose `etcd/` was a mount point never joined the ledger anew](etcd-on-its-own-disk-never-joined-anew.md) |  |
+| [etcd stayed paused while its `node` was paused too](etcd-stayed-paused-with-its-host.md) |  |
 | [Beyond `poisson`, a faint table's pass ignored the time limit](faint-steps-finish-their-pass.md) |  |
 | [A fit said "converged" far short on a faint table with a ridge or under `gamma`, and beside a giant slice](faint-tables-beyond-poisson.md) | fits-12 |
 | [Default `poisson` said "converged" at the null model on a dense table of large counts](faint-tables-converged-at-the-null-model.md) | fits-12, fits-18a |
@@ -420,6 +440,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Freed memory was kept until a job spilled](freed-memory-was-kept-until-a-job-spilled.md) |  |
 | [Full disks stalled a job for good, though other machines had room](full-disks-stalled-a-job-beside-empty-ones.md) | history-5, storage-7 |
 | [With full ledger disks, `status` blamed the data and advised `--lose-history`](full-ledger-disks-were-not-named.md) |  |
+| [`gamma` said `converged` too early beside late blocks](gamma-converges-short-beside-late-blocks.md) |  |
 | [`gaussian` ended about 1% below 56597c8 on some `neighbourhoods` tensors](gaussian-ended-below-the-release-before.md) |  |
 | [`gaussian` converged 2% short, with a weak pattern missing](gaussian-search-missed-a-weak-district.md) | fits-18b |
 | [After `restart`, `status` and `result.json` reported the versions that had been given up](given-up-versions-were-reported.md) | history-10, storage-15 |
@@ -428,6 +449,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Hosts that were replaced "one at a time", as the manual said, lost converged jobs](hosts-replaced-in-turn-lost-jobs.md) |  |
 | [`huber` failed if all of one weekday was unknown](huber-diverged-on-a-dark-weekday.md) | answers-13 |
 | [`huber` with a small threshold drifted where cells are unknown](huber-drifts-with-unknown-cells.md) | losses-5 |
+| [`huber` failed when time ran out in its search](huber-failed-when-its-search-was-stopped.md) |  |
 | [`huber` filled in sparse counts too low](huber-filled-in-counts-too-low.md) |  |
 | [`huber` said "converged" at the null model where values were far above its threshold](huber-stood-still-on-large-values.md) | fits-2 |
 | [Huber's threshold fell without a late block](hubers-threshold-fell-without-a-late-block.md) |  |
@@ -447,6 +469,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Late rows hid repeats in crowded minutes](late-rows-hid-repeats-in-crowded-minutes.md) |  |
 | [In a dataset without cards, late rows were taken for repeats](late-rows-without-cards-were-taken-for-repeats.md) |  |
 | [Later commands dropped dark rows in silence](later-commands-dropped-dark-rows-in-silence.md) |  |
+| [Later input was refused without words that work](later-input-was-refused-without-words-that-work.md) |  |
 | [Machines that joined after a listing were taken to have its files, so their real holders could go](later-machines-were-taken-to-have-the-input.md) |  |
 | [Questions to a result were answered in another sense than it was fitted in](later-questions-misread-a-result.md) |  |
 | [Least squares came to rest while each round still halved its error](least-squares-rested-while-closing-in.md) |  |
@@ -501,6 +524,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [One placing decided that a job was too large](one-placing-decided-that-a-job-was-too-large.md) | core-2a, core-2b, core-3 |
 | [Restoring one ledger host beside two without nodes reported a rollback](one-restored-host-beside-two-without-nodes.md) |  |
 | [Restoring one machine reported a rollback, and ended `keep-files`](one-restored-machine-reported-a-rollback.md) | upkeep-12 |
+| [Another week's riders showed a label that one rider used](one-riders-label-was-shown-by-another-week.md) |  |
 | [One job's slow write to the ledger showed every job as stalled, and the leader resigned](one-slow-write-stalled-every-job.md) |  |
 | [Only a folder's first marker counted](only-a-folders-first-marker-counted.md) |  |
 | [Only one of the limits on memory was seen](only-one-limit-on-memory-was-seen.md) |  |
@@ -509,6 +533,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Options forgot where they came from](options-forgot-where-they-came-from.md) | datasets-1a, datasets-1b, review-1, answers-1a, answers-1b, datasets-16, review-13, datasets-6, datasets-5, datasets-11 |
 | [Ordinary files were refused with a wrong cause](ordinary-files-refused.md) | input-13 |
 | [Changed options were reported as changed ridership](other-options-were-reported-as-other-ridership.md) | reports-3 |
+| [Outages excused any order of dates](outages-excuse-any-order-of-dates.md) |  |
 | [Outages piled up, and a long list was refused](outages-filled-the-ledger.md) | review-8, scale-4 |
 | [Four misreadings of Parquet's footers and Arrow's errors](parquet-footers-went-unheeded.md) |  |
 | [DuckDB's Parquet of version 2 was called damaged](parquet-of-version-2-called-damaged.md) |  |
@@ -519,6 +544,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`predictive_fit` was far off on small dense tables, most of all under the Bernoulli losses](predictive-fit-is-far-off-on-small-dense-tables.md) |  |
 | [On a small, sparse week `predictive_fit` was 0.028 too low](predictive-fit-scored-a-worse-model.md) | pages-9 |
 | [Rare Parquet column types ended a job with an internal error](rare-column-types-crashed.md) | input-14 |
+| [Some periods that were read differently still passed as alike](readings-that-still-pass-as-alike.md) |  |
 | [A job's record, its list of files and the roster outgrew the ledger on a large cluster](record-outgrew-the-ledger.md) | design-2, design-1 |
 | [Refused copies of blocks were tried again on the same full disks](refused-blocks-stayed-with-full-disks.md) | cluster 30 |
 | [Regular riders of an undated dataset are refused as a copy](regular-riders-are-refused-as-a-copy.md) |  |
@@ -546,13 +572,16 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`status` said "safe to stop" of machines that jobs or the ledger still needed](safe-to-stop-was-said-too-soon.md) | history-1, storage-2, operator-1, operator-10, design-6 |
 | [On clustered nonzeros the reported fit was far from the true one, and above 1](sampled-zeros-gave-a-fit-above-one.md) | fits-1 |
 | [`verify --save-keys` failed as the manual prints it](save-keys-needed-its-folder.md) |  |
+| [Following the report's advice of `--value-is count` ended the comparison](saying-that-a-value-counts-ended-the-comparison.md) |  |
 | [`score` held a closed date against the patterns](score-held-a-closed-date-against-the-patterns.md) |  |
 | [`score` left out dark rows in silence](score-left-out-dark-rows-in-silence.md) |  |
 | [`score` took closed dates off twice](score-took-closed-dates-off-twice.md) |  |
+| [Under a log link, or with private dates, `score` held a closed date against the patterns](score-under-a-log-link-expects-closed-dates.md) |  |
 | [A second header that differed by a byte was fitted as a row](second-header-read-as-a-row.md) | input-5 |
 | [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
 | [With fsyncs of 1.4 s, a command could use up its 30 s](slow-fsyncs-change-the-ledgers-leader.md) | cluster 28 |
 | [A large job loaded again and again beside small ones](small-jobs-evicted-a-large-load.md) |  |
+| [Some moves still took back corrections unasked](some-moves-still-take-back-corrections.md) |  |
 | [The backup script refused three kinds of sound backup](sound-backups-were-refused.md) |  |
 | [On dense tables, `predictive_fit` was up to 0.06 too high at too high a rank](spare-components-inflated-the-predictive-fit.md) |  |
 | [A stall outlasted the return of a dataset's file, and the emptying of one disk](stalls-outlasted-a-file-and-a-disk.md) | review-15 |
@@ -606,6 +635,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`verify` failed untouched results that fit closely, or whose rows cancel](verify-failed-right-results.md) | clients-16, fits-3 |
 | [`verify` of a large dataset seemed to hang](verify-of-a-large-dataset-seemed-to-hang.md) | cluster 7 |
 | [`verify` passed an infinite loss, and `--from-parts` a damaged result](verify-passed-damaged-results.md) | clients-4, restore-7 |
+| [`verify` of files refused a key's `6:07:04` that an add took](verify-refuses-an-unpadded-hour.md) |  |
 | [`verify` never checked `standard_error`, and could not see the error of the job's sample](verify-trusted-the-sample-and-its-error.md) |  |
 | [`wait` and `export` that began without the ledger gave up after 30 s, whatever `--stall-timeout` said](wait-and-export-begun-without-the-ledger-gave-up.md) |  |
 | [A job that waited through an upgrade failed on a question that its release did not ask](waiting-job-asked-new-questions.md) |  |
