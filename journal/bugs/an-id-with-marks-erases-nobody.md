@@ -13,7 +13,7 @@ Cases: none
 
 **What failed.** At first a plain id had a fourth digest. That took an add after a year of erasures over its bound of 60 MB from the leader. Then an id with marks had up to six, and independent testing of the fixes (model-run) found an erasure of 20,000 UUIDs or ids like `C-123456` refused as too large. Now such an id has no second exact digest, and the places of its marks are taken from its loosest form, so that one digest does the work of two. Stored integers are looked up as text.
 
-**Not covered.** A listed decimal loses its idle zeros first, so `08.15` meets `815` and not `08-15`. Zeros before the first of several groups count, so `70-0021` is not `0070-0021`. Letters are no marks, so `R700001` is not `700001`. An earlier erasure knows only the spellings of its time, until it is repeated.
+**Not covered.** A listed decimal loses its idle zeros first, so `08.15` meets `815` and not `08-15`. Zeros before the first of several groups count, so [`70-0021` is not `0070-0021`](zeros-before-a-first-group-erase-nobody.md). Letters are no marks, so `R700001` is not `700001`. An earlier erasure knows only the spellings of its time, until it is repeated.
 
 **Cost.** Once a dataset has an erasure, an add spends 2 to 3 µs on each distinct id with marks, for 0.2 to 0.9 (300,000 ids, one run on a busy core). Other text is looked up once more, and an integer takes 0.14 µs for 0.02 (a million, one run). Where `A-1` and `A1` are two people, an erasure of one needs `--exact-labels`. So it does for ids of ten digits or more that differ only in the places of their marks, as `192.168.1.110` and `192.168.11.10` do, since a phone number is grouped in many ways. Of 300,000 ids made of an agency and a serial number, 1,047 of 12,500 listed ones were doubted so.
 

@@ -15,6 +15,6 @@ Cases: none
 
 **Cost.** A warm start from a stripped copy with a private filter now needs `--read-alike` for its changes. A dataset's record has two numbers for each day that was added with `--drop-incomplete`, and every batch that is read with it is counted by day.
 
-**Left.** A dataset's ratio is of all rows that its adds read. So it does not tell a loss within a fit's filter from one outside, and a row that was sent again whole still counts as lost once. An earlier release counted no incomplete rows, so its results and adds cannot tell. `anomalies` lists the cells that incomplete rows have left short, as it does for any lost rows.
+**Left.** The rows are [spread too evenly](incomplete-rows-are-spread-too-evenly.md). An earlier release counted no incomplete rows, so its results and adds cannot tell. `anomalies` lists the cells that incomplete rows have left short, as it does for any lost rows.
 
 **Test.** `tests/cli/test_read_alike.py` and `tests/cli/test_like_periods.py`.

@@ -143,3 +143,19 @@ def test_taps_with_coarse_times_do_not_count_twice_under_new_ids(cluster, tmp_pa
     dataset.add(export("a.csv", first := of_day(0)), modes=modes)
     with pytest.raises(InputError, match="would count twice"):
         dataset.add(export("b.csv", first[:again] + of_day(1)))
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bugs/an-add-refuses-disjoint-cash-taps.md")
+def test_cash_taps_with_whole_hours_pass_if_their_ids_differ(cluster, tmp_path):
+    dataset, count = cluster.dataset(tmp_path.name), 10_000
+    for number in (0, 1):
+        draw, rows = random.Random(number), []
+        for at in range(count):
+            hour, minute, second = map(draw.randrange, (24, 60, 60))
+            card, minute, second = (
+                (7, 0, 0) if draw.random() < 0.3 else (draw.randrange(100, 20_000), minute, second)
+            )
+            time, station = f"{day(0)} {hour:02}:{minute:02}:{second:02}", f"S{draw.randrange(5)}"
+            rows.append({"card": card, "station": station, "time": time, "tx": 50 + number * count + at})
+        added = dataset.add(write(tmp_path / f"{number}.csv", rows), modes=["card", "station", "time"])
+    assert added.rows == 2 * count

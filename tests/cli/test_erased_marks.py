@@ -1,6 +1,7 @@
 """An id that a list writes with other marks is erased or refused, and never counted as absent."""
 
 import base64
+import contextlib
 import itertools
 import random
 import uuid
@@ -128,3 +129,11 @@ def test_the_longest_list_may_have_marks(add, dataset):  # noqa: F811
 def test_an_adds_filter_may_list_both_spellings(dataset, tmp_path, spellings):  # noqa: F811
     save(path := tmp_path / "taps.csv", {"card": ["K1", "K2", "K3"], "operator": [*spellings, "Bus"]})
     assert dataset.add(path, modes=["card", "operator"], where=f"operator!={','.join(spellings)}").rows == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zeros-before-a-first-group-erase-nobody")
+@pytest.mark.parametrize(("stored", "listed"), [("0070-0021", "70-0021"), ("70-0021", "0070-0021")])
+def test_zeros_before_the_first_group_make_no_id_absent(add, dataset, stored, listed):  # noqa: F811
+    add([stored, "1234-5678"])
+    with contextlib.suppress(InputError):
+        assert dataset.erase({"card": [listed]}).labels_absent == 0

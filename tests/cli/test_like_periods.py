@@ -77,3 +77,38 @@ def test_a_spare_component_that_a_steady_week_leaves_empty_is_no_change():
     taps = week(2, cards=3000)
     taps = taps[(taps.card.str[1:].astype(int) % 3 > 0) | (taps.index % 10 >= 3)]
     assert listed_changes(fit(taps, nodes=2, warm_start=first))
+
+
+def open_bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+@open_bug("an-empty-cell-of-a-filter-is-not-incomplete")
+@pytest.mark.parametrize("where", [["fare=student"], ["fare=student", "station=Stop 05"]])
+def test_rows_that_lack_the_filters_own_column_are_incomplete(cluster, tmp_path, where):
+    is_in = (TAPS.station == "Stop 05") | (len(where) == 1)
+    is_lost = ~IS_FIRST & is_in & (LOT < 0.2)
+    TAPS.assign(fare=TAPS.fare.mask(is_lost)).to_parquet(file := tmp_path / "taps.parquet")
+    asked = {"cluster": cluster, "drop_incomplete": True, "where": where}
+    first = fit(file, 1, modes=MODES[:3], **asked, **period(0))
+    later = fit(file, warm_start=first, **asked, **period(7))
+    lost = (is_lost & (TAPS.fare == "student")).sum()
+    assert [each.summary.incomplete_rows for each in (first, later)] == pytest.approx([0, lost], rel=0.05)
+    assert later.summary.warm_start.read_differently == ["--drop-incomplete"]
+
+
+@open_bug("incomplete-rows-are-spread-too-evenly")
+@pytest.mark.parametrize("case", ["within a filter", "sent again whole", "without a time"])
+def test_incomplete_rows_are_counted_where_they_are_missing(cluster, tmp_path, case):
+    is_lost = ~IS_FIRST & (LOT < 0.2) & ((TAPS.station == "Stop 06") | (case != "within a filter"))
+    column, taps = "time" if case == "without a time" else "fare", TAPS.assign(tx=TAPS.index)
+    taps.assign(**{column: taps[column].mask(is_lost)}).to_parquet(file := tmp_path / "1.parquet")
+    dataset = cluster.dataset(tmp_path.name)
+    dataset.add(file, modes=MODES, key=["card", "tx"], drop_incomplete=True)
+    if case == "sent again whole":
+        taps[is_lost].to_parquet(file := tmp_path / "2.parquet")
+        dataset.add(file)
+    where = ["station=Stop 06"] * (case == "within a filter")
+    result = fit(dataset, 1, cluster=cluster, modes=MODES, where=where, **period(7))
+    missing = 0 if case == "sent again whole" else is_lost.sum()
+    assert result.summary.incomplete_rows == pytest.approx(missing, rel=0.2)

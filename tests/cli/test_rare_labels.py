@@ -239,3 +239,13 @@ def test_a_datasets_own_filter_is_shown_if_many_riders_use_its_label(cluster, tm
         text = passed_on(result := fit(data, 2, cluster=cluster, modes=TAP_MODES), tmp_path)
         assert "fare!=staff" in text and ADDRESS not in text
     assert fit(file, cluster=cluster, warm_start=tmp_path / "copy").summary.total == result.summary.total
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="destinations-are-counted-as-riders")
+@pytest.mark.parametrize("longest", ["destination", "trip"])
+def test_nor_do_they_show_the_label_of_a_mode(cluster, tmp_path, longest):
+    rows = with_nights([ADDRESS], ["S"], 80)
+    rows[longest] = np.random.default_rng(0).integers(200, size=len(rows)).astype(str)
+    result = fit(rows, 2, cluster=cluster, modes=["station", longest, "tapped_at:hour"])
+    assert ADDRESS not in passed_on(result, tmp_path)
+    assert "Mill Lane" in passed_on(result, tmp_path, public="station")
