@@ -179,6 +179,8 @@ class Threads:
         self._place, self._process, self._random = place, process, random
         self._spent_s = 0.0
         self._held_by = None
+        self._ends = {}
+        """Of the work under way: its timer, when that is due, the slowness that set it, and the outcome."""
 
     def of(self, party):
         return self
@@ -190,6 +192,13 @@ class Threads:
     def hold(self, waiting):
         """The work that is running does not end until the function that it adds to `waiting` is called."""
         self._held_by = waiting
+
+    def recover(self):
+        """The rest of the work that began in a slow spell is done at the present speed."""
+        for done, (timer, due, slowness, outcome) in list(self._ends.items()):
+            if slowness > self._place.slowness:
+                timer.cancel()
+                self._end_after((due - self._process.time()) / slowness, done, outcome, self._place.slowness)
 
     async def mounted(self, work):
         if self._place.mount_slowness > 1:
@@ -215,9 +224,7 @@ class Threads:
                 outcome = work()
             except Exception as error:
                 outcome = error
-            end = functools.partial(
-                process.call_later, self._spent_s * self._place.slowness, settle, done, outcome
-            )
+            end = functools.partial(self._end_after, self._spent_s, done, outcome, self._place.slowness)
             if self._held_by is None:
                 end()
             else:
@@ -225,6 +232,14 @@ class Threads:
 
         process.call_later(self._random.expovariate(1 / typical_s), run)
         return done
+
+    def _end_after(self, spent_s, done, outcome, slowness):
+        def end():
+            del self._ends[done]
+            settle(done, outcome)
+
+        process, left_s = self._process, spent_s * slowness
+        self._ends[done] = process.call_later(left_s, end), process.time() + left_s, slowness, outcome
 
 
 def _error(number):

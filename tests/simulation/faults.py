@@ -64,6 +64,9 @@ class Faults:
         self._over = True
         for cure in list(self._cures):
             self._cure(cure)
+        for place in self._world.places:
+            if place.process:
+                place.threads.recover()
         if self._destroyed:
             await self._forget()
 

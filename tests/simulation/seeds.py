@@ -96,6 +96,9 @@ async def _slow_spell(world, stormy_s):
         await asyncio.sleep(after_s)
         for place in places:
             setattr(place, kind, value)
+    for place in places:
+        if place.process:
+            place.threads.recover()
 
 
 async def _restart_on_notice(world, stormy_s):

@@ -20,6 +20,7 @@ from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.messages import Sweep
 from tests.simulation import counting, users
 from tests.simulation.checkers import Violation
+from tests.simulation.disk import Threads
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import (
     SEEDS,
@@ -326,3 +327,18 @@ async def test_two_lost_messages_do_not_hide_which_machine_is_cut_off(world):
     await within(world, 60, lambda: world.records[job].state == "converged", "a sound path stays reported")
     assert not to_lose
     mends[0]()
+
+
+@guards(Threads, "recover", lambda _: None, shows_as="outlasts the faults", machines=2)
+async def test_a_trial_that_began_on_a_slow_machine_speeds_up_when_the_faults_end(world):
+    """The bug is the simulator's. A search on two machines waits for both."""
+    faults = Faults(world, None)
+    cure = faults.straggle(world.leader)
+    job = await users.submit(world, exchanges=2, period_ms=5000, grid=(2, 1, 1))
+    await world.when(request("RunTrial"))
+    await asyncio.sleep(20)  # A fifth of the slow trial, so four seconds of work are left.
+    cure()
+    await faults.stop()
+    await asyncio.sleep(3)
+    assert not world.records[job].searches, "the rest of the trial was skipped"
+    await within(world, 3, lambda: world.records[job].searches, "the slowdown outlasts the faults")
