@@ -120,3 +120,81 @@ def test_a_converted_file_with_many_dropped_rows_is_known_by_a_sample(dataset, t
     pq.write_table(table.slice(299_000), tmp_path / "2.parquet")
     with pytest.raises(InputError, match=f"has moved from {first}"):
         dataset.add(tmp_path)
+
+
+def rolling(first):
+    return WEEK[200 * first : 200 * (first + 3)]
+
+
+def test_a_mostly_superseded_file_that_is_converted_after_a_drop_takes_back_no_correction(add, tmp_path):
+    first = write(tmp_path / "incoming/1.csv", taps(7))
+    write(tmp_path / "incoming/2.csv", taps(8) + voided(taps(7)[:120]) + taps(0)[:1])
+    assert add(tmp_path, drop_before=day(7)) == 120
+    first.unlink()
+    write(tmp_path / "incoming/one.parquet", taps(7))
+    with pytest.raises(InputError, match=f"has moved from {first}"):
+        add(tmp_path)
+
+
+@pytest.mark.parametrize("drop", [{}, {"drop_before": day(0)}], ids=["kept", "dropped"])
+@pytest.mark.parametrize(
+    "parts",
+    [[rolling(0)], [rolling(0)[::2], rolling(0)[1::2]], [WEEK[:300], WEEK[300:600]], [rolling(0)[1:]]],
+    ids=["converted", "dealt", "halved", "shortened"],
+)
+def test_a_rolling_export_that_is_rewritten_takes_back_no_correction_unasked(add, tmp_path, parts, drop):
+    paths = [write(tmp_path / f"incoming/{number}.csv", rolling(number)) for number in range(2)]
+    write(tmp_path / "incoming/2.csv", voided(rolling(2)[:10]) + rolling(2)[10:] + taps(-1)[:1])
+    assert add(tmp_path, **drop) == 10
+    for path in paths:
+        path.unlink()
+    for number, rows in enumerate(parts):
+        write(tmp_path / f"processed/part-{number}.csv", rows)
+    with pytest.raises(InputError, match=f"has moved from {paths[0]}"):
+        add(tmp_path)
+    assert add(tmp_path, allow_overlap=True) == 0
+
+
+def test_days_that_are_merged_take_back_no_correction_of_most_of_one(add, tmp_path):
+    parts = [taps(0)[:100], taps(1), taps(2) + voided(taps(1)[:150] + taps(0)[:10])]
+    add(paths := [write(tmp_path / f"incoming/{number}.csv", rows) for number, rows in enumerate(parts)])
+    for path in paths[:2]:
+        path.unlink()
+    with pytest.raises(InputError, match=f"has moved from {paths[0]}"):
+        add(write(tmp_path / "processed/both.parquet", parts[0] + parts[1]))
+
+
+def test_corrections_of_all_that_is_left_of_a_deleted_rolling_export_need_no_word(add, tmp_path):
+    for number in range(3):
+        add(path := write(tmp_path / f"incoming/{number}.csv", rolling(number)))
+        path.unlink()
+    write(tmp_path / "incoming/3.csv", rolling(3))
+    write(tmp_path / "late/1.csv", voided(WEEK[:220]))
+    assert add(tmp_path) == 220
+
+
+@pytest.fixture
+def superseded(add, tmp_path):
+    """A deleted file of `taps(0)`. The next one has all its keys, and voids ten."""
+    first = write(tmp_path / "incoming/1.csv", taps(0))
+    write(tmp_path / "incoming/2.csv", voided(taps(0)[:10]) + taps(0)[10:] + taps(1))
+    add(tmp_path)
+    first.unlink()
+    return first
+
+
+def test_corrections_are_not_taken_for_a_deleted_file_without_stored_rows(add, superseded, tmp_path):
+    assert add(write(tmp_path / "late/1.csv", voided(taps(0)[10:130]))) == 130
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        199,
+        120,
+        pytest.param(90, marks=pytest.mark.xfail(strict=True, reason="no stored row ties it to that file")),
+    ],
+)
+def test_a_wholly_superseded_file_that_is_shortened_takes_back_no_correction(add, superseded, tmp_path, rows):
+    with pytest.raises(InputError, match=f"has moved from {superseded}"):
+        add(write(tmp_path / "processed/one.csv", taps(0)[:rows]))

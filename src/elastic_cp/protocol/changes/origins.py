@@ -4,6 +4,8 @@ Such a file counts as moved from there. It is one if it has keys of them, and if
 - it has the rows that the dataset has of them, wherever it lies; or
 - it has left their series, and has most of their stored keys, or a name that only one of them has.
 
+Corrections are not made from a file that has no stored row: they are fewer, and nearly all change a row.
+
 A key of it that is stored nowhere may have been lost to a correction that is gone. So the file then meets
 each such correction's file, as if they shared the key.
 """
@@ -63,6 +65,8 @@ async def of_new_files(
                 likeness = await trimming.likeness(
                     view, dataset, notes, numbers, source, by_sample=not needs_excuse
                 )
+            if likeness == trimming.Likeness.OPPOSED and not is_certain and kin.is_only_part(at, numbers):
+                continue
             if likeness and needs_excuse:
                 repeated = kin.shared[at] if likeness == trimming.Likeness.CURRENT else numbers
                 idle.update((old, at) for old in repeated)
@@ -119,15 +123,20 @@ class _Kin:
                 self._by_name[_name(file)].append(old)
                 for winner in file.lost_to or ():
                     self._losers[winner].append(old)
+        by_series = defaultdict[str, Counter[int]](Counter)
+        for at, keys in self.shared.items():
+            by_series[series_of(files[at].path)].update(keys)
+        self._outlived = {series: self._with_winners(series, keys) for series, keys in by_series.items()}
 
     def to_count(self) -> set[int]:
         """The stored files that may have been replaced, and may have lost rows since their adds."""
-        return {old for at in self.shared for old in self._replaceable(at)} & self._incomplete
+        found = {old for at in self.shared for old in self._replaceable(at)} & self._incomplete
+        return found.union(*self._outlived.values())
 
     def to_seek(self) -> dict[int, list[int]]:
         """For each new file, those that it may be made from if they are gone."""
         found = {
-            at: sorted({*self._namesake(at), *self._replaced(at), *self._of_its_size(at)})
+            at: sorted({*self._namesake(at), *self._replaced(at), *self._of_its_size(at), *self._recut(at)})
             for at in self.shared
         }
         return {at: olds for at, olds in sorted(found.items()) if olds}
@@ -137,10 +146,19 @@ class _Kin:
         if namesake := sorted(gone.intersection(self._namesake(at))):
             yield namesake, True
         replaced = sorted(gone.intersection(self._replaced(at)))
-        if replaced and 2 * sum(self.shared[at][old] for old in replaced) > self._written[at]:
+        if is_tried := 2 * sum(self.shared[at][old] for old in replaced) > self._written[at]:
             yield replaced, all(self._has_left(at, old) for old in replaced)
-        alike = [old for old in self._of_its_size(at) if old in gone and [old] != replaced]
+        alike = [old for old in self._of_its_size(at) if old in gone and not (is_tried and [old] == replaced)]
         yield from (([old], False) for old in alike[:MOST_TRIED])
+        recut = {old: holders for old, holders in self._recut(at).items() if old in gone}
+        theirs = (keys for old, keys in self.shared[at].items() if any(old in own for own in recut.values()))
+        if 2 * sum(theirs) > self._written[at]:
+            yield sorted(recut), True
+
+    def is_only_part(self, at: int, olds: Sequence[int]) -> bool:
+        """It has no stored key of theirs, and clearly fewer rows."""
+        rows, theirs = self._files[at].file.rows, sum(self._files[old].file.rows for old in olds)
+        return self.shared[at].keys().isdisjoint(olds) and rows < trimming.NEARLY_ALL * theirs
 
     def gone_corrections(self, olds: Sequence[int]) -> set[int]:
         """The files that may have taken keys from these with rows that are no longer stored."""
@@ -161,8 +179,27 @@ class _Kin:
 
     def _replaced(self, at: int) -> list[int]:
         """Those of which the add has most keys."""
-        rows = {old: self.held.get(old, self._files[old].file.rows) for old in self._replaceable(at)}
+        rows = {old: self._files[old].file.rows for old in self._replaceable(at)}
+        rows.update((old, self.held[old]) for old in self._incomplete.intersection(rows))
         return [old for old in rows if 2 * self._taken[old] > rows[old]]
+
+    def _with_winners(self, series: str, keys: Counter[int]) -> dict[int, set[int]]:
+        """Superseded files of which a series' new ones may have most rows, with all that hold their keys."""
+        found = {}
+        for old in filter(self._may_be_gone, keys):
+            if (file := self._files[old]).lost_to != () and series not in _series_of(file):
+                holders = {old, *trimming.winners(self._stored, [old])}
+                if 2 * sum(keys[own] for own in holders) > file.file.rows:
+                    found[old] = holders
+        return found
+
+    def _recut(self, at: int) -> dict[int, set[int]]:
+        """Of `_with_winners`, those that it may be a part of, and of which the add has most stored keys."""
+        return {
+            old: holders
+            for old, holders in self._outlived[series_of(self._files[at].path)].items()
+            if 2 * self._taken[old] > self.held[old] and not holders.isdisjoint(self.shared[at])
+        }
 
     def _of_its_size(self, at: int) -> list[int]:
         """Most of their rows may have been superseded or dropped. If all were, only a move points to them."""
@@ -175,11 +212,14 @@ class _Kin:
         return [old for old in olds if rows / 2 < self._files[old].file.rows < 2 * rows]
 
     def _has_left(self, at: int, old: int) -> bool:
-        paths = (self._files[old].path, *self._files[old].former_paths)
-        return series_of(self._files[at].path) not in map(series_of, paths)
+        return series_of(self._files[at].path) not in _series_of(self._files[old])
 
     def _may_be_gone(self, old: int) -> bool:
         return old not in self._named and not self._files[old].is_table
+
+
+def _series_of(file: Added) -> set[str]:
+    return {series_of(path) for path in (file.path, *file.former_paths)}
 
 
 def _name(file: Added) -> str:

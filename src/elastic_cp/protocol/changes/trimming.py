@@ -40,13 +40,16 @@ from elastic_cp.tensor.stored.sums import Fate
 
 ALL_CELLS, FEWEST_CELLS = 640_000, 1 << 12
 """In the tables that all nodes send for one file, and in each."""
+NEARLY_ALL = 0.9
 
 
 class Likeness(enum.IntEnum):
     NONE = 0
-    CORRECTED = 1
+    OPPOSED = 1
+    """As `CORRECTED`, but nearly all its rows of the later files' keys differ from theirs."""
+    CORRECTED = 2
     """It has the stored file's rows, but later files have changed some."""
-    CURRENT = 2
+    CURRENT = 3
     """Later files have at most repeated some."""
 
 
@@ -186,7 +189,10 @@ class _Comparison:
         if len(unexplained):
             return Likeness.NONE
         ours = await self._compute(lambda: key_sums.of(keys[is_taken], rows[is_taken], cells))
-        return Likeness.CURRENT if np.array_equal(ours, theirs) else Likeness.CORRECTED
+        if np.array_equal(ours, theirs):
+            return Likeness.CURRENT
+        is_opposed = (ours != theirs).any(axis=0).sum() > NEARLY_ALL * ours.any(axis=0).sum()
+        return Likeness.OPPOSED if is_opposed else Likeness.CORRECTED
 
     async def _listed(self, source: Source, keys: Array, unloaded_weeks: tuple[int, ...] = ()) -> Array:
         """As `sums.listed` has them."""
