@@ -187,6 +187,30 @@ def test_corrections_are_not_taken_for_a_deleted_file_without_stored_rows(add, s
     assert add(write(tmp_path / "late/1.csv", voided(taps(0)[10:130]))) == 130
 
 
+def test_nor_are_several_files_of_them(add, superseded, tmp_path):
+    for start in range(10, 190, 60):
+        write(tmp_path / f"late/{start}.csv", voided(taps(0)[start : start + 60]))
+    assert add(tmp_path) == 190
+
+
+def test_a_wholly_superseded_file_that_is_split_takes_back_no_correction(add, superseded, tmp_path):
+    for start in range(0, 200, 50):
+        write(tmp_path / f"processed/part-{start}.csv", taps(0)[start : start + 50])
+    with pytest.raises(InputError, match=f"has moved from {superseded}"):
+        add(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="no stored row ties it to that file")
+def test_a_wholly_superseded_file_that_is_converted_beats_no_dropped_correction(add, tmp_path):
+    first = write(tmp_path / "incoming/1.csv", taps(7))
+    write(tmp_path / "incoming/2.csv", BACKDATED + taps(7)[50:] + taps(8))
+    add(tmp_path, drop_before=day(7))
+    first.unlink()
+    write(tmp_path / "processed/one.parquet", taps(7))
+    with pytest.raises(InputError, match=f"has moved from {first}"):
+        add(tmp_path)
+
+
 @pytest.mark.parametrize(
     "rows",
     [

@@ -124,7 +124,9 @@ class _Kin:
                 for winner in file.lost_to or ():
                     self._losers[winner].append(old)
         by_series = defaultdict[str, Counter[int]](Counter)
+        self._rows_by_series = Counter[str]()
         for at, keys in self.shared.items():
+            self._rows_by_series[series_of(files[at].path)] += files[at].file.rows
             by_series[series_of(files[at].path)].update(keys)
         self._outlived = {series: self._with_winners(series, keys) for series, keys in by_series.items()}
 
@@ -209,7 +211,9 @@ class _Kin:
             return [old for old in alike if self._may_be_gone(old) and self.gone_corrections([old])]
         beaten = (old for rival in rivals for old in self._losers[rival] if self._has_left(at, old))
         olds = (old for old in dict.fromkeys([*rivals, *beaten]) if self._may_be_gone(old))
-        return [old for old in olds if rows / 2 < self._files[old].file.rows < 2 * rows]
+        together = self._rows_by_series[series_of(self._files[at].path)]
+        sizes = ((old, rows if old in self.shared[at] else together) for old in olds)
+        return [old for old, most in sizes if rows / 2 < self._files[old].file.rows < 2 * most]
 
     def _has_left(self, at: int, old: int) -> bool:
         return series_of(self._files[at].path) not in _series_of(self._files[old])
