@@ -125,9 +125,9 @@ class _Kin:
                     self._losers[winner].append(old)
         by_series = defaultdict[str, Counter[int]](Counter)
         self._rows_by_series = Counter[str]()
-        for at, keys in self.shared.items():
+        for at, shared in self.shared.items():
             self._rows_by_series[series_of(files[at].path)] += files[at].file.rows
-            by_series[series_of(files[at].path)].update(keys)
+            by_series[series_of(files[at].path)].update(shared)
         self._outlived = {series: self._with_winners(series, keys) for series, keys in by_series.items()}
 
     def to_count(self) -> set[int]:
