@@ -53,3 +53,7 @@ A machine that has nothing of the dataset but its rows cannot be told from an em
 **Cost.** A receipt has 60 bytes or more for each erased label, and is written again at each erasure. At first the leader sent it to every machine: with 512 of them and 400,000 labels that was 37 GB, which the test of a leader at full size caught. Now nodes make and fetch it, and the leader compares only names unless there has been a restore. An erasure waits 1 s longer beside a hung disk. The restore reads its backup once more. A local cluster's copy that is started by itself needs `dataset reopen`.
 
 **Tests.** `tests/simulation/test_undone_erasures.py`, and `tests/cluster/test_dataset_backups.py` with the manual's scripts.
+
+## A later machine's outage raised the doubt
+
+Independent testing of the mends (model-run) restored one of two machines, and started the other empty. Long afterwards a third joined and was killed, and fits stalled with "restored on new disks". Every machine that was away counted as a possible holder of a receipt. Now only those count that were known at the restore. `test_the_outage_of_a_machine_that_joined_after_the_restore_raises_no_doubt` failed before.

@@ -302,6 +302,23 @@ def test_two_empty_disks_beside_two_old_ones_raise_a_doubt():
     assert not restore.world.run(story)
 
 
+def test_the_outage_of_a_machine_that_joined_after_the_restore_raises_no_doubt():
+    async def story(world):
+        await restore.play()
+        put_back(world.places[1], {})
+        restore.start()
+        await finished(world, await restore.taps.fit())
+        (late := world.add_place("late")).start()
+        await asyncio.sleep(40)
+        late.kill()
+        await asyncio.sleep(40)
+        fit = await restore.taps.fit()
+        await asyncio.sleep(40)
+        assert world.records[fit].pin and "dataset reopen" not in await notes(world)
+
+    (restore := Restore(0, machines=2)).world.run(story)
+
+
 def test_machines_that_have_nothing_of_a_small_dataset_raise_no_doubt():
     async def story(world):
         await users.assembled(world)

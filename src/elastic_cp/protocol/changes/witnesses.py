@@ -39,6 +39,7 @@ def are_too_few(record: DatasetRecord, listings: Listings, members: Membership) 
     """Only where a disk is known to be lost, since a machine may be late, or have had none of the dataset."""
     lost, silent = on_new_disks(record, listings), unheard(record)
     away = {node.machine for node in members.known() if node not in listings}
+    away &= record.witnesses.keys() or away  # One that joined later has shown its disk since the restore.
     if len(record.witnesses) - len(silent) < SAVED_AT_COPIES:  # Yet so many had its files.
         lost |= silent - away
     return bool(lost) and (
