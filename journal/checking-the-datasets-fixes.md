@@ -79,10 +79,14 @@ CI refused the third pass for one test that failed by chance, which was [a real 
 | To restores and the room for erasures | 5 | |
 | To memory, and the mends of figures | 4 | 1 |
 | The mends of adds | 4 | 2 |
+| The mends of restores, with one record of jobs and two of datasets | 1 | 1 |
 
 Three fixes that admitted more input gave silent wrong answers, and were undone: [the cut minute](bugs/a-file-cut-within-a-busy-minute-is-refused.md), [emptied ends](bugs/a-filter-can-empty-an-unnamed-end.md), and a column that looks like a count beside exact times. The mends of emptied ends failed twice before that.
 
 Running every case of the round before showed that [one of its bugs had come back](bugs/a-dead-data-folder-blocked-the-others.md) in the first pass. Its test had kept passing.
+
+The three records had 47 faults, and broke no promise. One was flagged for the receipts that now outlast `dataset delete`. No tester ran the last mends of rewritten files, labels, manifests and restores.
+Of 2,500 fresh simulator seeds, 1,500 with datasets, one failed, by [a fault of the simulator](bugs/a-simulated-slowdown-outlasted-its-end.md). A second reader judged that mend to shorten slow work only once its fault has ended, and to leave every limit as it was.
 
 ## Tests that changed
 

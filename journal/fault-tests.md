@@ -606,11 +606,12 @@ By a model that did not make these changes:
 
 ## Datasets and zones on real processes
 
-Both runs had `--nodes 6 --machines 6 --zones 3 --datasets`, on three cores that also ran other tests, and no `--stall-limit`.
+All runs had `--nodes 6 --machines 6 --zones 3 --datasets`, on cores that also ran other tests (three, and twelve for the last), and no `--stall-limit`.
 
 | Commit | Options | Faults | Changes checked | Datasets' fits | Files in two zones | Reads replayed | Slowest stall to show |
 |---|---|---|---|---|---|---|---|
 | `1fa76b1` | `--analysts 1 --seconds 480 --most-seconds 500 --seed 5001` | 46 | 78 | 26 | 1,647 | 36,539 | 3.5 s |
 | `c4f8e56`, with the line that gives the election its bookmark | `--analysts 2 --seconds 600 --most-seconds 780 --seed 5002` | 59 | 79 | 26 | 2,424 | 58,436 | 3.6 s |
+| `ac45ecaa` | `--seconds 600 --seed 4101` | 63 | 67 | Not noted | Not noted | 104,628 | 3.6 s |
 
-The second broke no rule. The first broke only "the run covers every case", twice, by our choice of options. One analyst submits no job beside another, and the time was up before a negative-binomial job had been exported after a recovery.
+The second and third broke no rule. The first broke only "the run covers every case", twice, by our choice of options. One analyst submits no job beside another, and the time was up before a negative-binomial job had been exported after a recovery.
