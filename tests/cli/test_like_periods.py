@@ -79,25 +79,35 @@ def test_a_spare_component_that_a_steady_week_leaves_empty_is_no_change():
     assert listed_changes(fit(taps, nodes=2, warm_start=first))
 
 
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+ONLY_FILTERED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an-empty-cell-of-a-filter-is-not-incomplete"
+)
 
 
-@open_bug("an-empty-cell-of-a-filter-is-not-incomplete")
+@pytest.mark.parametrize("modes", [MODES, pytest.param(MODES[:3], marks=ONLY_FILTERED)])
 @pytest.mark.parametrize("where", [["fare=student"], ["fare=student", "station=Stop 05"]])
-def test_rows_that_lack_the_filters_own_column_are_incomplete(cluster, tmp_path, where):
+def test_rows_that_lack_the_filters_own_column_are_incomplete(cluster, tmp_path, where, modes):
     is_in = (TAPS.station == "Stop 05") | (len(where) == 1)
     is_lost = ~IS_FIRST & is_in & (LOT < 0.2)
     TAPS.assign(fare=TAPS.fare.mask(is_lost)).to_parquet(file := tmp_path / "taps.parquet")
     asked = {"cluster": cluster, "drop_incomplete": True, "where": where}
-    first = fit(file, 1, modes=MODES[:3], **asked, **period(0))
+    first = fit(file, 1, modes=modes, **asked, **period(0))
     later = fit(file, warm_start=first, **asked, **period(7))
     lost = (is_lost & (TAPS.fare == "student")).sum()
     assert [each.summary.incomplete_rows for each in (first, later)] == pytest.approx([0, lost], rel=0.05)
     assert later.summary.warm_start.read_differently == ["--drop-incomplete"]
 
 
-@open_bug("incomplete-rows-are-spread-too-evenly")
+def test_a_filters_column_that_is_empty_for_most_riders_hides_no_fall(cluster, tmp_path):
+    taps = TAPS[IS_FIRST | (TAPS.fare != "student") | (LOT < 0.6)]
+    taps.assign(fare=taps.fare.where(taps.fare == "student")).to_parquet(file := tmp_path / "taps.parquet")
+    asked = {"cluster": cluster, "drop_incomplete": True, "where": "fare=student"}
+    first = fit(file, 1, modes=MODES[:3], **asked, **period(0))
+    later = fit(file, warm_start=first, **asked, **period(7))
+    assert later.summary.incomplete_rows == 0 and "fewer taps" in what_changed(later)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="incomplete-rows-are-spread-too-evenly")
 @pytest.mark.parametrize("case", ["within a filter", "sent again whole", "without a time"])
 def test_incomplete_rows_are_counted_where_they_are_missing(cluster, tmp_path, case):
     is_lost = ~IS_FIRST & (LOT < 0.2) & ((TAPS.station == "Stop 06") | (case != "within a filter"))

@@ -241,7 +241,6 @@ def test_a_datasets_own_filter_is_shown_if_many_riders_use_its_label(cluster, tm
     assert fit(file, cluster=cluster, warm_start=tmp_path / "copy").summary.total == result.summary.total
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="destinations-are-counted-as-riders")
 @pytest.mark.parametrize("longest", ["destination", "trip"])
 def test_nor_do_they_show_the_label_of_a_mode(cluster, tmp_path, longest):
     rows = with_nights([ADDRESS], ["S"], 80)
@@ -249,3 +248,10 @@ def test_nor_do_they_show_the_label_of_a_mode(cluster, tmp_path, longest):
     result = fit(rows, 2, cluster=cluster, modes=["station", longest, "tapped_at:hour"])
     assert ADDRESS not in passed_on(result, tmp_path)
     assert "Mill Lane" in passed_on(result, tmp_path, public="station")
+
+
+@pytest.mark.parametrize("riders", ["customer_id", "CardNumber"])
+def test_riders_are_counted_under_their_other_names(cluster, tmp_path, riders):
+    rows, modes = with_nights([ADDRESS], ["S"], 80).rename(columns={"card": riders}), [riders, "station"]
+    text = passed_on(fit(rows, 2, cluster=cluster, modes=modes), tmp_path)
+    assert ADDRESS not in text and "Mill Lane" in text

@@ -64,7 +64,7 @@ def _without_private_labels(
     for name in set(named).difference(names.own):
         raise InputError(f"--public {name}: there is no such mode; the modes are {', '.join(names.own)}")
     modes, longest = [], max(found.modes, key=lambda mode: mode.size)
-    has_riders = privacy.may_be_riders(names, longest.name)
+    has_riders = privacy.are_riders(longest.name)
     for mode in found.modes:
         part, labels = names.made_from(mode.name)[1], partial(text_array, mode.busiest)
         is_public = privacy.is_public(mode.name, part, mode.size, labels, named)

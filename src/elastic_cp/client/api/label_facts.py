@@ -5,9 +5,8 @@ import asyncio
 from msgspec.structs import replace
 
 from elastic_cp.client.results import label_tables
-from elastic_cp.client.results.names import is_among
 from elastic_cp.client.results.observed import folding_of, worked_out
-from elastic_cp.client.results.privacy import RIDERS, has_long_number, may_be_riders
+from elastic_cp.client.results.privacy import are_riders, has_long_number
 from elastic_cp.client.results.strays import modes_with_strays, stray_parts, with_strays
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.losses import loss_named
@@ -28,7 +27,7 @@ async def with_label_facts(
     """Also gives, by mode, the labels whose riders were counted: all that have an entry."""
     layout, names = record.layout, summary.modes
     assert layout is not None
-    has_riders = may_be_riders(summary.names, names[summary.slice_mode])
+    has_riders = are_riders(names[summary.slice_mode])
     counted, short = layout.common_labels if has_riders else {}, _with_unused_rows(layout)
     folding = await asyncio.to_thread(folding_of, summary)
     masked = folding.modes if folding else ()
@@ -53,11 +52,9 @@ async def with_label_facts(
         for mode in counted
     }
     riders = layout.schema.modes[summary.slice_mode].source
-    # A filter's label may be a single rider's, and one rider has many trips and destinations.
-    are_riders = is_among(names[summary.slice_mode], RIDERS)
     filters = [
         number
-        for number, own in enumerate(summary.reading().where if are_riders else ())
+        for number, own in enumerate(summary.reading().where if has_riders else ())
         if filtered_users.are_common(own, riders, layout.in_filters)
         and not any(map(has_long_number, own.labels))
     ]

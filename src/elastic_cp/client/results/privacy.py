@@ -67,14 +67,9 @@ def _plain(mode: str) -> str:
     return re.sub("[ _]", "-", mode.lower())
 
 
-def may_be_riders(names: ModeNames, long_mode: str) -> bool:
-    """Whether the users of a label can be counted in the longest mode."""
-    if is_among(long_mode, RIDERS):
-        return True
-    is_time = names.made_from(long_mode)[1] or is_among(long_mode, "time date day weekday hour minute")
-    return not (
-        is_time or is_public_by_name(long_mode, ()) or any(is_among(own, RIDERS) for own in names.own)
-    )
+def are_riders(long_mode: str) -> bool:
+    """Whether a label's users can be counted in the longest mode. One rider has many trips and places."""
+    return is_among(long_mode, f"{RIDERS} passenger customer user uid person")
 
 
 def is_always_public(column: str, part: str | None, named: Collection[str]) -> bool:

@@ -5,7 +5,8 @@ and for rows that were sent twice.
 """
 
 import operator
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,6 +16,13 @@ from elastic_cp.tensor.days.calendar import DayHours, day_of
 from elastic_cp.tensor.source import InputOptions, Seen, joined_tables
 
 UNDATED = 0
+
+
+class Verdict(NamedTuple):
+    """Of one filter on a batch's rows."""
+
+    is_kept: Array
+    is_empty: Array | None
 
 
 def by_day(days: Array, are_counted: Array | None = None) -> dict[int, float]:
@@ -33,6 +41,21 @@ def after_a_filter(lost: Mapping[int, float], days: Array, is_kept: Array) -> di
     """Rows that were lost before it would have passed it as their day's others do."""
     kept, every = by_day(days, is_kept), by_day(days)
     return {day: rows * kept.get(day, 0) / every[day] if day in every else rows for day, rows in lost.items()}
+
+
+def in_filters(verdicts: Sequence[Verdict], days: Array) -> dict[int, float]:
+    """Rows that failed only for empty cells would have passed as those do that pass the other filters."""
+    may_pass = [own.is_kept if own.is_empty is None else own.is_kept | own.is_empty for own in verdicts]
+    is_left = np.logical_and.reduce(may_pass)
+    lost: dict[int, float] = {}
+    for number, own in enumerate(verdicts):
+        if own.is_empty is None or not (are_lost := is_left & ~own.is_kept).any():
+            continue
+        others = (other.is_kept for other in (*verdicts[:number], *verdicts[number + 1 :]))
+        are_peers = np.logical_and.reduce([~own.is_empty, *others])
+        rows = after_a_filter(by_day(days, are_lost), days[are_peers], own.is_kept[are_peers])
+        lost, is_left = joined_tables(lost, rows, operator.add), is_left & ~are_lost
+    return lost
 
 
 def beside(seen: Seen, days: DayHours, rows: int, options: InputOptions) -> int:

@@ -268,9 +268,12 @@ class _Rows:
         timed = (mode for mode, own in zip(schema.filters, options.where, strict=True) if own.time_part)
         self._drop_incomplete([name for mode in timed for name in mode.sources], None)
         seen = self._days_seen(dated, schema) if dated else Seen()
-        is_kept = np.ones(self._count, np.bool_)
+        used = {schema.value, *(name for mode in (*schema.modes, *schema.key) for name in mode.sources)}
+        is_kept, verdicts = np.ones(self._count, np.bool_), []
         for number, mode in enumerate(schema.filters):
-            own = self._passing(number, mode)
+            own, empty = self._passing(number, mode)
+            # In a column that is only filtered, an empty cell may mean none, as for a concession.
+            verdicts.append(incomplete.Verdict(own.is_kept, empty if mode.source in used else None))
             if filtered_users.is_counted(options.where[number]):
                 seen |= self._users(options.where[number], mode, own.is_kept, schema)
             seen, is_kept = seen | own.seen, is_kept & own.is_kept
@@ -279,7 +282,8 @@ class _Rows:
                 seen |= Seen(skipped_days=seen.touched_days - due)
         if lost := self._incomplete.incomplete:
             self._incomplete = Seen(incomplete=incomplete.after_a_filter(lost, self._days(), is_kept))
-        used = {schema.value, *(name for mode in (*schema.modes, *schema.key) for name in mode.sources)}
+        if options.drop_incomplete and any(own.is_empty is not None for own in verdicts):
+            self._incomplete |= Seen(incomplete=incomplete.in_filters(verdicts, self._days()))
         used.update(dated.sources if dated else ())
         self._columns = {name: column for name, column in self._columns.items() if name in used}
         self._keep(is_kept)
@@ -366,7 +370,7 @@ class _Rows:
             apart._keep(is_kept)
         return apart
 
-    def _passing(self, number: int, mode: Mode) -> selection.Selected:
+    def _passing(self, number: int, mode: Mode) -> tuple[selection.Selected, np.ndarray | None]:
         """An empty cell has none of the labels. The column is read apart, since it may be the value too."""
         apart = self._apart(mode)
         apart._tidy([mode])
@@ -385,7 +389,7 @@ class _Rows:
             with apart._column(mode.source):
                 own, seen = selection.passing(number, mode, labels, self._options)
             is_kept[slice(None) if empty is None else ~empty] = own
-        return selection.Selected(is_kept, seen)
+        return selection.Selected(is_kept, seen), empty
 
     def _drop_incomplete(self, names: Collection[str], value: str | None) -> None:
         gaps = {
