@@ -26,8 +26,11 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A release's adds recorded too little for two checks](a-releases-adds-recorded-too-little.md) |  |
 | [A person's name that ten riders share is shown in a column called `station`](a-shared-name-cannot-be-told-from-a-station.md) |  |
 | [`huber:0.25` fills in thinned counts at 0.3 of their level](a-small-threshold-fills-in-too-low.md) |  |
+| [A wholly superseded file can take back corrections when it is rewritten](a-wholly-superseded-file-can-take-back-corrections.md) |  |
 | [An add of tens of thousands of files can change the leader](an-add-of-many-files-changes-the-leader.md) |  |
+| [An add refuses cash taps that share no row with the stored ones](an-add-refuses-disjoint-cash-taps.md) |  |
 | [Cents in a column called `count` are taken for counts](an-amount-called-count.md) |  |
+| [Rows that lack a filter's own column are not counted as incomplete](an-empty-cell-of-a-filter-is-not-incomplete.md) |  |
 | [`transform` gives an empty sample of a wide matrix many events](an-empty-sample-of-a-wide-matrix-holds-events.md) |  |
 | [A card that a filter named stayed in the ledger's log after its erasure](an-erased-card-stays-in-the-ledgers-log.md) |  |
 | [An erasure fails on disks that hold no room back](an-erasure-fails-without-any-room.md) |  |
@@ -36,6 +39,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
 | [etcd 3.6 has never run](etcd-3-6-has-never-run.md) |  |
 | [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
+| [Incomplete rows are spread evenly over filters and days, and count after their repair](incomplete-rows-are-spread-too-evenly.md) |  |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
 | [A dataset misread or refused files that were written otherwise than its first](later-adds-were-misread.md) | model 40 |
@@ -52,6 +56,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
 | [Two empty disks can hide an erasure from a restore](two-empty-disks-hide-an-erasure.md) |  |
 | [A column `weekday` that counts from Sunday is misnamed](weekdays-from-sunday-are-misnamed.md) |  |
+| [An id that differs in the zeros before its first group erases nobody](zeros-before-a-first-group-erase-nobody.md) |  |
 
 ## Fixed
 
@@ -203,6 +208,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A missing mount was forgotten, or excused whatever it had been](a-missing-mount-was-excused-whatever-it-had-been.md) |  |
 | [A column called `station` or `line` showed riders' addresses and numbers](a-modes-name-showed-riders-own-labels.md) | analyst-3 |
 | [A stall of a moment let a later large job take the place of one that was running](a-moments-stall-reordered-the-queue.md) |  |
+| [A mostly superseded file took back corrections when it was rewritten](a-mostly-superseded-file-took-back-corrections.md) |  |
 | [Data that was moved after a crash needed the operator's word](a-move-after-a-crash-is-refused.md) |  |
 | [Data that was moved off a full disk was refused](a-move-off-a-full-disk-was-refused.md) |  |
 | [A move that e85b66e had seen stopped the first add after the upgrade](a-move-that-the-release-saw-stopped-the-next-add.md) |  |
@@ -261,6 +267,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Ctrl-C did not end a read of Iceberg from a silent server](a-signal-did-not-end-an-iceberg-read.md) |  |
 | [A silent leader took 5.4 s to show in `status JOB` and `jobs`](a-silent-leader-showed-late-to-status.md) |  |
 | [A silent node held up each new job](a-silent-node-held-up-each-new-job.md) | cluster 22 |
+| [A simulated slowdown went on for 100 s after its end](a-simulated-slowdown-outlasted-its-end.md) |  |
 | [With two zones, a slow save named healthy machines](a-slow-keeper-was-not-named.md) |  |
 | [An overdue version blamed "a disk or a link", and named no machine](a-slow-save-named-no-machine.md) |  |
 | [A small new station redrew patterns at a generous rank](a-small-new-station-redrew-patterns.md) |  |
@@ -402,6 +409,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A comment in a list of dates, and a Timestamp for `since`, were refused](dates-as-people-give-them-were-refused.md) |  |
 | [`delete` left column names in the ledger, and file names if it was interrupted or raced the listing](delete-left-names-in-the-ledger.md) | restore-14 |
 | [Deleted files of dropped days held up every add](deleted-files-held-up-every-add.md) |  |
+| [One rider's stop was shown if the longest mode was `destination`](destinations-are-counted-as-riders.md) |  |
 | [Nearly full disks refused a job, and small disks accepted one that could never end](disks-were-judged-by-what-was-free.md) | storage-18, storage-6 |
 | [Machines waited for disks that could hold none of their data](disks-were-missed-that-held-nothing.md) |  |
 | [Late rows were refused though their cards told them apart](distinct-late-rows-were-refused.md) |  |
