@@ -124,7 +124,7 @@ def test_each_file_must_be_counted_once(tmp_path):
 def test_a_part_that_is_not_this_results_is_refused(tmp_path):
     result, (path, *others) = case(tmp_path)
     part, whole = Part.read(path, result.summary), path.read_bytes()
-    for change, words in (({"version": 1}, "is of version 1"), ({"format": 5}, "has format 5")):
+    for change, words in (({"version": 1}, "is of version 1"), ({"format": 6}, "has format 6")):
         msgspec.structs.replace(part, **change).write(path)
         with pytest.raises(InputError, match=words):
             verify_parts(result, [path, *others])

@@ -12,18 +12,18 @@ from elastic_cp.protocol.core.records import Hold, Roster
 
 def test_a_ledger_value_of_a_later_format_is_refused():
     value = registry.encode(Roster(drained=("a",)))
-    assert value[0] == 4
-    for number in (b"\1", b"\2", b"\3", b"\4"):
+    assert value[0] == 5
+    for number in (b"\1", b"\2", b"\3", b"\4", b"\5"):
         assert registry.decode(Entry(value=number + value[1:], revision=1), Roster).drained == ("a",)
-    with pytest.raises(ElasticError, match="holds format 5"):
-        registry.decode(Entry(value=b"\5" + value[1:], revision=1), Roster)
+    with pytest.raises(ElasticError, match="holds format 6"):
+        registry.decode(Entry(value=b"\6" + value[1:], revision=1), Roster)
 
 
 def test_a_stored_file_of_a_later_format_is_refused():
     data = packing.pack({0: np.arange(3)})
     assert packing.unpack(data, dict[int, np.ndarray])[0].tolist() == [0, 1, 2]
-    data[len(packing.MAGIC)] = 5
-    with pytest.raises(ElasticError, match="has format 5"):
+    data[len(packing.MAGIC)] = 6
+    with pytest.raises(ElasticError, match="has format 6"):
         packing.unpack(data, dict[int, np.ndarray])
 
 

@@ -39,7 +39,7 @@ def ever_written(machines):
 
 
 def unpacked(data):
-    for found in re.finditer(b"\x04\x78\x01", data):
+    for found in re.finditer(b"\x05\x78\x01", data):
         with contextlib.suppress(zlib.error):
             yield zlib.decompressobj().decompress(data[found.start() + 1 : found.start() + 100_000])
 

@@ -16,7 +16,7 @@ from tests.cluster.test_backups import follow
 from tests.cluster.waiting import eventually
 from tests.upgrade.release import from_history
 
-pytestmark = pytest.mark.parametrize("release", ["e85b66e"], indirect=True)
+pytestmark = pytest.mark.parametrize("release", ["e85b66e", "fe49e0b7"], indirect=True)
 
 MONDAY = pd.Timestamp("2025-03-03")
 KEPT_FROM = pd.Timestamp("2025-03-05")

@@ -26,7 +26,7 @@ from elastic_cp.tensor.source import Filter, InputOptions, Schema
 
 T = TypeVar("T")
 
-FORMAT = 4
+FORMAT = 5
 LEAST_PREDICTIVE_FIT = 0.02
 """Shuffled columns score less."""
 

@@ -19,7 +19,7 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.tensor.labelling.labels import Labels
 
-FORMAT = 4
+FORMAT = 5
 
 
 class Margin(msgspec.Struct, frozen=True, eq=False):

@@ -36,7 +36,7 @@ Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
 OnStall: TypeAlias = Callable[[str], None]
 """Is told the reason, every second for as long as the stall lasts."""
 
-FORMAT = 4
+FORMAT = 5
 REMEMBERED_WRITES = 64
 REMEMBERED_KEYS = 16
 READS_AT_ONCE = 8
