@@ -1,0 +1,1 @@
+"""The one comparison of observed counts, for the report, `changes`, `anomalies` and `track`."""

@@ -1,0 +1,124 @@
+"""The comparison of a period's observed counts with those of the weeks before. See docs/comparing.md."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import date
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from elastic_cp.client.changes.period import CannotTell, Counts
+from elastic_cp.client.changes.variation import TINY, Variation, least_score
+from elastic_cp.client.changes.verdict import Verdict, judge, judge_totals
+from elastic_cp.client.changes.weeks import Weeks, by_week
+from elastic_cp.model.block import Array
+
+FALSE_ALARMS = 0.01
+"""The chance that any label is listed where nothing has changed. The total has a quarter as much again."""
+
+
+class Change(NamedTuple):
+    before: float
+    after: float
+    change: float
+    low: float
+    high: float
+    listed: bool
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """Each array has a figure for each label."""
+
+    labels: list[Any]
+    before: Array
+    """The mean of the earlier weeks, on the weekdays of `after`."""
+    after: Array
+    change: Array
+    """A share: -0.3 is a loss of 30%. It is infinite for a new label, and NaN where there are no counts."""
+    low: Array
+    high: Array
+    """The ends of its 95% interval."""
+    score: Array
+    """In standard deviations beyond both no change and the shared shift."""
+    listed: Array
+    is_compared: Array
+    """False where the two sides observed no weekday in common."""
+    total: Change
+    shared: Change | None
+    """The total, if it is listed and most labels have moved with it."""
+    after_dates: tuple[date, ...]
+    before_dates: tuple[date, ...]
+
+
+def compare(
+    counts: Counts,
+    earlier: Sequence[Counts] = (),
+    *,
+    since: date | None = None,
+    until: date | None = None,
+    tables: int = 1,
+) -> Comparison:
+    """The newest week of `counts`, or `since` to `until`, against the weeks before it.
+
+    The `earlier` counts give the dates that it lacks. `tables` is how many such comparisons are shown
+    together, which share the chance of a false alarm. Raises `CannotTell`.
+    """
+    labels, weeks, after_dates, before_dates = by_week(counts, earlier, since, until)
+    if not labels or not (found := judge(weeks)).pair.weeks.any():
+        raise CannotTell("outages leave no day that both periods observed; compare with another week")
+    whole = judge_totals(weeks, found)
+    is_moved = bool(whole.listed(FALSE_ALARMS / 4).item())
+    figures = (each.item() for each in _figures(whole, whole.variation, weeks))
+    total = Change(*figures, is_moved)  # type: ignore[call-arg]
+    is_shared = is_moved and (found.level.item() - 1) / total.change >= 0.5
+    listed = found.listed(FALSE_ALARMS / tables)
+    if is_moved and not is_shared:  # The others may be too small to show that a giant has moved alone.
+        is_giant = found.before > found.before.sum() * 0.9
+        listed = listed | is_giant & ((found.after - found.before) * total.change > 0)
+    before, after, change, low, high = (
+        each[:, 0] for each in _figures(found, _with_shifts(found, whole), weeks)
+    )
+    return Comparison(
+        labels,
+        before,
+        after,
+        change,
+        low,
+        high,
+        found.score[:, 0],
+        listed[:, 0],
+        found.pair.weeks[:, 0] > 0,
+        total,
+        total if is_shared else None,
+        after_dates,
+        before_dates,
+    )
+
+
+def _with_shifts(found: Verdict, whole: Verdict) -> Variation:
+    """A label's count also varies with the shift, as much as the total does beyond its labels' noise."""
+    sizes, total = found.pair.sizes() * found.worth, whole.pair.sizes() * whole.worth + TINY
+    own = (sizes * found.worth * found.variation.dispersion).sum() / total**2
+    shared = np.maximum(whole.worth * whole.variation.dispersion / total - own, 0)
+    return found.variation.at_least(
+        found.variation.dispersion + shared * found.pair.sizes(), whole.variation.freedom
+    )
+
+
+def _figures(found: Verdict, variation: Variation, weeks: Weeks) -> tuple[Array, ...]:
+    """Before, after, the change and its interval, which is Wilson's for the later count's part of both."""
+    after, before, times, _ = found.pair
+    reach = variation.t(least_score(0.05)) ** 2 * variation.dispersion
+
+    def end(after: Array, side: int) -> Array:
+        both = after + before * times
+        root = np.sqrt(reach * (after * (both - after) / both + reach / 4))
+        part = ((after + reach / 2 + side * root) / (both + reach)).clip(0, 1)
+        return np.asarray(np.where((before == 0) & (side > 0), np.inf, times * part / (1 - part) - 1))
+
+    with np.errstate(divide="ignore", invalid="ignore"):
+        low = end(np.maximum(after - weeks.found / found.worth, 0), -1)
+        high, change = end(after + weeks.lost / found.worth, 1), after / before - 1
+    has_counts = after + before > 0
+    return found.before, found.after, change, *(np.where(has_counts, each, np.nan) for each in (low, high))

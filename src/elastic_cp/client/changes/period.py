@@ -1,0 +1,49 @@
+"""What a period observed, and its exact sums by label and date."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from datetime import date
+from typing import Any
+
+import msgspec
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+
+
+class CannotTell(InputError):
+    """Two periods cannot be compared. The message says what is needed."""
+
+
+class Period(msgspec.Struct, frozen=True):
+    """What was observed of some dates."""
+
+    dates: tuple[date, ...] = ()
+    """The whole days, rising. An input without dates has none."""
+    closed: tuple[date, ...] = ()
+    partial: tuple[date, ...] = ()
+    """Neither these nor the closed dates are compared."""
+    reading: Mapping[str, str] = {}
+    """A digest of each option that chose the rows, as `results.readings.reading_of` gives them."""
+    incomplete: Mapping[date, float] = {}
+    """By date, the amount in rows that were dropped for an empty cell. It may have been any label's."""
+    undated: float = 0.0
+    """The amount in such rows that have no date. All of it may be of any one week."""
+    uncounted: tuple[date, ...] = ()
+    """The dates whose incomplete rows an earlier release dropped without counting them."""
+    erased: float = 0.0
+    """The amount a week that these sums hold, and that was erased before the later period was read."""
+
+
+@dataclass(frozen=True)
+class Counts:
+    """A period's exact sums."""
+
+    period: Period
+    labels: Sequence[Any]
+    sums: Array
+    """As (labels, dates), or (labels, 1) without dates."""
+    squares: Array | float | None = None
+    """Of amounts: the sums of the rows' squares, or else what one event is worth, which is Σv² / Σv."""
+    observed: Array | None = None
+    """False where an outage touched that label on that date. It is broadcast to the sums."""

@@ -1,0 +1,263 @@
+"""Which sums of a later period differ from the earlier periods' by more than they ordinarily do.
+
+Rules:
+- Each label is compared over the slots that both sides observed.
+- What the other labels share is its shift. It must have moved beyond that, and beyond no change.
+- Its variation begins as counting noise. It is widened until it covers how unevenly its days have changed,
+  how its earlier weeks differ, and how the labels of like size differ now.
+- Of a few labels, several may truly have changed. Their differences count only if most are far apart, and
+  where earlier weeks tell better, only up to the size of their shift.
+- A fall must exceed what may have been lost, and a rise what may have been found.
+"""
+
+import warnings
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+
+from elastic_cp.client.changes.variation import (
+    PRIOR_FREEDOM,
+    TELLING,
+    TINY,
+    Variation,
+    deviates,
+    least_score,
+    moderated,
+    pooled,
+)
+from elastic_cp.client.changes.weeks import Weeks
+from elastic_cp.model.block import Array
+
+CLOSED = 1 / 8
+"""A label with less than this part of its usual count is shut, and says nothing of the others."""
+LEAST_VOTERS, MANY_LABELS, ENOUGH_WEEKS = 3, 10, 4
+_FAR, _EVENT = 3.0, 6.0
+"""In standard deviations."""
+_MEDIAN_SQUARE, _APART = 0.455, 2.5
+_LEAST_WORTH = 1e-4
+"""Of a row's, for an input that repeats the earlier one exactly."""
+
+
+class Pair(NamedTuple):
+    """Two sides' sums over what both observed."""
+
+    after: Array
+    before: Array
+    """On the later side's slots."""
+    times: Array
+    """Of how many such counts `before` is the mean."""
+    weeks: Array
+    """How many weeks `after` spans. 0 where nothing is compared."""
+
+    def deviates(self, level: Array | float = 1.0, margin: Array | float = 0.0) -> Array:
+        """With `before` multiplied by `level`."""
+        return deviates(self.after, self.before * level, self.times / level, margin)
+
+    def sizes(self, level: Array | float = 1.0) -> Array:
+        return np.asarray((self.after + self.before * level) / 2 / np.maximum(self.weeks, 1))
+
+
+class Shift(NamedTuple):
+    """What the labels of each group were multiplied by together."""
+
+    level: Array
+    others: Array
+    """By label, the same without itself."""
+    weights: Array
+    """Of each label's ratio in it."""
+    is_open: Array
+    """The labels that have counts, and are not shut."""
+    dispersion: Array
+    """A first guess."""
+
+    def blur(self, pair: Pair, dispersion: Array) -> Array:
+        """By how much the noise of `others` multiplies each label's variance."""
+        own = dispersion / (pair.after + pair.before * self.level + 1)
+        rest, parts = self.weights.sum(axis=0) - self.weights, self.weights**2 * own
+        return np.asarray(1 + (parts.sum(axis=0) - parts).clip(0) / (rest + 1e-6) ** 2 / own)
+
+    def squares(self, pair: Pair) -> Array:
+        return np.asarray(pair.deviates(self.others) ** 2 / self.blur(pair, self.dispersion))
+
+
+@dataclass(frozen=True)
+class Verdict:
+    """Its arrays are (labels, groups)."""
+
+    pair: Pair
+    """In events."""
+    worth: Array | float
+    level: Array
+    variation: Variation
+    score: Array
+    """In standard deviations, with the sign of the change. It is 0 between no change and the shift."""
+    relative: Array
+    """The same against the shift alone."""
+
+    @property
+    def after(self) -> Array:
+        return np.asarray(self.pair.after * self.worth)
+
+    @property
+    def before(self) -> Array:
+        return np.asarray(self.pair.before * self.worth)
+
+    def listed(self, chance: float) -> Array:
+        """Where nothing has changed, anything is listed with at most this chance."""
+        tested = max(1, int(np.count_nonzero(self.pair.after + self.pair.before)))
+        return np.asarray(np.abs(self.score) >= least_score(chance / tested))
+
+
+def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = None) -> Verdict:
+    """`least` is what is known of the variation beforehand."""
+    worth = _worth(weeks)
+    sums = weeks.sums if weeks.worth is None else weeks.sums / np.asarray(worth)[..., None]
+    exposure = weeks.exposure
+    sides = sums[0], exposure[0], sums[1:].sum(axis=0), exposure[1:].sum(axis=0)
+    pair = _pair(*sides)
+    shift = _shift(pair, has_shift)
+    sizes, voters = pair.sizes(shift.others), np.count_nonzero(shift.is_open)
+    variation, has_weeks = Variation.of_counting(sizes.shape), len(sums) > ENOUGH_WEEKS
+    if sums.shape[-1] > 2 and (voters < MANY_LABELS or not has_weeks):
+        variation = variation.times(*moderated(*_of_days(sides, has_shift), sizes, sizes))
+    if len(sums) > 2:
+        squares, freedom = _of_weeks(sums[1:], exposure[1:], has_shift)
+        usual = pair.before / np.maximum(pair.weeks, 1)
+        variation = variation.times(*moderated(squares / variation.dispersion, freedom, usual, sizes))
+    if least:
+        variation = variation.at_least(least.dispersion, least.freedom)
+    squares = pair.deviates(shift.others) ** 2 / shift.blur(pair, variation.dispersion) / variation.dispersion
+    if voters >= MANY_LABELS:
+        factor, freedom = pooled(squares, 1.0 * shift.is_open, sizes).at(sizes)
+        variation = variation.times(factor, np.minimum(freedom, PRIOR_FREEDOM[1]))
+    elif voters >= LEAST_VOTERS and (typical := np.sort(squares[shift.is_open])[(voters - 1) // 2]) > _APART:
+        most = 1 + sizes * np.log(shift.level) ** 2 / variation.dispersion if has_weeks else np.inf
+        variation = variation.times(np.minimum(typical / _MEDIAN_SQUARE, most), np.array(voters - 1))
+
+    def score(level: Array | float, blur: Array | float) -> Array:
+        gap = pair.after - pair.before * level
+        slack = np.minimum(np.abs(gap), np.where(gap < 0, weeks.lost, weeks.found) / worth)
+        found = pair._replace(after=pair.after - np.sign(gap) * slack).deviates(level, 0.5)
+        return variation.score(found / np.sqrt(variation.dispersion * blur))
+
+    relative, plain = score(shift.others, shift.blur(pair, variation.dispersion)), score(1.0, 1.0)
+    both = np.sign(plain) * np.minimum(np.abs(plain), np.abs(relative)) * (plain * relative > 0)
+    return Verdict(pair, worth, shift.level, variation, both, relative)
+
+
+def judge_totals(weeks: Weeks, labels: Verdict) -> Verdict:
+    """Of all labels together, over the slots of each that every period observed. The groups become labels."""
+    most = weeks.exposure.max(axis=1, keepdims=True)
+    rates = weeks.sums / np.maximum(weeks.exposure, TINY) * ((weeks.exposure > 0) | (most == 0)).all(axis=0)
+    sizes = labels.pair.sizes() * labels.worth + TINY
+    worth = np.average(labels.worth * np.ones(sizes.shape), axis=0, weights=sizes)[:, None]
+    sums = (rates * most).sum(axis=1)[:, :, None] / worth[..., None]
+    parts = np.where(np.abs(labels.score) > _FAR, 0, sizes * labels.worth)
+    own = Variation(
+        *(
+            (each * (parts / (parts.sum(axis=0) + TINY)) ** power).sum(axis=0)[:, None]
+            for power, each in enumerate(labels.variation, 1)
+        )
+    )
+    whole = Weeks(sums, most[:, 0, :, None], None, weeks.lost / worth.min(), weeks.found / worth.min())
+    return replace(judge(whole, has_shift=False, least=own), worth=worth)
+
+
+def _pair(after: Array, exposure: Array, earlier: Array, seen: Array) -> Pair:
+    """The last axis is summed."""
+    scales = np.divide(
+        exposure, seen, out=np.zeros(np.broadcast_shapes(exposure.shape, seen.shape)), where=seen > 0
+    )
+    before, slots = (earlier * scales).sum(axis=-1).clip(0), np.count_nonzero(scales, axis=-1).clip(1)
+    weighed = np.abs(earlier) + 1e-9
+    times = ((weighed * scales).sum(axis=-1) + TINY) / ((weighed * scales**2).sum(axis=-1) + TINY)
+    weeks = np.broadcast_to((exposure * (scales > 0)).sum(axis=-1) / slots, before.shape)
+    return Pair((after * (scales > 0)).sum(axis=-1).clip(0), before, times, weeks)
+
+
+def _shift(pair: Pair, has_shift: bool) -> Shift:
+    """It is that of the labels near the median one, so that no busy label makes its own."""
+    has_counts, one = pair.after + pair.before > 0, np.ones(())
+
+    def are_open(level: Array) -> Array:
+        usual = pair.before * level
+        return np.asarray(has_counts & ((pair.after > CLOSED * usual) | (usual < TELLING)))
+
+    if not has_shift or len(pair.after) < 2:
+        return Shift(np.ones(pair.after.shape[1:]), one, np.zeros(pair.after.shape), are_open(one), one)
+    is_open = are_open(np.minimum(1, 2 * (pair.after.sum(axis=0) + 0.5) / (pair.before.sum(axis=0) + 0.5)))
+    votes = is_open & (pair.before >= TELLING)
+    level = _median_level(pair, is_open, votes)
+    squares, sizes = pair.deviates(level) ** 2, pair.sizes(level)
+    if (voters := np.count_nonzero(is_open)) >= MANY_LABELS:
+        dispersion = pooled(squares, 1.0 * is_open, sizes).at(sizes)[0]
+    else:
+        dispersion = np.maximum(np.sort(squares[is_open])[voters // 2], 1) if voters else one
+    is_near = is_open & (squares <= _FAR**2 * dispersion)
+    have_stayed = is_open & ~is_near & (pair.deviates() ** 2 <= _FAR**2 * dispersion)
+    is_shared = 4 * (have_stayed & votes).sum(axis=0) < votes.sum(axis=0)
+    is_voted = (votes.sum(axis=0) >= LEAST_VOTERS) & is_near.any(axis=0)
+    is_near = np.where(is_voted, np.where(is_shared, is_near, have_stayed), is_open)
+    after, before = (each * is_near / dispersion for each in pair[:2])
+    level = (after.sum(axis=0) + 0.5) / (before.sum(axis=0) + 0.5)
+    others = (after.sum(axis=0) - after + 0.5) / (before.sum(axis=0) - before + 0.5)
+    return Shift(level, others, before, are_open(others), dispersion)
+
+
+def _median_level(pair: Pair, is_open: Array, votes: Array) -> Array:
+    ratios = np.where(votes, pair.after / np.maximum(pair.before, TINY), np.nan)
+    with warnings.catch_warnings(action="ignore"):  # Of a group without votes.
+        medians = np.nanmedian(ratios, axis=0)
+    after, before = ((each * is_open).sum(axis=0) + 0.5 for each in pair[:2])
+    return np.asarray(np.where(votes.sum(axis=0) >= LEAST_VOTERS, medians, after / before).clip(1e-9))
+
+
+def _of_weeks(sums: Array, exposure: Array, has_shift: bool) -> tuple[Array, Array]:
+    """Each label's mean square, and its degrees of freedom, from each earlier period against the others."""
+    whole, seen = sums.sum(axis=0), exposure.sum(axis=0)
+    squares, count = np.zeros((2, *sums.shape[1:3]))
+    for own, its in zip(sums, exposure, strict=True):
+        pair = _pair(own, its, whole - own, seen - its)
+        squares += _shift(pair, has_shift).squares(pair)
+        count += pair.after + pair.before > 0
+    return squares / count.clip(1), (count - 1).clip(0)
+
+
+def _of_days(sides: tuple[Array, ...], has_shift: bool) -> tuple[Array, Array]:
+    """The same from how unevenly its slots have changed. One that is far off is an event, and is left out."""
+    shape = sides[0].shape
+    slots = _pair(*(np.broadcast_to(each, shape)[..., None] for each in sides))
+    flat = Pair(*(each.reshape(len(each), -1) for each in slots))
+    shift = _shift(flat, has_shift)
+    level, blur = (
+        np.broadcast_to(each, flat.after.shape).reshape(shape)
+        for each in (shift.others, shift.blur(flat, shift.dispersion))
+    )
+    slots = slots._replace(before=slots.before * level, times=slots.times / level)
+    is_kept = shift.is_open.reshape(shape)
+    with warnings.catch_warnings(action="ignore"):  # Of a label without counts.
+        ratios = np.where(is_kept & (slots.before >= TELLING), slots.after / slots.before, np.nan)
+        own = np.nanmedian(ratios, axis=-1, keepdims=True)
+        for _ in range(2):
+            after, before = ((each * is_kept).sum(axis=-1, keepdims=True) + 0.5 for each in slots[:2])
+            squares = slots.deviates(np.where(own > 0, own, after / before)) ** 2 / blur
+            typical = np.nanmedian(np.where(is_kept, squares, np.nan), axis=-1, keepdims=True)
+            is_kept, own = is_kept & (squares <= _EVENT**2 * np.maximum(typical / _MEDIAN_SQUARE, 1)), own * 0
+    freedom = (is_kept.sum(axis=-1) - 1.0).clip(0)
+    return (squares * is_kept).sum(axis=-1) / freedom.clip(1), freedom
+
+
+def _worth(weeks: Weeks) -> Array | float:
+    """Rows that are sums already vary far less than single amounts of their size would."""
+    if weeks.worth is None:
+        return 1.0
+    sides = weeks.sums[0], weeks.exposure[0], weeks.sums[1:].sum(axis=0), weeks.exposure[1:].sum(axis=0)
+    after, before, times, _ = _pair(*(each[..., None] for each in sides))
+    has_both = (after > 0) & (before > 0)
+    rows = np.broadcast_to(weeks.worth[..., None], after.shape)[has_both]
+    level = np.median(after[has_both] / before[has_both]) if has_both.any() else 1.0
+    squares = Pair(after, before, times, after).deviates(level)[has_both] ** 2
+    if len(squares) < TELLING or np.median(squares / rows) > _MEDIAN_SQUARE / 4:
+        return weeks.worth
+    return np.asarray(np.clip(np.median(squares) / _MEDIAN_SQUARE, _LEAST_WORTH * weeks.worth, weeks.worth))

@@ -1,0 +1,143 @@
+"""Counts laid out week by week, so that each day faces the same weekday of the weeks before."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import date, timedelta
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from elastic_cp.client.changes.period import CannotTell, Counts
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK
+
+MOST_WEEKS = 12
+"""Before the period. Earlier ones are of another season."""
+
+
+@dataclass(frozen=True)
+class Weeks:
+    """The input of the comparison. Its arrays are (periods, labels, groups, slots), the later period first.
+
+    Each group, such as a weekday, has a shared shift of its own. A label's slots are summed.
+    """
+
+    sums: Array
+    exposure: Array
+    """How many times each slot was observed. It is broadcast to the sums."""
+    worth: Array | None = None
+    """Of amounts, as (labels, 1): what one event is worth."""
+    lost: float = 0.0
+    found: float = 0.0
+    """The amounts that any label may have lost and gained without a change in ridership."""
+
+
+class Layout(NamedTuple):
+    labels: list[Any]
+    weeks: Weeks
+    after_dates: tuple[date, ...]
+    before_dates: tuple[date, ...]
+
+
+class _Column(NamedTuple):
+    """Where one date of some counts goes."""
+
+    source: int
+    column: int
+    week: int
+    slot: int
+
+
+def by_week(counts: Counts, earlier: Sequence[Counts], since: date | None, until: date | None) -> Layout:
+    sources = [counts, *earlier]
+    is_dated = all(each.period.dates for each in sources)
+    columns = _by_date(sources, since, until) if is_dated else _whole(sources, since or until)
+    used = sorted({own.source for own in columns})
+    labels = list(dict.fromkeys(label for source in used for label in sources[source].labels))
+    places = {label: place for place, label in enumerate(labels)}
+    rows = {source: np.array([places[label] for label in sources[source].labels], int) for source in used}
+    shape = (1 + max(own.week for own in columns), len(labels), DAYS_A_WEEK if is_dated else 1)
+    sums, exposure, squares = np.zeros(shape), np.zeros(shape), np.zeros(len(labels))
+    incomplete, erased, days = np.zeros((3, shape[0], shape[2]))
+    for source, column, week, slot in columns:
+        own, seen = sources[source], np.ones(len(labels), bool)
+        if own.observed is not None:
+            observed = np.broadcast_to(own.observed, own.sums.shape)[:, column]
+            seen[:] = observed.any()
+            seen[rows[source]] = observed
+        values = own.sums[:, column] * seen[rows[source]]
+        sums[week, rows[source], slot] += values
+        exposure[week, :, slot] += seen
+        worth = 1.0 if own.squares is None else own.squares
+        squares[rows[source]] += (
+            worth[:, column] * seen[rows[source]] if isinstance(worth, np.ndarray) else worth * values
+        )
+        days[week, slot] += 1
+        erased[week, slot] += own.period.erased / shape[2] * (source > 0)
+        incomplete[week, slot] += own.period.incomplete.get(own.period.dates[column], 0) if is_dated else 0
+    scales = days[0] / days[1:].sum(axis=0).clip(1)
+    more = float(incomplete[0] @ days[1:].any(axis=0) - incomplete[1:].sum(axis=0) @ scales)
+    undated = [sources[source].period.undated for source in used]
+    elsewhere = sum(undated[1:]) / (len(undated) - 1) if len(used) > 1 else 0.0
+    is_amount = any(sources[source].squares is not None for source in used)
+    weeks = Weeks(
+        sums[:, :, None],
+        exposure[:, :, None],
+        worth_of(sums.sum(axis=(0, 2)), squares)[:, None] if is_amount else None,
+        max(more + max(undated[0] - elsewhere, 0), 0) + float(erased[1:].sum(axis=0) @ scales),
+        max(-more + (undated[0] / (shape[0] - 1) if len(used) == 1 else max(elsewhere - undated[0], 0)), 0),
+    )
+    dates: tuple[set[date], set[date]] = set(), set()
+    for source, column, week, slot in columns if is_dated else ():
+        if days[0, slot] and days[1:, slot].any():
+            dates[week > 0].add(day := sources[source].period.dates[column])
+            if day in sources[source].period.uncounted:
+                raise CannotTell(
+                    f"an earlier release dropped the incomplete rows of {day} without counting them; "
+                    "add that day's files to a new dataset, or compare later weeks"
+                )
+    return Layout(labels, weeks, tuple(sorted(dates[0])), tuple(sorted(dates[1])))
+
+
+def worth_of(sums: Array, squares: Array) -> Array:
+    """A sum of random amounts varies as a count of events does that are each worth Σv² / Σv."""
+    common = squares.sum() / sums.sum() if squares.any() else 1.0
+    return np.asarray(np.divide(squares, sums, out=np.full(sums.shape, common), where=squares * sums > 0))
+
+
+def _by_date(sources: Sequence[Counts], since: date | None, until: date | None) -> list[_Column]:
+    period = sources[0].period
+    last = until or max((*period.dates, *period.closed))
+    first = since or last - timedelta(DAYS_A_WEEK - 1)
+    after = {day: column for column, day in enumerate(period.dates) if first <= day <= last}
+    if not after:
+        raise CannotTell(f"there is no whole day from {first} to {last}; name a period that has one")
+    known = [
+        (day, source, column)
+        for source, own in enumerate(sources)
+        for column, day in enumerate(own.period.dates)
+    ]
+    before = {day: (source, column) for day, source, column in reversed(known) if day < first}
+    end = first - timedelta(1)
+    if not before:  # Such as another network's rows of the same dates.
+        before = {day: (source, column) for day, source, column in reversed(known) if source}
+        end = max(before, default=end)
+    if not {day.weekday() for day in before} & {day.weekday() for day in after}:
+        raise CannotTell(
+            f"nothing before {first} has the weekdays of the period from then to {last}; "
+            "fit two weeks or more, or start from an earlier week's result"
+        )
+    ages = {day: (end - day).days // DAYS_A_WEEK for day in before}
+    weeks = {age: week for week, age in enumerate(sorted(set(ages.values()))[:MOST_WEEKS], 1)}
+    return [_Column(0, column, 0, day.weekday()) for day, column in after.items()] + [
+        _Column(*place, weeks[ages[day]], day.weekday())
+        for day, place in before.items()
+        if ages[day] in weeks
+    ]
+
+
+def _whole(sources: Sequence[Counts], named: date | None) -> list[_Column]:
+    """Without dates, each period is taken to be as long as the others."""
+    if named or len(sources) < 2 or any(each.period.dates for each in sources):
+        raise CannotTell("a period has no dates, so its days cannot be matched; fit a mode of time in both")
+    return [_Column(source, 0, source, 0) for source in range(len(sources))]
