@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from elastic_cp.client.anomalies.scores import LEAST_SCORE, plain_scores
+from elastic_cp.client.changes.variation import TELLING
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days import calendar
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, WORKDAYS
@@ -140,7 +140,7 @@ def _gap(seen: Array, usual: Array, is_first: bool, is_last: bool) -> str | None
         elif following == HOURS_A_DAY:
             is_edge, words = is_last, f"after {last + 1:02d}:00"
         is_large = is_edge or lacking >= LEAST_GAP * usual.sum()
-        if is_large and plain_scores(np.zeros(()), level * lacking) >= LEAST_SCORE:
+        if is_large and level * lacking >= TELLING:
             gaps.append((lacking, words))
     return max(gaps)[1] if gaps else None
 

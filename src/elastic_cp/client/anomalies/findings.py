@@ -1,7 +1,6 @@
 """Lays a margin of the input beside the earlier periods', and lists the cells that are far apart."""
 
-import dataclasses
-import math
+import functools
 import warnings
 from collections.abc import Sequence
 from typing import Any
@@ -11,17 +10,18 @@ import numpy as np
 
 from elastic_cp.client.anomalies import outages
 from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut, date_of, partial_days
-from elastic_cp.client.anomalies.judging import Judged, judge
+from elastic_cp.client.anomalies.judging import Judged, judged
 from elastic_cp.client.anomalies.lengths import length_ratio
 from elastic_cp.client.anomalies.other_modes import ModelWithout, spread
 from elastic_cp.client.anomalies.periods import Axis, Period, calendar_scales, counted, modelled
 from elastic_cp.client.anomalies.question import WEEKDAY, Question
-from elastic_cp.client.anomalies.scores import CLOSED, LEAST_DAY_SCORE
-from elastic_cp.client.anomalies.units import common_unit, label_units, require_like_unit, require_like_value
+from elastic_cp.client.anomalies.units import common_unit, label_worths, require_like_unit, require_like_value
+from elastic_cp.client.changes.verdict import CLOSED
+from elastic_cp.client.changes.weeks import Weeks
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.modes import has_the_dates
-from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, Doubts, doubts_of
+from elastic_cp.client.results.observed import Doubts, doubts_of
 from elastic_cp.client.results.withheld import may_be_withheld
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -77,73 +77,61 @@ def findings(
             own, options = msgspec.structs.replace(own, seen=NOTHING_SEEN), InputOptions()
         return counted(own, axes, options, unit)
 
-    now, models, earlier = count(margin, options), list[Period](), list[Period]()
-    first, known = modelled(results[0], axes, clock, now, unit), []
+    now, earlier, parts = count(margin, options), list[Period](), list[Array]()
+    first = modelled(results[0], axes, clock, now, unit)
     shares = outages.observed(results[0], options, margin, axes, first)
     for summed, result in zip(inputs, results, strict=True):
-        ratio = 1.0 if clock else length_ratio(margin, options, result)
         held = [axis for axis in axes if axis.mode in result.exported_modes]
-        fitted = first if result is results[0] else modelled(result, held, clock, now, unit)
+        own = first if result is results[0] else modelled(result, held, clock, now, unit)
         if len(held) < len(axes):
-            fitted = spread(fitted, result, axes, now.cells + (1 - shares) * first.cells)
-        true, is_known = fitted, outages.known(result, axes, clock, fitted)
-        if summed:  # The model fills in for the earlier period's shorter outages.
+            own = spread(own, result, axes, now.cells + (1 - shares) * first.cells)
+        part = 1.0 * (outages.known(result, axes, clock, own) & ~_withheld(result, axes, now))
+        if summed:
             true = count(summed, its := msgspec.convert(result.summary.options, InputOptions))
-            lost = 1 - outages.observed(result, its, summed, axes, fitted)
-            true = dataclasses.replace(true, cells=true.cells + lost * fitted.cells)
-            is_known = is_known & (lost <= UNOBSERVED / WHOLE)
-        known.append(is_known & ~_withheld(result, axes, now))
-        for periods, each in ((models, fitted), (earlier, true)):
-            periods.append(each if ratio == 1 else dataclasses.replace(each, cells=ratio * each.cells))
+            # A counted period that is too wide for its days cannot be cut to the input's.
+            if not (clock and clock.slots == 1) or _has_the_days_of(true, now):
+                part = outages.exact(outages.observed(result, its, summed, axes, own), true) * ~_withheld(
+                    result, axes, now
+                )
+                own = true
+        earlier.append(own)
+        parts.append(part / (1.0 if clock else length_ratio(margin, options, result)))
     is_judged, are_whole = _whole_days(now, earlier)
-    if clock and clock.slots == 1:  # A counted period cannot be cut to the input's days.
-        pairs = zip(earlier, models, strict=True)
-        earlier = [own if _has_the_days_of(own, now) else model for own, model in pairs]
-    is_compared = is_judged[:, None] & np.any(known, axis=0)
-    due = models[0].cells * shares * is_judged[:, None]
+    is_compared = is_judged[:, None] & functools.reduce(np.logical_or, parts, np.zeros(now.cells.shape, bool))
+    due = first.cells * shares * is_judged[:, None]
     _name_the_unknown(now.cells * is_judged[:, None], due, is_compared, results[0])
-    seen = now.cells * is_compared
-    exposure = is_compared * shares
-    expected, model = (_median(each, known, are_whole, now) * exposure for each in (earlier, models))
-    has_counts = [each.is_counted for each in earlier]
-    units = label_units([margin, *filter(None, inputs)], axes, seen, expected)
-    if (more := math.prod(len(axis.labels) for axis in axes[len(asked.modes) :])) > 1:
-        sizes = (seen + expected).sum(axis=(1, 2), keepdims=True) + 1e-30
-        seen, expected, model, units, sizes = (
-            each.reshape(-1, more, *each.shape[1:]).sum(axis=1)
-            for each in (seen, expected, model, units * sizes, sizes)
-        )
-        units = units / sizes
-    axes = axes[: len(asked.modes)]
-    judged = judge(
-        asked,
-        seen / units,
-        expected / units,
-        model / units if any(has_counts) else None,
-        is_counted=all(has_counts),
-        shape=[len(axis.labels) for axis in axes],
-    )
 
+    weeks = np.maximum(now.weekdays, 1) if now.cells.shape[1] > 1 else np.ones(1)
+    exposures = [outages.exact(shares, now) * (weeks * is_judged)[:, None]]
+    for own, part, votes in zip(earlier, parts, are_whole | ~are_whole.any(axis=0), strict=True):
+        length = weeks / calendar_scales(now.weekdays, own.weekdays) if len(weeks) > 1 else weeks
+        exposures.append(part * (length * votes)[:, None])
+    exposure = np.stack(np.broadcast_arrays(*map(_narrowed, exposures)))
+    sums = np.stack([own.cells for own in (now, *earlier)]) * (exposure > 0)
+    cells = Weeks(sums, exposure, label_worths([margin, *filter(None, inputs)], axes))
+    shape, asked_for = [len(axis.labels) for axis in axes], len(asked.modes)
+    cells, axes = cells.over(shape, range(asked_for, len(axes))), axes[:asked_for]
+    found = judged(asked, cells, shape[:asked_for], is_counted=all(own.is_counted for own in earlier))
+
+    _name_the_doubts(found)
     anomalies = [
         Anomaly(
-            dict.fromkeys(asked.by) | ({WEEKDAY: day} if seen.shape[1] > 1 else {}),
-            float(seen[:, day].sum()),
-            float(expected[:, day].sum()),
-            float(judged.of_days[day]),
+            dict.fromkeys(asked.by) | ({} if day is None else {WEEKDAY: day}),
+            _rounded(after),
+            _rounded(before),
+            score,
         )
-        for day in np.flatnonzero(judged.of_days >= LEAST_DAY_SCORE).tolist()
+        for day, after, before, score in found.wholes
     ]
-    _name_the_doubts(judged)
     names, columns = [*asked.modes, asked.time], [*(a.labels for a in axes), _times(asked, results[0], now)]
     if asked.hour:
         names, columns = [*names, asked.hour], [*columns, range(HOURS_A_DAY)]
-    units = units.reshape(judged.scores.shape[:-1])
-    for cell in map(tuple, np.argwhere(judged.scores)):
+    for cell in map(tuple, np.argwhere(found.scores)):
         rows = (*cell[:-1], *divmod(cell[-1], HOURS_A_DAY)) if asked.hour else cell
-        own = {name: column[row] for name, column, row in zip(names, columns, rows, strict=True)}
-        observed, usual = (_rounded(each[cell] * units[cell[:-1]]) for each in (judged.seen, judged.expected))
+        named = {name: column[row] for name, column, row in zip(names, columns, rows, strict=True)}
+        observed, usual = _rounded(found.seen[cell]), _rounded(found.expected[cell])
         anomalies.append(
-            Anomaly({name: own[name] for name in asked.by}, observed, usual, float(judged.scores[cell]))
+            Anomaly({name: named[name] for name in asked.by}, observed, usual, float(found.scores[cell]))
         )
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 
@@ -259,35 +247,12 @@ def _has_the_days_of(period: Period, now: Period) -> bool:
     return days[0] == days[1] and bool((calendar_scales(now.weekdays, period.weekdays) == 1).all())
 
 
-def _median(periods: Sequence[Period], known: Sequence[Array], are_whole: Array, now: Period) -> Array:
-    """For each day over those that have it whole, at the input's number of such days.
-
-    Where one does not know a cell, it has the mean of those that do.
-    """
-    days = []
-    for day, votes in enumerate(are_whole.T):
-        scales = [
-            calendar_scales(now.weekdays, each.weekdays)[day] if len(are_whole.T) > 1 else 1
-            for each in periods
-        ]
-        own = np.array([each.cells[:, day] * scale for each, scale in zip(periods, scales, strict=True)])
-        if not (is_known := np.array([each[:, day] for each in known])).all():
-            own = np.where(is_known, own, (own * is_known).sum(axis=0) / is_known.sum(axis=0).clip(1))
-        days.append(_median_day(own[votes] if votes.any() else 0 * own))
-    return np.stack(days, axis=1)
-
-
-def _median_day(days: Array) -> Array:
-    """From (periods, labels, hours). The medians of quiet hours add up to less than that of their day."""
-    if len(days) < 3:
-        return np.asarray(days.mean(axis=0))
-
-    def scaled(hours: Array, totals: Array) -> Array:
-        return np.asarray(hours * totals / np.maximum(hours.sum(axis=1, keepdims=True), np.finfo(float).eps))
-
-    hours, totals = np.median(days, axis=0), np.median(days.sum(axis=2, keepdims=True), axis=0)
-    kept = np.minimum(totals, hours.sum(axis=1, keepdims=True))
-    return np.asarray(scaled(hours, kept) + scaled(days.mean(axis=0), totals - kept))
+def _narrowed(cells: Array) -> Array:
+    """Without the axes along which they are all alike, but for the days'."""
+    for axis in (0, 2):
+        if (cells == (first := cells.take([0], axis))).all():
+            cells = first
+    return cells
 
 
 def _times(asked: Question, result: ResultFolder, now: Period) -> Sequence[Any]:

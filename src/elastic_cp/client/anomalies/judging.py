@@ -1,52 +1,50 @@
-"""Decides which cells are listed, and how many cannot be judged. The arrays come as (labels, days, hours).
+"""Which cells are listed, by the comparison of `client/changes`. The arrays are (labels, days, hours).
 
 Rules:
-- Earlier counts are the truth, so what differs from them is listed, however often it repeats.
-- A model's error repeats too. Against a model alone, a cell that may be one is listed if its label's total
-  bears it out, and is counted as doubtful if not. Nothing is excused in silence.
-- A closure lends its score to the cell that holds it, if that has lost at least half as much.
+- A day that has moved as a whole is listed once, and its cells are judged against that shift.
+- On a day that is far quieter than before, a label may go as it did at the weekend. On one that is far
+  busier, the earlier day says little, so a closure is judged by the other days of its kind.
+- A day lends its score to its worst hour, and a closure to the cell that holds it.
+- A model's cells are no observed counts, but a Poisson fit's total of each label is. Against a model, a cell
+  is listed only where that total has moved with it, or where the label's whole day is empty.
 """
 
-from collections.abc import Callable
-from dataclasses import dataclass
+from itertools import combinations
+from typing import NamedTuple
 
 import numpy as np
 
-from elastic_cp import resources
-from elastic_cp.client.anomalies.closures import (
-    after_a_holiday,
-    are_borne_out,
-    closures,
-    dispersion,
-    on_a_holiday,
-    ordinary_score,
-)
+from elastic_cp.client.anomalies.closures import Closures, closures
 from elastic_cp.client.anomalies.question import Question
-from elastic_cp.client.anomalies.scores import (
-    DAYS,
-    LEAST_DAY_SCORE,
-    Habits,
-    are_open,
-    cell_scores,
-    checked_by_counts,
-    day_levels,
-    least_score,
-    only_moved,
-    scores,
-)
+from elastic_cp.client.changes.comparison import FALSE_ALARMS
+from elastic_cp.client.changes.variation import TINY, least_score
+from elastic_cp.client.changes.verdict import CLOSED, Verdict, judge, judge_totals, with_true_worth
+from elastic_cp.client.changes.weeks import Weeks
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, WORKDAYS
 
-CHANCE_FOR_A_CLOSURE, CHANCE_FOR_A_HABIT = 0.05, 0.001
-"""That a model's own error is listed as one. A model seldom expects much where there is nothing at all."""
+UNUSUAL = 1.5
+"""The factor by which a day, or one earlier week's count, is of another kind than the rest."""
+CHANCE_FOR_A_CLOSURE = 0.05
+"""That a label's total bears out a model's own error. A model seldom expects much where there is nothing."""
+_SUNDAY = DAYS_A_WEEK - 1
 
 
-@dataclass(frozen=True)
-class Judged:
+class Whole(NamedTuple):
+    """A shift that the labels share."""
+
+    day: int | None
+    observed: float
+    expected: float
+    score: float
+
+
+class Judged(NamedTuple):
     seen: Array
     expected: Array
     scores: Array
-    """With an axis for each mode, and last the time. The score is 0 where a cell is not listed."""
-    of_days: Array
+    """Of the cells that were asked for. The score is 0 where a cell is not listed."""
+    wholes: list[Whole]
     doubtful: int
     common: int
     """Of cells that are not listed: those that may be a model's errors, and closures such as any week has."""
@@ -54,105 +52,150 @@ class Judged:
     """The days on which the earlier period had far less than the input."""
 
 
-def judge(
-    asked: Question, seen: Array, expected: Array, model: Array | None, *, is_counted: bool, shape: list[int]
-) -> Judged:
-    """`model` is the models' median, where some of `expected` is counted, and `is_counted` if all is."""
+def judged(asked: Question, hours: Weeks, shape: list[int], *, is_counted: bool) -> Judged:
+    """`shape` is that of the modes whose cells the labels are."""
+    hours = _without_outliers(with_true_worth(hours))
+    days = hours.summed(-1)
+    by_day, by_week = judge(days), judge(week := days.shaped(lambda cells: cells.swapaxes(2, 3)))
+    wholes = _wholes(days, by_day) or _wholes(week, by_week)
+    kinds = _kinds_of_days(by_day) * bool(shape)
+    seen, expected, times = _sides(hours)
+    gaps = seen - expected * by_day.level[:, None]
+    shut, lost, is_common = _closures(days, by_day.level, kinds, seen, expected, times)
+    for day in np.flatnonzero(kinds > 0).tolist():
+        _add_closures_after_a_holiday(days, day, shut, expected)
 
-    def as_asked(cells: Array, fold: Callable[..., Array] = np.sum) -> Array:
-        axes = () if asked.is_by_hour else 2 if asked.time else (1, 2)
-        return fold(cells, axis=axes, keepdims=True)
+    if not asked.time:
+        found = np.abs(by_week.score * by_week.listed(FALSE_ALARMS))[..., None]
+    else:
+        found = _scores(days, kinds, FALSE_ALARMS / (1 + asked.is_by_hour))
+    if asked.is_by_hour:
+        of_days, found = found, _scores(hours, kinds, FALSE_ALARMS / 2)
+        worst = (gaps * np.sign(gaps.sum(axis=2, keepdims=True))).argmax(axis=2, keepdims=True)
+        np.put_along_axis(found, worst, np.maximum(of_days, np.take_along_axis(found, worst, 2)), 2)
 
-    levels, of_days = day_levels(seen.sum(axis=2), expected.sum(axis=2), shape)
-    is_compared, is_ordinary = (expected.sum(axis=(0, 2)) > 0)[:, None], (of_days < LEAST_DAY_SCORE)[:, None]
-    scaled = expected * levels[:, None]
-    now, before = as_asked(seen if asked.time else seen * is_compared), as_asked(expected)
-    gaps, least = now - as_asked(scaled), least_score(now.size)
-
-    found = _scores(asked, shape, seen, expected, model, "none" if is_counted else "excused")
-    found *= found >= least
-    shut, lost, beyond_chance = np.zeros((3, *seen.shape))
-    if shape and seen.shape[2] > 1:
-        plain = np.flatnonzero(is_compared & is_ordinary)
-        quiet = np.flatnonzero(is_compared & ~is_ordinary & (levels < 1)[:, None])
-        for days, guide in (
-            (plain, expected),
-            (quiet, on_a_holiday(seen, expected) if len(quiet) else expected),
-        ):
-            if not len(days):
-                continue
-            lump = max(1.0, dispersion(seen[:, days], scaled[:, days]))
-            with resources.thread_pool(1) as pool:
-                sought = pool.submit(closures, seen, guide, days, lump)
-                ordinary = ordinary_score(seen, guide, days, lump) if is_counted else 0.0
-                own, its_loss = sought.result()
-            shut, lost, beyond_chance = shut + own, lost + its_loss, beyond_chance + own * (own > ordinary)
-    shut = as_asked(shut, np.max)
-    is_closure = (shut >= least) & (asked.is_by_hour | (-gaps >= as_asked(lost) / 2))
-    shut = as_asked(beyond_chance, np.max)
-    shut *= is_closure & (shut >= least)
-    is_common = is_closure & (shut == 0)
-
-    is_doubtful = np.zeros(now.shape, bool)
+    is_empty = ~seen.any(axis=2 if asked.time else (1, 2), keepdims=True) & (len(shape) == 1)
+    axes = () if asked.is_by_hour else (2,) if asked.time else (1, 2)
+    seen, expected, gaps, lost = (each.sum(axes, keepdims=True) for each in (seen, expected, gaps, lost))
+    is_held = asked.is_by_hour | (-gaps >= lost / 2)
+    common, shut = ((shut * each).max(axes, keepdims=True) * is_held for each in (is_common, ~is_common))
+    is_far = found + shut > 0
     if shape and not is_counted:
-        is_plain = is_ordinary if asked.time else True
-        sums = now * is_plain, (now - gaps) * is_plain
-        by_mode = (each.reshape([*shape, -1]) for each in (*sums, (found > 0) & is_plain))
-        is_moved = only_moved(*by_mode).reshape(now.shape)
-        repeats = _scores(asked, shape, seen, expected, model, "scored")
-        repeats *= (repeats >= least) & (found == 0)
-        is_doubtful = is_moved | (repeats > 0) | (shut > 0)
-        found, shut = found * ~is_moved, shut * are_borne_out(*sums, -lost, CHANCE_FOR_A_CLOSURE, shape)
-        for own in (repeats * (gaps < 0), repeats * (gaps > 0)):
-            found += own * are_borne_out(*sums, gaps * (own > 0), CHANCE_FOR_A_HABIT, shape)
+        found *= is_empty | _are_borne_out(week, shape, gaps * (found > 0), FALSE_ALARMS / 10)
+        shut *= is_empty | _are_borne_out(week, shape, -lost * (shut > 0), CHANCE_FOR_A_CLOSURE)
     found = np.maximum(found, shut)
-
-    is_after = ~is_ordinary[:, 0] & ((levels > 1) | ~is_compared[:, 0])
-    after_holidays = np.flatnonzero(is_after).tolist() if shape and len(levels) == DAYS else []
-    for day in after_holidays:
-        own, usual = after_a_holiday(seen.sum(axis=2), scaled.sum(axis=2), day)
-        for label in np.flatnonzero(own >= least):
-            hours = seen[:, day].sum(axis=0)
-            cell = label, day if asked.time else 0, hours.argmax() if asked.is_by_hour else 0
-            if not found[cell[:2]].any():
-                stand_in = usual[label] * (hours.max() / hours.sum() if asked.is_by_hour else 1)
-                found[cell] = own[label]
-                before[cell] = stand_in + (0 if asked.time else before[cell] - expected[label, day].sum())
-    doubtful, common = (int(np.count_nonzero(each & (found == 0))) for each in (is_doubtful, is_common))
-    now, before, found = (each.reshape([*shape, -1]) for each in (now, before, found))
-    return Judged(now, before, found, of_days, doubtful, common, after_holidays)
+    doubtful, common = (int(np.count_nonzero(each & (found == 0))) for each in (is_far, common > 0))
+    seen, expected, found = (each.reshape([*shape, -1]) for each in (seen, expected, found * bool(shape)))
+    return Judged(seen, expected, found, wholes, doubtful, common, np.flatnonzero(kinds > 0).tolist())
 
 
-def _scores(
-    asked: Question, shape: list[int], seen: Array, expected: Array, model: Array | None, habits: Habits
-) -> Array:
-    """For the cells that were asked for. `habits` are those of `expected`."""
+def _kinds_of_days(by_day: Verdict) -> Array:
+    """-1 for a day that is far quieter than before, and 1 for one that is far busier."""
+    levels = by_day.level / np.median(by_day.level[by_day.before.any(axis=0)].tolist() or 1)
+    return np.asarray((levels > UNUSUAL).astype(int) - (levels < 1 / UNUSUAL))
 
-    def against(seen: Array, expected: Array, habits: Habits | None) -> Array:
-        levels, of_days = day_levels(seen.sum(axis=2), expected.sum(axis=2), shape)
-        scaled = expected * levels[:, None]
-        is_open = are_open(*(each.sum(axis=(1, 2)).reshape(shape) for each in (seen, scaled)))
-        if not asked.time:
-            seen = seen[:, expected.any(axis=(0, 2))]
-            return scores(
-                *(each.sum(axis=(1, 2), keepdims=True) for each in (seen, scaled, expected)), is_open=is_open
-            )
-        if habits:
-            return cell_scores(seen, expected, levels, of_days >= LEAST_DAY_SCORE, habits, is_open)
-        return scores(seen, scaled, expected, is_open=is_open)
 
-    def of(reduced: Callable[[Array], Array]) -> Array:
-        now, before = reduced(seen), reduced(expected)
-        own = against(now, before, habits)
-        if model is None:
-            return own
-        return checked_by_counts(against(now, reduced(model), "excused"), own, against(now, before, None))
+def _scores(cells: Weeks, kinds: Array, chance: float) -> Array:
+    """Of the cells that are listed. Unusual days are judged apart, so that they do not blunt the others."""
+    found = np.zeros(cells.sums.shape[1:])
+    for days in filter(len, (np.flatnonzero(kinds == 0), *np.flatnonzero(kinds)[:, None])):
+        scores = np.abs(_of_days(cells, days).score)
+        if kinds[days[0]] < 0 and (weekend := _of_days(cells, days, like=_SUNDAY)).before.any():
+            scores = np.minimum(scores, np.abs(weekend.relative))
+        found[:, days] = scores.reshape(len(found), len(days), -1)
+    tested = max(1, int(np.count_nonzero(cells.sums.any(axis=0))))
+    return np.asarray(found * (found >= least_score(chance / tested)))
 
-    of_days = of(lambda cells: cells.sum(axis=2, keepdims=True))
-    if not asked.is_by_hour:
-        return of_days
-    # At a quiet station no one hour of an outage stands out, so a day lends its score to its worst hour.
-    found, gaps = of(lambda cells: cells), seen - expected
-    worst = (gaps * np.sign(gaps.sum(axis=2, keepdims=True))).argmax(axis=2, keepdims=True)
-    np.put_along_axis(found, worst, np.maximum(of_days, np.take_along_axis(found, worst, 2)), 2)
-    return found
+
+def _closures(
+    days: Weeks, levels: Array, kinds: Array, seen: Array, expected: Array, times: Array
+) -> Closures:
+    if seen.shape[2] < HOURS_A_DAY:
+        return Closures(np.zeros(seen.shape), np.zeros(seen.shape), np.zeros(seen.shape, bool))
+    usual = expected * np.minimum(levels, 1)[:, None]
+    for day in np.flatnonzero(kinds < 0).tolist():
+        if (weekend := expected[:, _days_like(_SUNDAY, day)].sum(axis=1)).any():
+            usual[:, day] = np.minimum(usual[:, day], weekend * usual[:, day].sum() / weekend.sum())
+    worth = 1.0 if days.worth is None else days.worth[..., None]
+    flat = (each.reshape(len(seen), -1) for each in (seen / worth, usual / worth, times))
+    scores, lost, are_common = (each.reshape(seen.shape) for each in closures(FALSE_ALARMS, *flat))
+    return Closures(scores, lost * worth, are_common)
+
+
+def _add_closures_after_a_holiday(days: Weeks, day: int, scores: Array, expected: Array) -> None:
+    """Of labels that were open on the earlier day, if any was. They are expected to go as on like days."""
+    like, before = _of_days(days, np.array([day]), like=day), expected[:, day].any(axis=1)
+    is_shut = (like.after <= CLOSED * like.before * like.level) & (
+        -like.relative >= least_score(FALSE_ALARMS / len(scores))
+    )
+    for label in np.flatnonzero(is_shut[:, 0] & (before | ~before.any())):
+        hours = expected[label, _days_like(day, day)].sum(axis=0)
+        expected[label, day] = hours / hours.sum() * (like.before * like.level)[label]
+        scores[label, day, hours.argmax()] = -like.relative[label, 0]
+
+
+def _sides(cells: Weeks) -> tuple[Array, Array, Array]:
+    """Where both observed: the later sums, the earlier mean for as long, and of how many that is the mean."""
+    after, exposure, earlier, seen = cells.sides()
+    scales = exposure / (seen + TINY) * (seen > 0)
+    return after * (scales > 0), earlier * scales, np.broadcast_to(1 / (scales + (scales == 0)), after.shape)
+
+
+def _days_like(day: int, but: int) -> list[int]:
+    return [own for own in range(DAYS_A_WEEK) if (own < WORKDAYS) == (day < WORKDAYS) and own != but]
+
+
+def _of_days(cells: Weeks, days: Array, like: int | None = None) -> Verdict:
+    """Each hour that is told apart is a group. With `like`, the earlier days of that kind stand in."""
+
+    def chosen(own: Array) -> Array:
+        own = np.broadcast_to(own, (*own.shape[:2], *cells.sums.shape[2:]))
+        if like is None:
+            return own[:, :, days].reshape(*own.shape[:2], -1, 1)
+        return np.concatenate([own[:1, :, days[0]], own[1:, :, _days_like(like, days[0])].sum(axis=2)])[
+            ..., None
+        ]
+
+    return judge(cells.shaped(chosen))
+
+
+def _wholes(cells: Weeks, labels: Verdict) -> list[Whole]:
+    whole = judge_totals(cells, labels)
+    after, before, scores = whole.after[:, 0], whole.before[:, 0], np.abs(whole.score[:, 0])
+    is_shared = (labels.level - 1) * before * np.sign(after - before) >= np.abs(after - before) / 2
+    is_shared |= (before == 0) | (len(labels.score) == 1)
+    return [
+        Whole(day if len(after) > 1 else None, float(after[day]), float(before[day]), float(scores[day]))
+        for day in np.flatnonzero(whole.listed(FALSE_ALARMS / 10)[:, 0] & is_shared).tolist()
+    ]
+
+
+def _without_outliers(cells: Weeks) -> Weeks:
+    """Of three earlier periods or more, one abstains on a label's day that is far from their median."""
+    if len(cells.sums) <= 3:
+        return cells
+    days, worth = cells.summed(-1), 1.0 if cells.worth is None else cells.worth[..., None]
+    is_seen = np.broadcast_to(days.exposure > 0, days.sums.shape)[1:]
+    rates = (days.sums / worth / (days.exposure + TINY))[1:]
+    median = np.nanmedian(np.where(is_seen | ~is_seen.any(axis=0), rates, np.nan), axis=0)
+    low, high = np.minimum(rates, median), np.maximum(rates, median)
+    is_far = is_seen & (high > UNUSUAL * low) & (high - low > 5 * np.sqrt(high + low))
+    is_far &= (is_seen & ~is_far).any(axis=0)
+    is_kept = np.concatenate([np.ones_like(is_far[:1]), ~is_far])
+    return cells.shaped(lambda own: own * is_kept) if is_far.any() else cells
+
+
+def _are_borne_out(week: Weeks, shape: list[int], gaps: Array, chance: float) -> Array:
+    """Whether the total of one of each cell's labels has moved with its `gaps`, by half of them or more."""
+    found, modes = np.zeros((*shape, *gaps.shape[1:]), bool), range(len(shape))
+    gaps = gaps.reshape(found.shape)
+    for others in combinations(modes, len(shape) - 1):
+        total = judge(week.over(shape, others))
+        kept = [1 if mode in others else size for mode, size in enumerate(shape)]
+        moved = (total.after - total.before * total.level).reshape(*kept, 1, 1)
+        scores = np.abs(total.relative).reshape(moved.shape)
+        for sign in (-1, 1):
+            gap = (sign * gaps).clip(0).sum(axis=(*others, -2, -1), keepdims=True)
+            least = least_score(2 * chance / max(1, int(np.count_nonzero(gap))))
+            found |= (sign * gaps > 0) & (sign * moved >= gap / 2) & (scores >= least)
+    return found.reshape(-1, *found.shape[-2:])

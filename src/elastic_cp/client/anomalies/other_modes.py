@@ -17,12 +17,20 @@ from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.observed import UNOBSERVED, Doubts, doubts_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.margins import MOST_CELLS
 from elastic_cp.tensor.source import Filter, InputOptions
 
 
-def to_be_summed(asked: Question, results: Sequence[ResultFolder]) -> tuple[Question, Doubts]:
-    """The question with the modes that are told apart too, and the labels whose rows are left out."""
+def to_be_summed(
+    asked: Question, results: Sequence[ResultFolder], unknown: Unknown | None
+) -> tuple[Question, Doubts]:
+    """The question with the modes that are told apart too, and the labels whose rows are left out.
+
+    `unknown` lists the later input's outages.
+    """
+    lists = [unknown, *(each.summary.reading().unknown for each in results)]
+    named = {column.lower() for own in lists if own for column in own.columns}
     first, clock, doubts = results[0], asked.clock, list(map(doubts_of, results))
     told = {*asked.modes, *((clock.days, clock.hours) if clock else ())}
     sizes, left_out = dict(zip(first.modes, first.shape, strict=True)), {}
@@ -30,7 +38,7 @@ def to_be_summed(asked: Question, results: Sequence[ResultFolder]) -> tuple[Ques
         listed = (each for own in doubts for each in own.get(mode, {}).items())
         dark = {label: doubt for label, doubt in listed if doubt >= UNOBSERVED}
         is_withheld = any(mode in each.summary.withheld_gaps for each in results)
-        if not (dark or is_withheld) or mode in told or is_of_dates(first, mode):
+        if not (dark or is_withheld or mode.lower() in named) or mode in told or is_of_dates(first, mode):
             continue
         sizes[mode] += len(dark)
         cells = math.prod(sizes[each] for each in (*asked.modes, mode)) * (clock.slots if clock else 1)
@@ -41,7 +49,7 @@ def to_be_summed(asked: Question, results: Sequence[ResultFolder]) -> tuple[Ques
                 f"a stripped result does not say which labels of {mode} it did not observe, and --by makes "
                 f"too many cells to leave out all that it lacks; use the whole result, or say --by {mode}"
             )
-        else:
+        elif dark:
             left_out[mode] = dark
     return asked, left_out
 

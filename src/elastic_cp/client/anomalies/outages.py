@@ -21,6 +21,8 @@ from elastic_cp.tensor.input.unknown.matching import matched, modes_of_time
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema
 
+SLIGHT = 0.01
+"""Of one week's cell."""
 _WEEK = "(the week's hours)"
 
 
@@ -33,6 +35,14 @@ def observed(
     parts = day_shares(margin.days, period_of(margin.days, options, margin.seen))
     schema = _schema(result, options, margin.columns)
     return _observed(result, schema, options, list(dict(margin.days)), parts, margin.clock, axes, like)
+
+
+def exact(shares: Array, period: Period) -> Array:
+    """Without the cells that an outage cut. Of several weeks, it may take some whole and leave the rest."""
+    weeks = np.maximum(period.weekdays, 1)
+    weeks = weeks[:, None] if period.cells.shape[1] > 1 else weeks.max()
+    is_whole = np.isclose(shares * weeks, np.round(shares * weeks), atol=SLIGHT)
+    return np.asarray(shares * (is_whole | (shares > 1 - SLIGHT * weeks)))
 
 
 def _observed(

@@ -1,25 +1,18 @@
-"""What one event is worth where the value is an amount, such as cents. Scores are made of events.
-
-A sum of random amounts varies as a Poisson count of events does that are each worth Σv² / Σv.
-"""
+"""What one event is worth where the value is an amount, such as cents, and whether two values are alike."""
 
 from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.client.anomalies.closures import dispersion
 from elastic_cp.client.anomalies.periods import Axis, cells_of
+from elastic_cp.client.changes.weeks import worth_of
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import InputOptions
 
-STEADY = 0.5
-"""Cells with under this part of the variance that their rows would give have rows that are sums already."""
-LEAST_UNIT = 1e-4
-"""Of a row, for an input that repeats the earlier one exactly."""
 OTHER_UNIT = 10
 
 
@@ -68,20 +61,12 @@ def common_unit(margin: Margin) -> float:
     return float(margin.squares.sums.sum() / margin.sums.sum()) if margin.squares else 1.0
 
 
-def label_units(margins: Sequence[Margin], axes: Sequence[Axis], seen: Array, expected: Array) -> Array:
-    """As (labels, 1, 1), from the input's margin and then those of the earlier inputs that could be read."""
+def label_worths(margins: Sequence[Margin], axes: Sequence[Axis]) -> Array | None:
+    """As (labels, 1), from the input's margin and then those of the earlier inputs that could be read."""
     if not margins[0].squares:
-        return np.ones((len(seen), 1, 1))
+        return None
     sums, squares = (
-        np.sum(
-            [cells_of(own, axes, margins[0].clock).sum(axis=(1, 2), keepdims=True) for own in each], axis=0
-        )
-        for each in (margins, [margin.squares for margin in margins if margin.squares])
+        np.sum([cells_of(own, axes, margins[0].clock).sum(axis=(1, 2)) for own in each], axis=0)
+        for each in zip(*((own, own.squares) for own in margins if own.squares), strict=True)
     )
-    units = np.divide(squares, sums, out=np.full_like(sums, common_unit(margins[0])), where=squares > 0)
-    now, before = (each.sum(axis=(0, 2), keepdims=True) for each in (seen, expected))
-    scaled = expected * np.divide(now, before, out=np.ones_like(now), where=before > 0)
-    # Only rises tell, so that no outage adds to the variance. Against a model there is half as much of it.
-    if 2 * np.square(np.maximum(seen - scaled, 0) / units).sum() < STEADY * (scaled / units).sum():
-        return np.asarray(np.clip(2 * dispersion(seen, scaled), LEAST_UNIT * units, units))
-    return np.asarray(units)
+    return worth_of(sums, squares)[:, None]

@@ -78,10 +78,10 @@ def anomalies(
     asked = question(result, several(by))
     for each in results:
         asked.check(each)
-    summed, left_out = to_be_summed(asked, results)
     stated = Options(since=since, until=until, closed=closed, unknown=unknown, where=where, value_is=value_is)
     options = later_reading(result, stated, multiline)
     require_kind_of_value(options)
+    summed, left_out = to_be_summed(asked, results, options.unknown)
     with contextlib.ExitStack() as stack:
         paths = stack.enter_context(as_paths(counted_as(result, data)))
         named = cluster or cluster_of_dataset(data) or cluster_of_dataset(earlier)
@@ -89,6 +89,9 @@ def anomalies(
         dark = filters_against(result, options, left_out)
         reading = replace(options, where=options.where + dark)
         margin = margin_of(result, paths, reading, summed, cluster)
+        # Only its sum tells of a dataset's own outages.
+        if margin.unknown and (wider := to_be_summed(asked, results, margin.unknown)[0]) != summed:
+            margin = margin_of(result, paths, reading, summed := wider, cluster)
         places = [paths] if earlier is None else [stack.enter_context(as_paths(earlier))]
         is_stored = result.summary.dataset or dataset_in(earlier)
         refusal = InputError(f"--earlier is not the very input that {result.location} was fitted to")

@@ -9,7 +9,7 @@ import numpy as np
 
 from elastic_cp.client.changes.period import CannotTell, Counts
 from elastic_cp.client.changes.variation import TINY, Variation, least_score
-from elastic_cp.client.changes.verdict import Verdict, judge, judge_totals
+from elastic_cp.client.changes.verdict import Verdict, judge, judge_totals, with_true_worth
 from elastic_cp.client.changes.weeks import Weeks, by_week
 from elastic_cp.model.block import Array
 
@@ -65,7 +65,7 @@ def compare(
     together, which share the chance of a false alarm. Raises `CannotTell`.
     """
     labels, weeks, after_dates, before_dates = by_week(counts, earlier, since, until)
-    if not labels or not (found := judge(weeks)).pair.weeks.any():
+    if not labels or not (found := judge(weeks := with_true_worth(weeks))).pair.weeks.any():
         raise CannotTell("outages leave no day that both periods observed; compare with another week")
     whole = judge_totals(weeks, found)
     is_moved = bool(whole.listed(FALSE_ALARMS / 4).item())

@@ -99,11 +99,12 @@ class Pool(NamedTuple):
         return 1 + self.excess[own] * growth, self.freedom[own]
 
 
-def pooled(squares: Array, freedom: Array, sizes: Array) -> Pool:
+def pooled(squares: Array, freedom: Array, sizes: Array, *, may_grow: bool = True) -> Pool:
     """From each label's mean square of deviates. Outliers are left out, since they may be real changes."""
     rows = np.flatnonzero((freedom > 0) & (sizes > 0))
     squares, freedom, sizes = (each.ravel()[rows] for each in (squares, freedom, sizes))
-    found = [_of_a_class(squares[own], freedom[own], sizes[own]) for own in _classes(sizes, freedom)]
+    powers = _POWERS if may_grow else _POWERS[:1]
+    found = [_of_a_class(squares[own], freedom[own], sizes[own], powers) for own in _classes(sizes, freedom)]
     return Pool(*np.reshape(found, (-1, 4)).T)
 
 
@@ -137,7 +138,7 @@ def _classes(sizes: Array, freedom: Array) -> list[Array]:
     return [np.append(classes[0], rest), *classes[1:]]
 
 
-def _of_a_class(squares: Array, freedom: Array, sizes: Array) -> tuple[float, float, float, float]:
+def _of_a_class(squares: Array, freedom: Array, sizes: Array, powers: Array) -> tuple[float, ...]:
     """A row of the pool. The power is the largest that the likelihood does not speak against.
 
     The excess starts from the lower quartile, and grows until it has taken in all but the outliers.
@@ -148,7 +149,7 @@ def _of_a_class(squares: Array, freedom: Array, sizes: Array) -> tuple[float, fl
         return np.asarray((1 - 2 / (9 * freedom) + deviate * np.sqrt(2 / (9 * freedom))) ** 3)
 
     least, most = max(sizes.min(), TINY), quantile(_OUTLIER)
-    shapes = (sizes / least) ** _POWERS[:, None]
+    shapes = (sizes / least) ** powers[:, None]
     excess = np.quantile((squares / quantile(-_QUARTILE) - 1) / shapes, 0.25, axis=1).clip(0)
     for _ in range(12):
         dispersion = 1 + excess[:, None] * shapes
@@ -158,4 +159,4 @@ def _of_a_class(squares: Array, freedom: Array, sizes: Array) -> tuple[float, fl
     dispersion = 1 + excess[:, None] * shapes
     misfit = (np.minimum(squares / dispersion, most) + np.log(dispersion)) @ freedom
     best = np.flatnonzero(misfit <= misfit.min() + 1)[-1]
-    return least, excess[best], _POWERS[best], max(freedom[is_kept[best]].sum(), 1)
+    return least, excess[best], powers[best], max(freedom[is_kept[best]].sum(), 1)

@@ -34,9 +34,9 @@ CLOSED = 1 / 8
 LEAST_VOTERS, MANY_LABELS, ENOUGH_WEEKS = 3, 10, 4
 _FAR, _EVENT = 3.0, 6.0
 """In standard deviations."""
-_MEDIAN_SQUARE, _APART = 0.455, 2.5
-_LEAST_WORTH = 1e-4
-"""Of a row's, for an input that repeats the earlier one exactly."""
+_MEDIAN_SQUARE = 0.455
+_MOST_OF_COMMON, _LEAST_WORTH = 30, 1e-4
+"""Bounds of a label's worth. The second is of a row's, for an input that repeats the earlier one exactly."""
 
 
 class Pair(NamedTuple):
@@ -87,7 +87,7 @@ class Verdict:
 
     pair: Pair
     """In events."""
-    worth: Array | float
+    worth: Array
     level: Array
     variation: Variation
     score: Array
@@ -111,10 +111,9 @@ class Verdict:
 
 def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = None) -> Verdict:
     """`least` is what is known of the variation beforehand."""
-    worth = _worth(weeks)
-    sums = weeks.sums if weeks.worth is None else weeks.sums / np.asarray(worth)[..., None]
-    exposure = weeks.exposure
-    sides = sums[0], exposure[0], sums[1:].sum(axis=0), exposure[1:].sum(axis=0)
+    worth = np.ones((1, 1)) if weeks.worth is None else weeks.worth
+    events = weeks if weeks.worth is None else replace(weeks, sums=weeks.sums / worth[..., None])
+    sums, exposure, sides = events.sums, events.exposure, events.sides()
     pair = _pair(*sides)
     shift = _shift(pair, has_shift)
     sizes, voters = pair.sizes(shift.others), np.count_nonzero(shift.is_open)
@@ -129,11 +128,12 @@ def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = Non
         variation = variation.at_least(least.dispersion, least.freedom)
     squares = pair.deviates(shift.others) ** 2 / shift.blur(pair, variation.dispersion) / variation.dispersion
     if voters >= MANY_LABELS:
-        factor, freedom = pooled(squares, 1.0 * shift.is_open, sizes).at(sizes)
+        factor, freedom = pooled(squares, 1.0 * shift.is_open, sizes, may_grow=not has_weeks).at(sizes)
         variation = variation.times(factor, np.minimum(freedom, PRIOR_FREEDOM[1]))
-    elif voters >= LEAST_VOTERS and (typical := np.sort(squares[shift.is_open])[(voters - 1) // 2]) > _APART:
+    elif voters >= LEAST_VOTERS and (typical := np.sort(squares[shift.is_open])[(voters - 1) // 2]) > 1:
+        factor = 1 + (typical / _MEDIAN_SQUARE - 1) * np.maximum(sizes / np.median(sizes[shift.is_open]), 1)
         most = 1 + sizes * np.log(shift.level) ** 2 / variation.dispersion if has_weeks else np.inf
-        variation = variation.times(np.minimum(typical / _MEDIAN_SQUARE, most), np.array(voters - 1))
+        variation = variation.times(np.minimum(factor, most), np.array(voters - 1))
 
     def score(level: Array | float, blur: Array | float) -> Array:
         gap = pair.after - pair.before * level
@@ -147,12 +147,11 @@ def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = Non
 
 
 def judge_totals(weeks: Weeks, labels: Verdict) -> Verdict:
-    """Of all labels together, over the slots of each that every period observed. The groups become labels."""
-    most = weeks.exposure.max(axis=1, keepdims=True)
-    rates = weeks.sums / np.maximum(weeks.exposure, TINY) * ((weeks.exposure > 0) | (most == 0)).all(axis=0)
+    """Of all labels together. The groups become labels."""
+    together = weeks.summed(1).shaped(lambda cells: cells.swapaxes(1, 2))
     sizes = labels.pair.sizes() * labels.worth + TINY
     worth = np.average(labels.worth * np.ones(sizes.shape), axis=0, weights=sizes)[:, None]
-    sums = (rates * most).sum(axis=1)[:, :, None] / worth[..., None]
+    sums = together.sums / worth[..., None]
     parts = np.where(np.abs(labels.score) > _FAR, 0, sizes * labels.worth)
     own = Variation(
         *(
@@ -160,7 +159,7 @@ def judge_totals(weeks: Weeks, labels: Verdict) -> Verdict:
             for power, each in enumerate(labels.variation, 1)
         )
     )
-    whole = Weeks(sums, most[:, 0, :, None], None, weeks.lost / worth.min(), weeks.found / worth.min())
+    whole = Weeks(sums, together.exposure, None, weeks.lost / worth.min(), weeks.found / worth.min())
     return replace(judge(whole, has_shift=False, least=own), worth=worth)
 
 
@@ -248,16 +247,20 @@ def _of_days(sides: tuple[Array, ...], has_shift: bool) -> tuple[Array, Array]:
     return (squares * is_kept).sum(axis=-1) / freedom.clip(1), freedom
 
 
-def _worth(weeks: Weeks) -> Array | float:
-    """Rows that are sums already vary far less than single amounts of their size would."""
+def with_true_worth(weeks: Weeks) -> Weeks:
+    """Rows that are sums already vary far less than single amounts of their size would. The slots tell."""
     if weeks.worth is None:
-        return 1.0
-    sides = weeks.sums[0], weeks.exposure[0], weeks.sums[1:].sum(axis=0), weeks.exposure[1:].sum(axis=0)
-    after, before, times, _ = _pair(*(each[..., None] for each in sides))
-    has_both = (after > 0) & (before > 0)
-    rows = np.broadcast_to(weeks.worth[..., None], after.shape)[has_both]
-    level = np.median(after[has_both] / before[has_both]) if has_both.any() else 1.0
-    squares = Pair(after, before, times, after).deviates(level)[has_both] ** 2
-    if len(squares) < TELLING or np.median(squares / rows) > _MEDIAN_SQUARE / 4:
-        return weeks.worth
-    return np.asarray(np.clip(np.median(squares) / _MEDIAN_SQUARE, _LEAST_WORTH * weeks.worth, weeks.worth))
+        return weeks
+    slots = _pair(*(each[..., None] for each in weeks.sides()))
+    slots = Pair(*(each.reshape(len(each), -1) for each in slots))
+    has_both = (slots.after > 0) & (slots.before > 0)
+    if np.count_nonzero(has_both) < TELLING:
+        return weeks
+    after, before = ((each * has_both).sum(axis=1, keepdims=True) + TINY for each in slots[:2])
+    squares = slots.deviates(after / before) ** 2
+    if np.median((squares / weeks.worth)[has_both]) > _MEDIAN_SQUARE / 4:
+        return weeks
+    own = (squares * has_both).sum(axis=1) / (has_both.sum(axis=1) - 1).clip(1)
+    common = np.median(squares[has_both]) / _MEDIAN_SQUARE
+    worth = own.clip(common, _MOST_OF_COMMON * common)[:, None]
+    return replace(weeks, worth=worth.clip(_LEAST_WORTH * weeks.worth, weeks.worth))

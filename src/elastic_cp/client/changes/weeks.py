@@ -1,13 +1,14 @@
 """Counts laid out week by week, so that each day faces the same weekday of the weeks before."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
 from datetime import date, timedelta
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from elastic_cp.client.changes.period import CannotTell, Counts
+from elastic_cp.client.changes.variation import TINY
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK
 
@@ -30,6 +31,44 @@ class Weeks:
     lost: float = 0.0
     found: float = 0.0
     """The amounts that any label may have lost and gained without a change in ridership."""
+
+    def sides(self) -> tuple[Array, Array, Array, Array]:
+        """The later sums and their exposure, and the same of all earlier periods together."""
+        return self.sums[0], self.exposure[0], self.sums[1:].sum(axis=0), self.exposure[1:].sum(axis=0)
+
+    def shaped(self, change: Callable[[Array], Array]) -> "Weeks":
+        return replace(self, sums=change(self.sums), exposure=change(self.exposure))
+
+    def summed(self, axis: int | tuple[int, ...]) -> "Weeks":
+        """Over the cells that both sides observed. Where an earlier period lacks one, the others stand in."""
+        if (self.exposure == self.exposure.max(axis, keepdims=True)).all():
+            most = self.exposure.max(axis, keepdims=True)
+            return replace(self, sums=self.sums.sum(axis, keepdims=True), exposure=most)
+        earlier = self.exposure[1:].sum(axis=0)
+        exposure = self.exposure * ((self.exposure[0] > 0) & (earlier > 0))
+        most, mean = exposure.max(axis, keepdims=True), self.sums[1:].sum(axis=0) / earlier.clip(TINY)
+        rates = np.where(exposure > 0, self.sums / exposure.clip(TINY), mean)
+        sums = (rates * (exposure[:1] / most[:1].clip(TINY))).sum(axis, keepdims=True)
+        return replace(self, sums=sums * most, exposure=most)
+
+    def over(self, shape: Sequence[int], modes: Sequence[int]) -> "Weeks":
+        """Where its labels are the cells of modes of this `shape`: summed over these of them."""
+
+        def apart(cells: Array) -> Array:
+            return cells.reshape(
+                len(cells), *(shape if cells.shape[1] > 1 else [1] * len(shape)), *cells.shape[2:]
+            )
+
+        if not modes:
+            return self
+        axes, worth = tuple(mode + 1 for mode in modes), None
+        if self.worth is not None:
+            sizes = apart(np.abs(self.sums).sum(axis=(0, 2, 3))[None])
+            worth = worth_of(sizes.sum(axes), (sizes * self.worth.reshape(sizes.shape)).sum(axes)).reshape(
+                -1, 1
+            )
+        summed = replace(self.shaped(apart).summed(axes), worth=worth)
+        return summed.shaped(lambda cells: cells.reshape(len(cells), -1, *cells.shape[-2:]))
 
 
 class Layout(NamedTuple):

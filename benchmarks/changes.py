@@ -1,0 +1,206 @@
+"""python benchmarks/changes.py generated|real [--data FOLDER] [--seed N] [--trials N]: calibrates `compare`.
+
+It takes sums by label and day straight to the comparison, so that thousands of weeks can be tried.
+benchmarks/changes_in_fits.py measures the same through fits. FOLDER has `baybikes-2014-trips.csv.gz` and
+`hangzhou-metro.parquet`. docs/comparing.md has the figures.
+"""
+
+import argparse
+import datetime
+import multiprocessing
+import os
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+
+from elastic_cp.client.changes.comparison import Comparison, compare
+from elastic_cp.client.changes.period import Counts, Period
+
+MONDAY = datetime.date(2025, 3, 3)
+WEEKDAYS = np.array([1, 1, 1, 1, 1, 0.6, 0.4]) / 6
+PLANTED_SIZE, PLANTED_CHANGE = 20_000, 0.15
+TABLES = 6
+"""As in a report of stations and fares."""
+
+
+@dataclass
+class Tally:
+    """What some reports said."""
+
+    reports: list[bool] = field(default_factory=list)
+    held: list[bool] = field(default_factory=list)
+    found: list[bool] = field(default_factory=list)
+    sized: list[bool] = field(default_factory=list)
+
+    def unchanged(self, *tables: Comparison, more: bool = False) -> None:
+        self.reports.append(more or any(own.listed.any() or own.total.listed for own in tables))
+        for own in tables:
+            self.held += ((own.low <= 0) & (own.high >= 0))[np.isfinite(own.low)].tolist()
+
+    def planted(self, table: Comparison, label: object, change: float) -> None:
+        row = table.labels.index(label)
+        self.found.append(bool(table.listed[row] and table.change[row] * change > 0))
+        self.sized.append(self.found[-1] and abs(table.change[row] / change - 1) <= 0.2)
+
+    def __str__(self) -> str:
+        names = {"reports": "list anything", "held": "intervals hold", "found": "found", "sized": "sized"}
+        shares = ((name, own) for key, name in names.items() if (own := getattr(self, key)))
+        return "; ".join(f"{name} {np.mean(own):.1%} of {len(own):,}" for name, own in shares)
+
+
+@dataclass(frozen=True)
+class Feed:
+    """Stations by fares by days. Each share is a standard deviation beyond counting noise."""
+
+    stations: int = 80
+    skew: float = 1.0
+    party: float = 1.0
+    """The mean size of a group that travels together."""
+    by_day: float = 0.0
+    by_week: float = 0.0
+    """Both are of each station, and `uneven` is how much they differ among the stations."""
+    uneven: float = 0.0
+    fares_by_week: float = 0.0
+    weather: float = 0.0
+    """Of each day, for all stations."""
+    cents: bool = False
+
+
+FEEDS = {
+    "counting noise": Feed(),
+    "500 very uneven stations": Feed(stations=500, skew=1.5),
+    "parties of three": Feed(party=3),
+    "amounts": Feed(cents=True),
+    "stations vary 3% a day": Feed(by_day=0.03),
+    "stations vary 1% a week": Feed(by_week=0.01),
+    "stations vary unevenly": Feed(by_day=0.02, by_week=0.01, uneven=0.5),
+    "fares vary 1% a week": Feed(fares_by_week=0.01),
+    "weather of 3% a day": Feed(weather=0.03),
+}
+
+
+def counts_of(sums: np.ndarray, first: datetime.date = MONDAY, squares: np.ndarray | None = None) -> Counts:
+    dates = tuple(first + datetime.timedelta(day) for day in range(sums.shape[1]))
+    return Counts(Period(dates), range(len(sums)), sums.astype(float), squares)
+
+
+def drawn(feed: Feed, weeks: int, random: np.random.Generator, axis: int, change: float) -> list[Comparison]:
+    """By station and by fare. The first label of that axis has 20,000 taps a week, and changes in the last."""
+    stations = (
+        120_000 * np.arange(1, feed.stations + 1) ** -feed.skew * random.lognormal(0, 0.3, feed.stations)
+    )
+    stations[0], stations[-1] = PLANTED_SIZE, stations[0]
+    fares = np.append(
+        PLANTED_SIZE / stations.sum(), random.dirichlet([6, 2, 1]) * (1 - PLANTED_SIZE / stations.sum())
+    )
+    spread = random.lognormal(0, feed.uneven, (feed.stations, 1, 1, 1))
+    noise = spread * feed.by_day * random.normal(size=(feed.stations, 1, weeks, 7))
+    noise += spread * feed.by_week * random.normal(size=(feed.stations, 1, weeks, 1))
+    noise = (
+        noise
+        + feed.fares_by_week * random.normal(size=(4, weeks, 1))
+        + feed.weather * random.normal(size=(weeks, 7))
+    )
+    rates = np.outer(stations, fares)[..., None, None] * WEEKDAYS * np.exp(noise)
+    np.moveaxis(rates, axis, 0)[0, :, -1] *= 1 + change
+    taps = random.poisson(rates / feed.party).reshape(feed.stations, 4, -1)
+    if feed.party > 1:
+        taps = taps + random.negative_binomial(taps.clip(1), 1 / feed.party) * (taps > 0)
+    squares = None
+    if feed.cents:  # Each fare has two prices.
+        dear, price = random.binomial(taps, 0.2), np.array([275, 150, 100, 900])[:, None]
+        taps, squares = (taps + 2 * dear) * price, (taps + 8 * dear) * price**2
+    return [
+        compare(
+            counts_of(taps.sum(other), squares=None if squares is None else squares.sum(other)), tables=TABLES
+        )
+        for other in (1, 0)
+    ]
+
+
+def generated(feed: Feed, earlier: int, seed: int, trials: int) -> Tally:
+    random, tally = np.random.default_rng([seed, earlier]), Tally()
+    for trial in range(trials):
+        tally.unchanged(*drawn(feed, earlier + 1, random, 0, 0.0))
+        axis, change = trial % 2, random.choice([-PLANTED_CHANGE, PLANTED_CHANGE])
+        tally.planted(drawn(feed, earlier + 1, random, axis, change)[axis], 0, change)
+    return tally
+
+
+def bikes(folder: Path) -> np.ndarray:
+    """(stations, kinds of rider, days), from the first Monday of 2014."""
+    trips = pd.read_csv(folder / "baybikes-2014-trips.csv.gz", parse_dates=["start_time"])
+    codes = [trips[name].factorize()[0] for name in ("start_station", "subscription_type")]
+    cells = np.zeros((codes[0].max() + 1, 2, 365), int)
+    np.add.at(cells, (*codes, trips["start_time"].dt.day_of_year - 1), 1)
+    return cells[..., 5:362]
+
+
+def hangzhou(folder: Path) -> np.ndarray:
+    """(stations, hours, days), without the first, which is New Year's Day."""
+    rows, cells = pd.read_parquet(folder / "hangzhou-metro.parquet"), np.zeros((80, 18, 25), int)
+    np.add.at(cells, (rows["station"], rows["slot"] // 6, rows["day"]), rows["count"])
+    return cells[..., 1:]
+
+
+def halves(cells: np.ndarray, weeks: int, seed: int, trials: int) -> Tally:
+    """Each half of the same weeks is given dates of its own."""
+    random, tally = np.random.default_rng([seed, weeks]), Tally()
+    for _ in range(trials):
+        first = random.integers(cells.shape[-1] - 7 * weeks + 1)
+        one = random.binomial(both := cells[..., first : first + 7 * weeks], 0.5)
+        since, sides = MONDAY + datetime.timedelta(weeks=weeks), np.concatenate([one, both - one], axis=-1)
+        tally.unchanged(*(compare(counts_of(sides.sum(axis)), since=since, tables=TABLES) for axis in (1, 0)))
+    return tally
+
+
+def moved(cells: np.ndarray, earlier: int, change: float, seed: int, trials: int) -> Tally:
+    """One of the ten busiest stations gains or loses that share in a real week."""
+    random, tally, days = np.random.default_rng([seed, earlier]), Tally(), 7 * earlier + 7
+    for _ in range(trials):
+        first = random.integers(cells.shape[-1] - days + 1)
+        sums = cells[..., first : first + days].sum(axis=1)
+        station, sign = int(random.choice(np.argsort(-sums.sum(axis=1))[:10])), random.choice([-1, 1])
+        sums[station, -7:] += sign * random.binomial(sums[station, -7:], change)
+        tally.planted(compare(counts_of(sums), tables=TABLES), station, sign * change)
+    tally.sized.clear()  # The real week has a change of its own.
+    return tally
+
+
+def cases(kind: str, folder: Path) -> Iterator[tuple[str, Callable[[int, int], Tally]]]:
+    if kind == "generated":
+        for name, feed in FEEDS.items():
+            yield from ((f"{name}, {weeks} earlier", partial(generated, feed, weeks)) for weeks in (7, 1))
+        return
+    for name, cells, earlier, changes in (
+        ("bikes", bikes(folder), (7, 1), [0.9]),
+        ("Hangzhou", hangzhou(folder), (2, 1), [0.18, 0.36]),
+    ):
+        yield from ((f"{name}, halves of {weeks} weeks", partial(halves, cells, weeks)) for weeks in (1, 2))
+        for weeks in earlier:
+            for change in changes:
+                yield f"{name}, {change:.0%} moved, {weeks} earlier", partial(moved, cells, weeks, change)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("kind", choices=["generated", "real"])
+    parser.add_argument("--data", type=Path, default=Path())
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--trials", type=int, default=400)
+    given = parser.parse_args()
+    with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool:
+        pending = [
+            (name, pool.apply_async(case, (given.seed, given.trials)))
+            for name, case in cases(given.kind, given.data)
+        ]
+        for name, tally in pending:
+            print(f"{name}: {tally.get()}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
