@@ -148,7 +148,8 @@ def test_a_daily_move_that_a_model_alone_cannot_judge_is_not_passed_in_silence(t
 def test_an_hour_that_the_whole_network_lacks_is_no_stations_closure(tmp_path):
     rows = week(RATES * (HOURS != 2 * 24 + 16), 0)
     with warnings.catch_warnings(action="ignore"):
-        assert not anomalies(exact_model(tmp_path, RATES), rows, ["station", "weekday"])
+        found = anomalies(exact_model(tmp_path, RATES), rows, ["station", "weekday"])
+    assert [each.labels for each in found] == [{"station": None, "weekday": 2}]
 
 
 @pytest.mark.parametrize("by", QUESTIONS)

@@ -210,7 +210,7 @@ def test_a_period_that_begins_with_a_holiday_keeps_it_once_since_names_it(cluste
     opening = what_changed(fit(rows, warm_start=earlier, cluster=cluster, since=first))
     assert re.search(r"Thursday has [\d,]+ fewer", opening)
     found = anomalies(earlier, rows, ["station", "weekday"], since=first)
-    assert [each.labels for each in found] == [{"station": None, "weekday": 3}] * (days == 14)
+    assert [each.labels for each in found] == [{"station": None, "weekday": 3}]
 
 
 def test_months_of_service_days_have_the_nights_of_other_weekdays_than_their_days(cluster):

@@ -161,7 +161,21 @@ def test_modes_that_cannot_be_compared_are_refused(result, by, cause):
         anomalies(result, week(RATES, 0), by)
 
 
-def test_a_day_with_three_fifths_of_its_taps_is_listed_and_one_with_three_quarters_is_not(result):
-    """As 26 December is on real trips, against a wet Friday."""
-    levels = np.repeat([1, 0.75, 1, 1, 0.6, 1, 1], 24)
-    assert listed(result, RATES * levels) == {(None, 4)}
+def test_a_day_is_listed_once_it_has_moved_by_more_than_the_other_days_do(result):
+    steady, wet = np.array([1, 1, 1, 1, 0.8, 1, 1]), np.array([1.1, 0.75, 1.2, 0.9, 0.8, 1.15, 0.85])
+    assert listed(result, RATES * np.repeat(steady, 24)) == {(None, 4)}
+    assert listed(result, RATES * np.repeat(wet, 24)) == set()
+
+
+@pytest.mark.parametrize("by", [["station"], ["station", "weekday"], BY])
+def test_a_shift_of_the_whole_week_is_listed_once(result, by):
+    (found,) = anomalies(result, week(0.8 * RATES, 0), by)
+    assert found.labels == dict.fromkeys(by) and found.observed / found.expected == pytest.approx(
+        0.8, abs=0.02
+    )
+
+
+def test_the_busiest_station_is_listed_where_it_loses_a_fifth(result):
+    rates = RATES.copy()
+    rates[BUSIEST] *= 0.8
+    assert listed(result, rates, ["station"]) == {(STATIONS[BUSIEST], None)}

@@ -90,9 +90,7 @@ def findings(
             true = count(summed, its := msgspec.convert(result.summary.options, InputOptions))
             # A counted period that is too wide for its days cannot be cut to the input's.
             if not (clock and clock.slots == 1) or _has_the_days_of(true, now):
-                part = outages.exact(outages.observed(result, its, summed, axes, own), true) * ~_withheld(
-                    result, axes, now
-                )
+                part = part * outages.exact(outages.observed(result, its, summed, axes, own), true)
                 own = true
         earlier.append(own)
         parts.append(part / (1.0 if clock else length_ratio(margin, options, result)))

@@ -25,6 +25,7 @@ from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, WORKDAYS
 
 UNUSUAL = 1.5
 """The factor by which a day, or one earlier week's count, is of another kind than the rest."""
+LEAST_DAY_SCORE = 4.0
 CHANCE_FOR_A_CLOSURE = 0.05
 """That a label's total bears out a model's own error. A model seldom expects much where there is nothing."""
 _SUNDAY = DAYS_A_WEEK - 1
@@ -166,7 +167,7 @@ def _wholes(cells: Weeks, labels: Verdict) -> list[Whole]:
     is_shared |= (before == 0) | (len(labels.score) == 1)
     return [
         Whole(day if len(after) > 1 else None, float(after[day]), float(before[day]), float(scores[day]))
-        for day in np.flatnonzero(whole.listed(FALSE_ALARMS / 10)[:, 0] & is_shared).tolist()
+        for day in np.flatnonzero((scores >= LEAST_DAY_SCORE) & is_shared).tolist()
     ]
 
 

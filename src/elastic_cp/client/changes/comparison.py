@@ -40,7 +40,7 @@ class Comparison:
     high: Array
     """The ends of its 95% interval."""
     score: Array
-    """In standard deviations beyond both no change and the shared shift."""
+    """In standard deviations from the shared shift."""
     listed: Array
     is_compared: Array
     """False where the two sides observed no weekday in common."""

@@ -41,12 +41,6 @@ class Variation(NamedTuple):
         more = np.where(freedom > 0, np.maximum(dispersion - self.dispersion, 0), 0)
         return Variation(self.dispersion + more, self.doubt + more**2 / np.maximum(freedom, 1))
 
-    def times(self, factor: Array, freedom: Array) -> "Variation":
-        """Where deviates that were divided by this one still have a mean square of `factor`."""
-        factor = np.where(freedom > 0, np.maximum(factor, 1), 1)
-        more = self.dispersion * (factor - 1)
-        return Variation(self.dispersion + more, self.doubt * factor**2 + more**2 / np.maximum(freedom, 1))
-
     @property
     def freedom(self) -> Array:
         return np.asarray((self.dispersion**2 / (self.doubt + TINY)).clip(LEAST_FREEDOM, 1e6))

@@ -2,7 +2,7 @@
 
 Rules:
 - Each label is compared over the slots that both sides observed.
-- What the other labels share is its shift. It must have moved beyond that, and beyond no change.
+- What the other labels share is its shift. It is judged against that, but must itself have moved.
 - Its variation begins as counting noise. It is widened until it covers how unevenly its days have changed,
   how its earlier weeks differ, and how the labels of like size differ now.
 - Of a few labels, several may truly have changed. Their differences count only if most are far apart, and
@@ -91,9 +91,9 @@ class Verdict:
     level: Array
     variation: Variation
     score: Array
-    """In standard deviations, with the sign of the change. It is 0 between no change and the shift."""
+    """In standard deviations from the shift, with a sign. It is 0 unless the count itself has moved that way."""
     relative: Array
-    """The same against the shift alone."""
+    """The same, whatever the count itself has done."""
 
     @property
     def after(self) -> Array:
@@ -119,21 +119,14 @@ def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = Non
     sizes, voters = pair.sizes(shift.others), np.count_nonzero(shift.is_open)
     variation, has_weeks = Variation.of_counting(sizes.shape), len(sums) > ENOUGH_WEEKS
     if sums.shape[-1] > 2 and (voters < MANY_LABELS or not has_weeks):
-        variation = variation.times(*moderated(*_of_days(sides, has_shift), sizes, sizes))
+        variation = variation.at_least(*moderated(*_of_days(sides, has_shift), sizes, sizes))
     if len(sums) > 2:
         squares, freedom = _of_weeks(sums[1:], exposure[1:], has_shift)
         usual = pair.before / np.maximum(pair.weeks, 1)
-        variation = variation.times(*moderated(squares / variation.dispersion, freedom, usual, sizes))
+        variation = variation.at_least(*moderated(squares, freedom, usual, sizes))
     if least:
         variation = variation.at_least(least.dispersion, least.freedom)
-    squares = pair.deviates(shift.others) ** 2 / shift.blur(pair, variation.dispersion) / variation.dispersion
-    if voters >= MANY_LABELS:
-        factor, freedom = pooled(squares, 1.0 * shift.is_open, sizes, may_grow=not has_weeks).at(sizes)
-        variation = variation.times(factor, np.minimum(freedom, PRIOR_FREEDOM[1]))
-    elif voters >= LEAST_VOTERS and (typical := np.sort(squares[shift.is_open])[(voters - 1) // 2]) > 1:
-        factor = 1 + (typical / _MEDIAN_SQUARE - 1) * np.maximum(sizes / np.median(sizes[shift.is_open]), 1)
-        most = 1 + sizes * np.log(shift.level) ** 2 / variation.dispersion if has_weeks else np.inf
-        variation = variation.times(np.minimum(factor, most), np.array(voters - 1))
+    variation = variation.at_least(*_of_labels(pair, shift, variation.dispersion, has_weeks))
 
     def score(level: Array | float, blur: Array | float) -> Array:
         gap = pair.after - pair.before * level
@@ -142,7 +135,7 @@ def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = Non
         return variation.score(found / np.sqrt(variation.dispersion * blur))
 
     relative, plain = score(shift.others, shift.blur(pair, variation.dispersion)), score(1.0, 1.0)
-    both = np.sign(plain) * np.minimum(np.abs(plain), np.abs(relative)) * (plain * relative > 0)
+    both = relative * (plain * np.sign(relative) >= _FAR)
     return Verdict(pair, worth, shift.level, variation, both, relative)
 
 
@@ -210,6 +203,27 @@ def _median_level(pair: Pair, is_open: Array, votes: Array) -> Array:
         medians = np.nanmedian(ratios, axis=0)
     after, before = ((each * is_open).sum(axis=0) + 0.5 for each in pair[:2])
     return np.asarray(np.where(votes.sum(axis=0) >= LEAST_VOTERS, medians, after / before).clip(1e-9))
+
+
+def _of_labels(pair: Pair, shift: Shift, known: Array, has_weeks: bool) -> tuple[Array, Array]:
+    """A dispersion and its degrees of freedom, from how the labels differ now. So much is `known` already."""
+    squares, sizes = pair.deviates(shift.others) ** 2 / shift.blur(pair, known), pair.sizes(shift.others)
+    if (voters := np.count_nonzero(shift.is_open)) >= MANY_LABELS:
+        scale = known if has_weeks else 1.0
+        factor, freedom = pooled(squares / scale, 1.0 * shift.is_open, sizes, may_grow=not has_weeks).at(
+            sizes
+        )
+        return scale * factor, np.minimum(freedom, PRIOR_FREEDOM[1])
+    if (
+        voters < LEAST_VOTERS
+        or (typical := np.sort((squares / known)[shift.is_open])[(voters - 1) // 2]) <= 1
+    ):
+        return known, np.zeros(())
+    more = (typical / _MEDIAN_SQUARE - 1) * np.median(known[shift.is_open])
+    more = more * np.maximum(sizes / np.median(sizes[shift.is_open]), 1)
+    return known + np.minimum(more, sizes * np.log(shift.level) ** 2 if has_weeks else np.inf), np.array(
+        voters - 1
+    )
 
 
 def _of_weeks(sums: Array, exposure: Array, has_shift: bool) -> tuple[Array, Array]:
