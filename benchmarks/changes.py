@@ -89,7 +89,7 @@ def counts_of(sums: np.ndarray, first: datetime.date = MONDAY, squares: np.ndarr
 
 
 def drawn(feed: Feed, weeks: int, random: np.random.Generator, axis: int, change: float) -> list[Comparison]:
-    """By station and by fare. The first label of that axis has 20,000 taps a week, and changes in the last."""
+    """By station and by fare. The first label of that axis has 20,000 taps a week, and then changes."""
     stations = (
         120_000 * np.arange(1, feed.stations + 1) ** -feed.skew * random.lognormal(0, 0.3, feed.stations)
     )

@@ -163,8 +163,7 @@ def _of_days(cells: Weeks, days: Array, like: int | None = None) -> Verdict:
 def _wholes(cells: Weeks, labels: Verdict) -> list[Whole]:
     whole = judge_totals(cells, labels)
     after, before, scores = whole.after[:, 0], whole.before[:, 0], np.abs(whole.score[:, 0])
-    is_shared = (labels.level - 1) * before * np.sign(after - before) >= np.abs(after - before) / 2
-    is_shared |= (before == 0) | (len(labels.score) == 1)
+    is_shared = labels.are_shared(after, before) | (len(labels.score) == 1)
     return [
         Whole(day if len(after) > 1 else None, float(after[day]), float(before[day]), float(scores[day]))
         for day in np.flatnonzero((scores >= LEAST_DAY_SCORE) & is_shared).tolist()

@@ -71,7 +71,7 @@ def compare(
     is_moved = bool(whole.listed(FALSE_ALARMS / 4).item())
     figures = (each.item() for each in _figures(whole, whole.variation, weeks))
     total = Change(*figures, is_moved)  # type: ignore[call-arg]
-    is_shared = is_moved and (found.level.item() - 1) / total.change >= 0.5
+    is_shared = is_moved and found.are_shared(whole.after[0], whole.before[0]).item()
     listed = found.listed(FALSE_ALARMS / tables)
     if is_moved and not is_shared:  # The others may be too small to show that a giant has moved alone.
         is_giant = found.before > found.before.sum() * 0.9

@@ -6,7 +6,7 @@ Rules:
 - Its variation begins as counting noise. It is widened until it covers how unevenly its days have changed,
   how its earlier weeks differ, and how the labels of like size differ now.
 - Of a few labels, several may truly have changed. Their differences count only if most are far apart, and
-  where earlier weeks tell better, only up to the size of their shift.
+  where earlier weeks tell better, only up to half of their shift.
 - A fall must exceed what may have been lost, and a rise what may have been found.
 """
 
@@ -89,9 +89,11 @@ class Verdict:
     """In events."""
     worth: Array
     level: Array
+    others: Array
+    """The shift of each group, and the same without each label."""
     variation: Variation
     score: Array
-    """In standard deviations from the shift, with a sign. It is 0 unless the count itself has moved that way."""
+    """Standard deviations above the shift. It is 0 unless the count itself has moved that way."""
     relative: Array
     """The same, whatever the count itself has done."""
 
@@ -102,6 +104,13 @@ class Verdict:
     @property
     def before(self) -> Array:
         return np.asarray(self.pair.before * self.worth)
+
+    def are_shared(self, after: Array, before: Array) -> Array:
+        """By group, whether the shift makes half of this change in the total, whichever label is left out."""
+        sign, rest = np.sign(after - before), [each.sum(axis=0) - each for each in self.pair[:2]]
+        has_moved = sign * deviates(rest[0], rest[1], self.pair.times) >= 2
+        is_half = sign * (self.others - 1) * before >= np.abs(after - before) / 2
+        return np.asarray((has_moved & (is_half | (before == 0))).all(axis=0))
 
     def listed(self, chance: float) -> Array:
         """Where nothing has changed, anything is listed with at most this chance."""
@@ -136,7 +145,7 @@ def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = Non
 
     relative, plain = score(shift.others, shift.blur(pair, variation.dispersion)), score(1.0, 1.0)
     both = relative * (plain * np.sign(relative) >= _FAR)
-    return Verdict(pair, worth, shift.level, variation, both, relative)
+    return Verdict(pair, worth, shift.level, shift.others, variation, both, relative)
 
 
 def judge_totals(weeks: Weeks, labels: Verdict) -> Verdict:
@@ -221,9 +230,9 @@ def _of_labels(pair: Pair, shift: Shift, known: Array, has_weeks: bool) -> tuple
         return known, np.zeros(())
     more = (typical / _MEDIAN_SQUARE - 1) * np.median(known[shift.is_open])
     more = more * np.maximum(sizes / np.median(sizes[shift.is_open]), 1)
-    return known + np.minimum(more, sizes * np.log(shift.level) ** 2 if has_weeks else np.inf), np.array(
-        voters - 1
-    )
+    if has_weeks:
+        return known + np.minimum(more, sizes * (np.log(shift.level) / 2) ** 2), np.array(PRIOR_FREEDOM[1])
+    return known + more, np.array(voters + 1)
 
 
 def _of_weeks(sums: Array, exposure: Array, has_shift: bool) -> tuple[Array, Array]:

@@ -1,0 +1,178 @@
+"""The comparison of observed counts, as a pure function. benchmarks/changes.py calibrates it at length."""
+
+import datetime
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from elastic_cp.client.changes.comparison import compare
+from elastic_cp.client.changes.period import CannotTell, Counts, Period
+
+MONDAY = datetime.date(2025, 3, 3)
+STATIONS = 60_000 / np.arange(1, 41)
+FARES = np.array([150_000, 40_000, 20_000, 5000])
+SHAPE = np.array([1, 1, 1, 1, 1, 0.6, 0.4]) / 6
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+
+def day(number):
+    return MONDAY + datetime.timedelta(number)
+
+
+def sums_of(sizes, weeks=8, last=1.0, seed=0):
+    rates = np.outer(sizes, np.tile(SHAPE, weeks))
+    rates[:, -7:] *= np.reshape(last, (-1, 1))
+    return np.random.default_rng(seed).poisson(rates).astype(float)
+
+
+def counts_of(sums, first=0, labels=None, **more):
+    period = Period(tuple(map(day, range(first, first + sums.shape[1]))))
+    return Counts(period, labels or list(range(len(sums))), sums, **more)
+
+
+def with_period(counts, **fields):
+    return Counts(replace(counts.period, **fields), counts.labels, counts.sums, counts.squares)
+
+
+def listed(found):
+    return {label for label, is_listed in zip(found.labels, found.listed, strict=True) if is_listed}
+
+
+def changed(size, changes):
+    return np.array([changes.get(label, 1.0) for label in range(size)])
+
+
+def test_the_figures_are_the_newest_weeks_sum_and_the_mean_of_the_weeks_before():
+    found = compare(counts_of(sums := sums_of(STATIONS)))
+    assert np.array_equal(found.after, sums[:, -7:].sum(axis=1))
+    assert found.before == pytest.approx(sums[:, :-7].sum(axis=1) / 7)
+    assert found.change == pytest.approx(found.after / found.before - 1)
+    assert ((found.low < found.change) & (found.change < found.high)).all()
+    assert (found.total.before, found.total.after) == pytest.approx((found.before.sum(), found.after.sum()))
+    assert (found.before_dates, found.after_dates) == (
+        tuple(map(day, range(49))),
+        tuple(map(day, range(49, 56))),
+    )
+    assert not (listed(found) or found.total.listed or found.shared)
+
+
+@pytest.mark.parametrize("weeks", [2, 8])
+@pytest.mark.parametrize("sizes", [STATIONS, FARES, FARES[:3], FARES[:2], [500_000, 30], [9000]])
+def test_the_largest_label_is_listed_alone_and_is_no_shared_shift(sizes, weeks):
+    found = compare(counts_of(sums_of(sizes, weeks, changed(len(sizes), {0: 0.7}))))
+    assert listed(found) == {0} and found.total.listed and not found.shared
+    assert found.low[0] < -0.3 < found.high[0]
+
+
+def test_two_of_three_labels_share_no_shift():
+    found = compare(counts_of(sums_of(FARES[:3], last=[0.8, 0.8, 1])))
+    assert listed(found) == {0, 1} and not found.shared
+
+
+@pytest.mark.parametrize("weeks", [2, 8])
+@pytest.mark.parametrize("sizes", [STATIONS, FARES])
+def test_rain_is_listed_once_and_a_label_is_judged_against_it(sizes, weeks):
+    found = compare(counts_of(sums_of(sizes, weeks, 0.8)))
+    assert not listed(found) and found.shared.change == pytest.approx(-0.2, abs=0.01)
+    assert listed(compare(counts_of(sums_of(sizes, weeks, 0.8 * changed(len(sizes), {1: 0.7}))))) == {1}
+
+
+def test_a_label_that_stays_as_it_was_in_the_rain_has_not_changed():
+    assert not listed(compare(counts_of(sums_of(STATIONS, last=0.8 * changed(40, {3: 1.25})))))
+
+
+def test_a_label_that_always_varies_must_move_further():
+    sums = sums_of(STATIONS, last=changed(40, {2: 1.2, 3: 1.2}))
+    sums[2, :-7] *= np.repeat([0.8, 1.1, 1.25, 0.9, 0.75, 1.2, 1], 7)
+    assert listed(compare(counts_of(sums))) == {3}
+
+
+def test_a_closed_line_and_a_new_label_are_listed_and_a_stray_trip_is_not():
+    sums = sums_of([*STATIONS, 0, 0], 2, changed(42, dict.fromkeys(range(16), 0)))
+    sums[40, -1], sums[41, -7:] = 2, 50
+    found = compare(counts_of(sums))
+    assert listed(found) == {*range(16), 41} and not found.shared
+    assert (found.change[0], found.change[41]) == (-1, np.inf)
+
+
+def test_only_what_both_sides_observed_is_compared():
+    sums, observed = sums_of(STATIONS, 3), np.ones((40, 21), bool)
+    observed[0, -2:] = observed[1, :9] = observed[2, -7:] = False
+    found = compare(counts_of(sums * observed, observed=observed))
+    assert not (listed(found) or found.total.listed)
+    assert found.is_compared.tolist() == [label != 2 for label in range(40)]
+    assert (found.after[0], found.before[0]) == (
+        sums[0, 14:19].sum(),
+        (sums[0, :5] + sums[0, 7:12]).sum() / 2,
+    )
+    assert (found.after[1], found.before[1]) == (sums[1, 16:].sum(), sums[1, 9:14].sum())
+
+
+def test_a_closed_sunday_is_left_out_of_every_week():
+    sums = sums_of(STATIONS, 3)
+    found = compare(with_period(counts_of(sums[:, :-1]), closed=(day(20),)))
+    assert found.after_dates == tuple(map(day, range(14, 20))) and day(6) not in found.before_dates
+    assert not (listed(found) or found.total.listed)
+
+
+def test_earlier_counts_give_the_dates_that_are_lacking_and_may_have_other_labels():
+    sums = sums_of(STATIONS, 3)
+    earlier = counts_of(sums[::-1, :14], labels=list(range(40))[::-1])
+    found = compare(counts_of(sums[1:, 7:], 7, list(range(1, 40))), [earlier], since=day(14))
+    assert found.before[found.labels.index(5)] == sums[5, :14].sum() / 2
+    assert found.after[found.labels.index(0)] == 0
+
+
+def test_a_month_is_compared_weekday_by_weekday():
+    found = compare(counts_of(sums_of(STATIONS, 9)[:, :59]), since=day(28))
+    assert found.total.change == pytest.approx(0, abs=0.005) and not (listed(found) or found.total.listed)
+
+
+def test_a_fall_must_exceed_the_rise_in_incomplete_rows_and_the_erased_ones():
+    sums = sums_of(FARES, 2, [1, 1, 0.7, 1])
+    earlier, later = counts_of(sums[:, :7]), counts_of(sums[:, 7:], 7)
+    assert listed(compare(later, [earlier])) == {2}
+    for own, its in (
+        (with_period(later, incomplete={day(9): 6000}), earlier),
+        (with_period(later, undated=6000), earlier),
+        (later, with_period(earlier, erased=6000)),
+    ):
+        found = compare(own, [its])
+        assert not (listed(found) or found.total.listed) and found.high[2] > 0
+    alike = with_period(later, incomplete={day(9): 6000}), [with_period(earlier, incomplete={day(1): 6000})]
+    assert listed(compare(*alike)) == {2}
+    assert not listed(
+        compare(
+            with_period(earlier, dates=later.period.dates),
+            [with_period(later, dates=earlier.period.dates, incomplete={day(2): 6000})],
+        )
+    )
+
+
+def test_amounts_are_judged_in_events():
+    sums = sums_of(STATIONS, 2, changed(40, {4: 0.8}))
+    plain, cents = compare(counts_of(sums)), compare(counts_of(275 * sums, squares=275**2 * sums))
+    assert listed(cents) == {4} and cents.low == pytest.approx(plain.low)
+
+
+@pytest.mark.parametrize(
+    ("counts", "named", "needed"),
+    [
+        (counts_of(sums_of(FARES, 1)), {}, "fit two weeks or more"),
+        (counts_of(sums_of(FARES, 2)), {"since": day(20), "until": day(26)}, "name a period"),
+        (counts_of(sums_of(FARES, 2), observed=np.arange(14) < 7), {}, "outages leave no day"),
+        (with_period(counts_of(sums_of(FARES, 2)), uncounted=(day(3),)), {}, "without counting"),
+        (Counts(Period(), [0], np.ones((1, 1))), {}, "no dates"),
+    ],
+)
+def test_what_cannot_be_told_says_what_is_needed(counts, named, needed):
+    with pytest.raises(CannotTell, match=needed):
+        compare(counts, **named)
+
+
+def test_periods_without_dates_are_compared_whole():
+    sums = sums_of(STATIONS, 2, changed(40, {1: 0.8})).reshape(40, 2, 7).sum(axis=2)
+    earlier, later = (Counts(Period(), range(40), sums[:, [week]]) for week in range(2))
+    assert listed(compare(later, [earlier])) == {1}
