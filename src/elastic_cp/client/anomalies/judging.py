@@ -2,8 +2,8 @@
 
 Rules:
 - A day that has moved as a whole is listed once, and its cells are judged against that shift.
-- On a day that is far quieter than before, a label may go as it did at the weekend. On one that is far
-  busier, the earlier day says little, so a closure is judged by the other days of its kind.
+- On a day that is far quieter than before, a label may go as it did at the weekend.
+- A day's closure is also judged by all earlier days of its kind, so it is found after a holiday too.
 - A day lends its score to its worst hour, and a closure to the cell that holds it.
 - A model's cells are no observed counts, but a Poisson fit's total of each label is. Against a model, a cell
   is listed only where that total has moved with it, or where the label's whole day is empty.
@@ -57,16 +57,24 @@ def judged(asked: Question, hours: Weeks, shape: list[int], *, is_counted: bool)
     """`shape` is that of the modes whose cells the labels are."""
     hours = _without_outliers(with_true_worth(hours))
     days = hours.summed(-1)
-    by_day, by_week = judge(days), judge(week := days.shaped(lambda cells: cells.swapaxes(2, 3)))
-    wholes = _wholes(days, by_day) or _wholes(week, by_week)
+    by_day, week = judge(days), days.shaped(lambda cells: cells.swapaxes(2, 3))
+    shorter = np.argsort(shape)[:-1].tolist()  # Cells of several modes are too small to show as shut.
+    wholes = _wholes(days.over(shape, shorter)) or _wholes(week.over(shape, shorter))
     kinds = _kinds_of_days(by_day) * bool(shape)
     seen, expected, times = _sides(hours)
     gaps = seen - expected * by_day.level[:, None]
     shut, lost, is_common = _closures(days, by_day.level, kinds, seen, expected, times)
-    for day in np.flatnonzero(kinds > 0).tolist():
-        _add_closures_after_a_holiday(days, day, shut, expected)
+    for day in range(len(kinds) * (len(kinds) == DAYS_A_WEEK)):
+        for label, score, usual in _shut_days(days, by_day, day, kinds[day]):
+            own = expected[label, _days_like(day)].sum(axis=0)
+            if kinds[day] > 0:
+                expected[label, day] = usual * own / own.sum()
+                gaps[label, day] = seen[label, day] - expected[label, day]
+            if not shut[label, day].any():
+                shut[label, day, own.argmax()], lost[label, day, own.argmax()] = score, usual
 
     if not asked.time:
+        by_week = judge(week)
         found = np.abs(by_week.score * by_week.listed(FALSE_ALARMS))[..., None]
     else:
         found = _scores(days, kinds, FALSE_ALARMS / (1 + asked.is_by_hour))
@@ -115,7 +123,7 @@ def _closures(
         return Closures(np.zeros(seen.shape), np.zeros(seen.shape), np.zeros(seen.shape, bool))
     usual = expected * np.minimum(levels, 1)[:, None]
     for day in np.flatnonzero(kinds < 0).tolist():
-        if (weekend := expected[:, _days_like(_SUNDAY, day)].sum(axis=1)).any():
+        if (weekend := expected[:, _days_like(_SUNDAY)].sum(axis=1)).any():
             usual[:, day] = np.minimum(usual[:, day], weekend * usual[:, day].sum() / weekend.sum())
     worth = 1.0 if days.worth is None else days.worth[..., None]
     flat = (each.reshape(len(seen), -1) for each in (seen / worth, usual / worth, times))
@@ -123,16 +131,17 @@ def _closures(
     return Closures(scores, lost * worth, are_common)
 
 
-def _add_closures_after_a_holiday(days: Weeks, day: int, scores: Array, expected: Array) -> None:
-    """Of labels that were open on the earlier day, if any was. They are expected to go as on like days."""
-    like, before = _of_days(days, np.array([day]), like=day), expected[:, day].any(axis=1)
-    is_shut = (like.after <= CLOSED * like.before * like.level) & (
-        -like.relative >= least_score(FALSE_ALARMS / len(scores))
-    )
-    for label in np.flatnonzero(is_shut[:, 0] & (before | ~before.any())):
-        hours = expected[label, _days_like(day, day)].sum(axis=0)
-        expected[label, day] = hours / hours.sum() * (like.before * like.level)[label]
-        scores[label, day, hours.argmax()] = -like.relative[label, 0]
+def _shut_days(days: Weeks, by_day: Verdict, day: int, kind: int) -> list[tuple[int, float, float]]:
+    """Labels with their scores and usual counts. The earlier days of its kind tell more than one does."""
+    like = _of_days(days, np.array([day]), like=day)
+    usual, scores = (like.before * like.level)[:, 0], -like.relative[:, 0]
+    if kind < 0 and (weekend := _of_days(days, np.array([day]), like=_SUNDAY)).before.any():
+        scores = np.minimum(scores, -weekend.relative[:, 0])
+    before = by_day.before[:, day] * by_day.level[day]
+    was_open = (before > usual / UNUSUAL**2) | (kind > 0 and not before.any())
+    is_shut = was_open & (like.after[:, 0] <= CLOSED * usual) & (by_day.pair.weeks[:, day] > 0)
+    labels = np.flatnonzero(is_shut & (scores >= least_score(FALSE_ALARMS / by_day.score.size)))
+    return list(zip(labels.tolist(), scores[labels].tolist(), usual[labels].tolist(), strict=True))
 
 
 def _sides(cells: Weeks) -> tuple[Array, Array, Array]:
@@ -142,8 +151,8 @@ def _sides(cells: Weeks) -> tuple[Array, Array, Array]:
     return after * (scales > 0), earlier * scales, np.broadcast_to(1 / (scales + (scales == 0)), after.shape)
 
 
-def _days_like(day: int, but: int) -> list[int]:
-    return [own for own in range(DAYS_A_WEEK) if (own < WORKDAYS) == (day < WORKDAYS) and own != but]
+def _days_like(day: int) -> slice:
+    return slice(WORKDAYS) if day < WORKDAYS else slice(WORKDAYS, None)
 
 
 def _of_days(cells: Weeks, days: Array, like: int | None = None) -> Verdict:
@@ -153,20 +162,23 @@ def _of_days(cells: Weeks, days: Array, like: int | None = None) -> Verdict:
         own = np.broadcast_to(own, (*own.shape[:2], *cells.sums.shape[2:]))
         if like is None:
             return own[:, :, days].reshape(*own.shape[:2], -1, 1)
-        return np.concatenate([own[:1, :, days[0]], own[1:, :, _days_like(like, days[0])].sum(axis=2)])[
-            ..., None
-        ]
+        return np.concatenate([own[:1, :, days[0]], own[1:, :, _days_like(like)].sum(axis=2)])[..., None]
 
     return judge(cells.shaped(chosen))
 
 
-def _wholes(cells: Weeks, labels: Verdict) -> list[Whole]:
-    whole = judge_totals(cells, labels)
+def _wholes(cells: Weeks) -> list[Whole]:
+    """An unusual day is listed even in a week of such days, since its cells are judged against it."""
+    whole = judge_totals(cells, labels := judge(cells))
     after, before, scores = whole.after[:, 0], whole.before[:, 0], np.abs(whole.score[:, 0])
     is_shared = labels.are_shared(after, before) | (len(labels.score) == 1)
+    is_far = np.maximum(after, before) > UNUSUAL * np.minimum(after, before)
+    is_far &= (
+        np.abs(whole.pair.deviates()[:, 0]) >= LEAST_DAY_SCORE * labels.of_totals().dispersion[:, 0] ** 0.5
+    )
     return [
         Whole(day if len(after) > 1 else None, float(after[day]), float(before[day]), float(scores[day]))
-        for day in np.flatnonzero((scores >= LEAST_DAY_SCORE) & is_shared).tolist()
+        for day in np.flatnonzero(((scores >= LEAST_DAY_SCORE) | is_far) & is_shared).tolist()
     ]
 
 

@@ -105,6 +105,13 @@ class Verdict:
     def before(self) -> Array:
         return np.asarray(self.pair.before * self.worth)
 
+    def of_totals(self) -> Variation:
+        """As (groups, 1): what each group's total has from those of its labels that have not moved."""
+        sizes = self.pair.sizes() * self.worth**2 * (np.abs(self.score) < _FAR) + TINY
+        parts = sizes / sizes.sum(axis=0)
+        dispersion, doubt = self.variation.dispersion * parts, self.variation.doubt * parts**2
+        return Variation(dispersion.sum(axis=0)[:, None], doubt.sum(axis=0)[:, None])
+
     def are_shared(self, after: Array, before: Array) -> Array:
         """By group, whether the shift makes half of this change in the total, whichever label is left out."""
         sign, rest = np.sign(after - before), [each.sum(axis=0) - each for each in self.pair[:2]]
@@ -154,15 +161,8 @@ def judge_totals(weeks: Weeks, labels: Verdict) -> Verdict:
     sizes = labels.pair.sizes() * labels.worth + TINY
     worth = np.average(labels.worth * np.ones(sizes.shape), axis=0, weights=sizes)[:, None]
     sums = together.sums / worth[..., None]
-    parts = np.where(np.abs(labels.score) > _FAR, 0, sizes * labels.worth)
-    own = Variation(
-        *(
-            (each * (parts / (parts.sum(axis=0) + TINY)) ** power).sum(axis=0)[:, None]
-            for power, each in enumerate(labels.variation, 1)
-        )
-    )
     whole = Weeks(sums, together.exposure, None, weeks.lost / worth.min(), weeks.found / worth.min())
-    return replace(judge(whole, has_shift=False, least=own), worth=worth)
+    return replace(judge(whole, has_shift=False, least=labels.of_totals()), worth=worth)
 
 
 def _pair(after: Array, exposure: Array, earlier: Array, seen: Array) -> Pair:
