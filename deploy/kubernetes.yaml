@@ -38,6 +38,7 @@ spec:
       terminationGracePeriodSeconds: 60
       securityContext:
         runAsNonRoot: true
+        seccompProfile: {type: RuntimeDefault}
         fsGroup: 7400
         fsGroupChangePolicy: OnRootMismatch
       affinity:
@@ -50,6 +51,8 @@ spec:
       containers:
         - name: node
           image: elastic-cp
+          # The image's own working folder is on the read-only root.
+          workingDir: /tmp
           args:
             - node
             - --cluster=/etc/elastic-cp/cluster.json

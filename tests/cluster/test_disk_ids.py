@@ -58,8 +58,19 @@ def test_no_order_of_mounts_copies_and_crashes_brings_back_older_data(tmp_path, 
         ("8:1 / /", "8:1 {0} {0}", False),
         ("8:2 / {}", "8:1 {0} {0}", True),
         ("8:2 /part {}", "8:1 /mnt/disk/part {}", True),
+        ("8:2 / {}", "8:1 /disk {}", True),
+        ("8:1 /claims/old {}", "8:1 /claims/new {}", False),
+        ("8:1 /claims/old {}", "8:1 /others/new {}", True),
     ],
-    ids=["a new disk", "a new sandbox", "bare in a sandbox", "bare beneath a container's volume"],
+    ids=[
+        "a new disk",
+        "a new sandbox",
+        "bare in a sandbox",
+        "bare beneath a container's volume",
+        "bare at the host's root",
+        "a new volume of the same pool",
+        "a volume of another pool",
+    ],
 )
 def test_an_empty_folder_is_missing_only_at_another_place(
     tmp_path, config, monkeypatch, then, now, is_missing

@@ -49,11 +49,11 @@ def test_etcd_releases_that_cannot_serve_are_refused(tmp_path):
         program.chmod(0o700)
         return str(program)
 
-    for release in ("3.4.21", "3.5.8", "3.5.21", "3.6.0"):
+    for release in ("3.4.21", "3.5.8", "3.5.21", "3.6.6", "3.6.18"):
         assert find_program(etcd(release)).path == str(tmp_path / release)
     with pytest.raises(InputError, match=r"without TLS 1\.3"):
         find_program(etcd("3.4.18", go="1.12.17"))
-    for release in ("3.3.25", "3.4.16", "3.4.20", "3.5.0", "3.5.7"):
+    for release in ("3.3.25", "3.4.16", "3.4.20", "3.5.0", "3.5.7", "3.6.0", "3.6.5", "3.7.5", "4.0.0"):
         with pytest.raises(InputError, match=f"is etcd {release}"):
             find_program(etcd(release))
 

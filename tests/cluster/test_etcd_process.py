@@ -37,7 +37,7 @@ def test_etcd_is_asked_to_stop_and_killed_no_sooner_than_3_seconds_later(tmp_pat
 
 
 @pytest.mark.parametrize(
-    ("release", "prefix"), [((3, 5, 21), "experimental-"), ((3, 6, 0), ""), ((3, 7, 1), "")]
+    ("release", "prefix"), [((3, 5, 21), "experimental-"), ((3, 6, 0), ""), ((3, 6, 18), "")]
 )
 def test_etcd_gets_only_the_name_of_a_setting_that_its_release_knows(tmp_path, release, prefix):
     """3.6 ends at once if it is given both, by flags or by the environment."""

@@ -22,6 +22,13 @@ from elastic_cp.protocol.core.tasks import beside
 STOP_S = 3.0
 GARBAGE_PERCENT = 25
 """Of what etcd holds, which is its last 5,000 writes of any size. Go's default of 100 doubles that."""
+LEAST_PATCH = {(3, 4): 21, (3, 5): 8, (3, 6): 6}
+"""The first safe release of each series of etcd that the ledger can use.
+
+3.3 lacks flags that are used here. Before 3.4.21, a single member confirms a write before it is on the disk
+(etcd's issue 14370). 3.5 turned TLS 1.3 off at first. An early 3.6 can panic after members were replaced
+(issue 20340). 3.7 lists keys from its memory, so the checks for damage would no longer read the disk.
+"""
 _PR_SET_PDEATHSIG = 1
 
 Watch = Callable[[asyncio.subprocess.Process], Awaitable[object]]
@@ -44,13 +51,12 @@ def find_program(name: str | Path) -> Program:
     said = subprocess.run([path, "--version"], capture_output=True, env=_without_etcd_settings()).stdout
     release, go = _numbers(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", said), _numbers(rb"go(\d+)\.(\d+)", said)
     which = f"etcd {'.'.join(map(str, release))}" if release else "not etcd"
-    # 3.3 lacks flags that are used here. TLS 1.3 came with Go 1.13, and 3.5 turned it off at first.
-    # Before 3.4.21, a single member confirms a write before it is on the disk (etcd's issue 14370).
     if () < go < (1, 13):
         which += ", built without TLS 1.3"
-    elif release >= (3, 5, 8) or (3, 4, 21) <= release < (3, 5):
+    elif any(release[:2] == series and release[2] >= patch for series, patch in LEAST_PATCH.items()):
         return Program(path, release)
-    raise InputError(f"{path} is {which}; the ledger needs etcd 3.4.21 or a later 3.4, or 3.5.8 or later")
+    usable = ", or ".join(f"{a}.{b}.{patch} or a later {a}.{b}" for (a, b), patch in LEAST_PATCH.items())
+    raise InputError(f"{path} is {which}; the ledger needs etcd {usable}")
 
 
 def _numbers(pattern: bytes, text: bytes) -> tuple[int, ...]:

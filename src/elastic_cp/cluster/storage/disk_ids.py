@@ -4,7 +4,8 @@ Each start and stop stamps the folder, in `disk.json`, and keeps a copy off that
 In between, both go on to a later stamp whenever something reads the folder's, and now and then for snapshots.
 So a copy of a running folder has an earlier stamp, and one that is made after a crash has the recorded one.
 A folder's *place* is its path within its own file system. That differs between a disk and its bare mount
-point, and is the same on a disk that was wiped or exchanged.
+point, and is the same on a disk that was wiped or exchanged. A container's volume may be one of many folders
+in a pool. Another folder of that pool, mounted at the same point, counts as the same place.
 
     no record                        a first start
     the recorded stamp               the same folder, which may have been moved
@@ -126,7 +127,7 @@ class DiskId:
     @property
     def is_missing(self) -> bool:
         record = self._record_of_another()
-        return record is not None and record.path == str(self._folder) and record.place != self._place
+        return record is not None and record.path == str(self._folder) and not self._is_at(record)
 
     @property
     def is_replaced(self) -> bool:
@@ -257,13 +258,22 @@ class DiskId:
 
     def _record_of_another(self) -> Stamp | None:
         record, stamp = self._record, self._stamp
-        if (
-            record
-            and record.id == stamp.id
-            and (record.place == self._place or record.starts <= stamp.starts)
-        ):
+        if record and record.id == stamp.id and (self._is_at(record) or record.starts <= stamp.starts):
             return None
         return record
+
+    def _is_at(self, record: Stamp) -> bool:
+        """Whether the folder is at the recorded place, or at that place in another volume of its pool."""
+        if record.place == self._place:
+            return True
+        volume, then, now = self._mount.root, Path(record.place).parts, Path(self._place).parts
+        at = len(volume.parts) - 1
+        return (
+            bool(volume.name)
+            and record.mount_point == str(self._mount.point)
+            and len(then) == len(now)
+            and then[:at] + then[at + 1 :] == now[:at] + now[at + 1 :]
+        )
 
     def _close(self) -> None:
         if self._opened is not None:
