@@ -4,6 +4,8 @@ import os
 import re
 
 STALL_TIMEOUT_S = 600.0
+ON_ANY_MACHINE = "on any machine of the cluster"
+"""How a job says where it looked for an input that it did not find."""
 
 
 class ElasticError(Exception):

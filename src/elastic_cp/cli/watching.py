@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 import shlex
 import time
 from collections.abc import Iterator, Mapping
@@ -11,6 +12,7 @@ from typing import TYPE_CHECKING
 import elastic_cp
 from elastic_cp import submissions
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
+from elastic_cp.client.input_names import CLUSTER_VARIABLE
 from elastic_cp.client.status import OnStatus, Status
 from elastic_cp.client.time_left import TimeLeft
 from elastic_cp.client.wording import duration
@@ -92,6 +94,8 @@ def watching(cluster: Path | None, *, fits: bool = True) -> Iterator[OnStatus]:
         if latest is None and cluster:
             jobs.append(status.job)
             say(f"job {status.job}")
+        elif latest is None:
+            say(f"cluster: {_unnamed_cluster(status)}")
         if (latest is None or latest.shape is None) and status.shape is not None:
             say("\n".join(tensor_lines(status)))
         latest = status
@@ -100,8 +104,20 @@ def watching(cluster: Path | None, *, fits: bool = True) -> Iterator[OnStatus]:
         left = time_left.words((status.phase, status.state, status.epoch), status.phase_done, spent_s)
         show(stage, f"[{duration(spent_s)}] {status_line(status)}{left}")
 
+    if cluster and fits:
+        say(f"cluster: {cluster}")
     with advising(cluster, fits=fits) as jobs, progress_line() as show:
         yield on_status
+
+
+def _unnamed_cluster(status: Status) -> str:
+    default = os.environ.get(CLUSTER_VARIABLE)
+    if status.dataset and default:
+        return default
+    own = "a local one, started for this command"
+    if not default:
+        return own
+    return f"{own}. To fit files on {CLUSTER_VARIABLE}'s cluster, say --cluster {shlex.quote(default)}"
 
 
 @contextlib.contextmanager

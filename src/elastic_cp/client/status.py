@@ -1,6 +1,6 @@
 """What a client learns about jobs and nodes."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TypeAlias
 
 import msgspec
@@ -105,6 +105,18 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
         if self.drained:
             return "safe to stop" if self.safe_to_stop else "draining"
         return "catching up" if self.catching_up else "up"
+
+
+def too_few_machines(nodes: Sequence[Node]) -> list[str]:
+    """The note for a cluster whose running nodes are all on one machine, so that nothing can be saved."""
+    machines = {node.machine for node in nodes if node.alive}
+    if len(machines) != 1:
+        return []
+    return [
+        f"only the machine {machines.pop()} is running. Everything is saved on two machines, so fits and adds"
+        " stall until `elastic-cp node` runs on a second. To work on one machine alone, use"
+        " `elastic-cp cluster up`"
+    ]
 
 
 OnStatus: TypeAlias = Callable[[Status], None]

@@ -24,7 +24,7 @@ from elastic_cp.client.api.result import Result
 from elastic_cp.client.indices import counted_as, renumbered
 from elastic_cp.client.input_names import dataset_in, paths_in
 from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, with_list_read
-from elastic_cp.client.status import Node, Status
+from elastic_cp.client.status import Node, Status, too_few_machines
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
 from elastic_cp.cluster import local
@@ -243,7 +243,7 @@ class Cluster:
 
     async def _survey(self) -> tuple[list[Node], list[Status], list[str]]:
         nodes, (found, notes) = await both(self._nodes(), self._overview())
-        return nodes, found, notes
+        return nodes, found, [*too_few_machines(nodes), *notes]
 
     async def _overview(self) -> tuple[list[Status], list[str]]:
         members_out = _members_out(self.config, self._control.network)

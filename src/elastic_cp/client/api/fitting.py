@@ -16,13 +16,17 @@ from elastic_cp.client.results.staging import check_destination, nearest_folder
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.status import OnStatus
 from elastic_cp.cluster import local
-from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError
+from elastic_cp.errors import ON_ANY_MACHINE, STALL_TIMEOUT_S, ElasticError, InputError
 from elastic_cp.resources import parse_memory, work_folder
 
 if TYPE_CHECKING:
     from elastic_cp.client.api.cluster import Cluster
     from elastic_cp.client.api.job import Job
     from elastic_cp.client.api.result import Result
+
+_ON_THIS_MACHINE = (
+    "on this machine. Files are fitted on a local cluster unless --cluster names the one that has them"
+)
 
 
 def fit(
@@ -119,6 +123,8 @@ def fit(
                 on_status=on_status,
             )
         except (ElasticError, OSError) as error:
+            if starting and isinstance(error, InputError) and str(error).endswith(ON_ANY_MACHINE):
+                raise InputError(str(error).replace(ON_ANY_MACHINE, _ON_THIS_MACHINE)) from None
             if not job.has_succeeded:
                 raise
             where = _rescue(job) if starting else f"on the cluster, as job {job.id}"

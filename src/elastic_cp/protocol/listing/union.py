@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from elastic_cp.errors import InputError
+from elastic_cp.errors import ON_ANY_MACHINE, InputError
 from elastic_cp.protocol.core.folders import FolderRecord
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.epochs.view import some
@@ -41,7 +41,7 @@ class Found:
                 others = [each for each in troubles.values() if each.text == trouble.text]
                 raise InputError(trouble.text if len(others) > 1 else f"{trouble.text}, on {machine}")
         if self.unmatched and not self.is_open:
-            raise InputError(f"{self.unmatched[0]}: no table file is there, on any machine of the cluster")
+            raise InputError(f"{self.unmatched[0]}: no table file is there, {ON_ANY_MACHINE}")
         return None if self.is_open else self.sources
 
     def waited_for(self) -> list[str]:
