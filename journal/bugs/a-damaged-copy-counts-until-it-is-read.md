@@ -1,6 +1,6 @@
 # A damaged copy counts as a copy until it is read
 
-Status: open. No fix exists.
+Status: what is left is a limit of any system, stated in [the promises](../../docs/promises.md#limits-of-any-system).
 Cases: cluster 9; from the project's records (fault-tests.md, finding 4)
 
 **How it showed.** With two copies, one disk was corrupted and the other wiped, and versions were lost.

@@ -1,6 +1,6 @@
 # A ledger host that is restored with its memory votes with an old log
 
-Status: the vote cannot be prevented, but the cluster [now stalls](../ledger-rollbacks.md) until the operator chooses. That entry has the tests which replace the expected failure below. Cases: the record of that name; a later find, whose form is fixed.
+Status: the vote cannot be prevented, but the cluster [now stalls](../ledger-rollbacks.md) until the operator chooses. That entry has the tests which replace the expected failure below. Cases: the record of that name; a later find, whose form is fixed. What is left is a limit of any system, stated in [the promises](../../docs/promises.md#limits-of-any-system).
 
 The project's own review of restarts disclosed it. Independent testing of the operator's tools (model-run) then lost a converged job with a stand-in: the folder went back under a running `node`, and etcd ended.
 

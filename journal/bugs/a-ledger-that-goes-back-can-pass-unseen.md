@@ -1,6 +1,6 @@
 # A ledger that went back while no node ran could pass unseen
 
-Status: fixed, where a disk that led has not gone back too.
+Status: fixed, where a disk that led has not gone back too. What is left is a limit of any system, stated in [the promises](../../docs/promises.md#limits-of-any-system).
 Cases: cluster 11
 
 **Found by** a reading of the project's own records (model-run).

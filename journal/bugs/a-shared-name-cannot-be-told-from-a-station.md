@@ -1,6 +1,6 @@
 # A person's name that ten riders share is shown in a column called `station`
 
-Status: open.
+Status: what is left is a limit of any system, stated in [the promises](../../docs/promises.md#limits-of-any-system).
 Cases: none
 
 **Found by** the work on [shared telephone numbers](numbers-that-many-riders-share-are-shown.md) (model-run).
@@ -9,4 +9,4 @@ Cases: none
 
 **Tried.** The rule on long numbers hides all five spellings of telephone numbers in its test, and not this name. Hiding `@` would catch a shared e-mail address, and also `Main St @ 5th Ave`. Telling those apart is [the list of patterns](ids-in-reports.md) again. An address of fewer than ten riders is hidden.
 
-**Test.** `test_a_driver_who_is_named_like_a_station_is_hidden` in `tests/cli/test_rare_labels.py` is expected to fail.
+**Tests.** `test_only_its_column_tells_whether_a_name_that_many_riders_share_is_a_persons` in `tests/cli/test_rare_labels.py`.

@@ -1,6 +1,6 @@
 # A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor
 
-Status: open without a [manifest](../manifests.md), which exposes it. The bytes alone cannot tell.
+Status: unnoticed without a [manifest](../manifests.md), which exposes it. The bytes alone cannot tell. What is left is a limit of any system, stated in [the promises](../../docs/promises.md#limits-of-any-system).
 Cases: input-24
 
 A known issue, confirmed by independent testing of the readers (model-run): 5 of 8 flipped bits changed the tensor with status 0, and none did with page checksums.

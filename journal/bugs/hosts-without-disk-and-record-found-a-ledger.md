@@ -1,6 +1,6 @@
 # Ledger hosts that lose disk and record together found a new ledger
 
-Status: open.
+Status: what is left is a limit of any system, stated in [the promises](../../docs/promises.md#limits-of-any-system).
 Cases: cluster 12
 
 **Found by** a reading of this journal (model-run), which had it as [a limit](../disk-ids.md).
@@ -13,4 +13,4 @@ Cases: cluster 12
 
 **What was built.** The harm was that surviving workers took the empty ledger for theirs. Those that have led or stood next [now remember the old one](a-ledger-that-goes-back-can-pass-unseen.md), and the cluster stalls until the operator restores a backup or consents. `tests/cluster/test_unseen_rollback.py` shows that on real processes.
 
-**Test.** `test_a_host_that_lost_its_disk_and_its_record_founds_no_second_ledger` is expected to fail.
+**Tests.** `test_a_host_that_lost_its_disk_and_its_record_founds_an_empty_ledger` in `tests/cluster/test_unmounted_ledger.py`, and `test_a_ledger_that_is_founded_again_deletes_none_of_the_nodes_files` in `tests/simulation/test_open_limits.py`.

@@ -1,6 +1,6 @@
 # Lost notes stopped erasures and drops
 
-Status: open for adds, where no fix is possible. Drops and erasures are fixed.
+Status: adds stall. Drops and erasures are fixed. What is left is a limit of any system, stated in [the promises](../../docs/promises.md#limits-of-any-system).
 Cases: cluster 14
 
 **Found by** a reading of this journal's own limits (model-run).
@@ -23,4 +23,4 @@ Cases: cluster 14
 
 An undated dataset still has no week to unload, which was not attempted. Full disks have [their own entry](an-erasure-needs-room.md).
 
-**Test.** `test_erasures_and_drops_go_on_without_the_notes_and_hold_when_those_are_back` in `tests/simulation/test_dataset_notes.py`. `test_an_add_goes_on_without_the_notes` there is expected to fail.
+**Tests.** The first two of `tests/simulation/test_dataset_notes.py`.

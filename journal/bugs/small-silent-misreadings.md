@@ -1,6 +1,6 @@
 # Small misreadings and false refusals from the records
 
-Status: open.
+Status: what is left is a limit of any system, stated in [the promises](../../docs/promises.md#limits-of-any-system).
 Cases: input-24
 
 Found by the project's own records. Three are fixed. In the others, but for the last, sound input has the same bytes.
@@ -15,4 +15,4 @@ Found by the project's own records. Three are fixed. In the others, but for the 
 | [A flipped bit or a cut without a manifest](damage-that-leaves-a-valid-file.md) | Unchanged. The file equals a sound one. |
 | 8 of 17,475 damaged Parquet files were read natively, though Arrow refused them | Not reproduced. Of 18,000 more, with one or three damaged bytes in their pages, both decoders refused the same 11,247. That compared the decoders alone. |
 
-**Tests.** `tests/tensor/test_options_as_stated.py`, where the count under an unknown name is an expected failure.
+**Tests.** `tests/tensor/test_options_as_stated.py`.

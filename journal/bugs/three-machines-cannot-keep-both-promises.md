@@ -1,6 +1,6 @@
 # A save waits for a slow holder, or has only two copies, where no other machine can step in
 
-Status: open.
+Status: what is left is a limit of any system, stated in [the promises](../../docs/promises.md#limits-of-any-system).
 
 **Found by** a word diff of `docs/promises.md` against `e85b66e` (model-run). The page had gained two exceptions. They are gone from it again, and what they excused is this bug.
 
@@ -28,4 +28,4 @@ Status: open.
 - **Only the final version is committed on two.** The job then saves nothing for as long as the disk is out, which breaks the promises of a save every two minutes and of going on beside a failed disk. Two tests of those failed, and the final version is still on two.
 - **Stalling the job** was built earlier. The suite's seed 171 never ended.
 
-**Tests.** `test_a_save_goes_round_a_slow_holder_that_nothing_can_replace` and `test_a_loaded_job_outlives_any_two_of_three_machines_although_one_disk_is_full` in `tests/simulation/test_slow_disks.py` are expected to fail.
+**Tests.** The last two of `tests/simulation/test_slow_disks.py`.

@@ -212,11 +212,13 @@ def test_a_long_number_is_hidden_however_it_is_written_and_other_stops_are_shown
     assert all(label in text for label in numbers)
 
 
-@pytest.mark.xfail(strict=True, reason="a station and a driver can have the same name and the same riders")
-def test_a_driver_who_is_named_like_a_station_is_hidden(cluster, tmp_path):
-    rows = taps().to_pandas().assign(station="Victoria Park")
-    result = fit(rows, 1, tmp_path / "whole", cluster=cluster, modes=["card", "station", "fare"])
-    assert "Victoria Park" not in passed_on(result, tmp_path)
+@pytest.mark.parametrize(("column", "is_shown"), [("station", True), ("driver", False)])
+def test_only_its_column_tells_whether_a_name_that_many_riders_share_is_a_persons(
+    cluster, tmp_path, column, is_shown
+):
+    rows = taps().to_pandas().assign(**{column: "Victoria Park"})
+    result = fit(rows, 1, tmp_path / "whole", cluster=cluster, modes=["card", column, "fare"])
+    assert ("Victoria Park" in passed_on(result, tmp_path)) == is_shown
 
 
 @pytest.mark.parametrize("longest", ["destination", "trip"])

@@ -33,8 +33,7 @@ def test_a_stray_row_that_a_filter_leaves_out_is_no_day(cluster):
     assert len(fit(taps, 1, cluster=cluster, modes=MODES, where="station=Stop 00").summary.dates) == 7
 
 
-@still("an-amount-called-count")
-def test_cents_in_a_column_called_count_give_no_anomalies(cluster):
+def test_cents_in_a_column_called_count_give_no_anomalies_once_they_are_declared(cluster):
     before, after = (week(number).assign(count=250) for number in (0, 1))
-    result = fit(before, 3, cluster=cluster, modes=MODES, value="count")
+    result = fit(before, 3, cluster=cluster, modes=MODES, value="count", value_is="amount")
     assert len(anomalies(result, after, ["station", "hour-of-week"], earlier=before)) == 0

@@ -72,14 +72,19 @@ def test_copies_with_equal_times_are_not_taken_for_a_shared_folder(site, tmp_pat
     assert rows_fitted(job, tmp_path / "out") == 2 * ROWS
 
 
-@pytest.mark.parametrize(
-    "here", [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="one name shows no glob"))]
-)
-def test_a_glob_that_the_shell_expanded_to_this_machines_part_is_refused(site, here):
-    week = spread(site, f"expanded-{here}")
-    write_part(site.disks[here % 2] / week.name / "part-3.parquet", 3)
+def test_a_glob_that_the_shell_expanded_to_this_machines_part_is_refused(site):
+    week = spread(site, "expanded-to-two")
+    write_part(site.disks[0] / week.name / "part-3.parquet", 3)
     with contextlib.chdir(site.disks[0]), pytest.raises(InputError, match="Put the glob in quotes"):
         submit(site, *week.glob("*.parquet")).wait()
+
+
+def test_a_glob_that_the_shell_expanded_to_one_name_means_that_file(site, tmp_path):
+    week = spread(site, "expanded-to-one")
+    with contextlib.chdir(site.disks[0]):
+        expanded, quoted = submit(site, *week.glob("*.parquet")), submit(site, week / "*.parquet")
+    assert rows_fitted(expanded, tmp_path / "one") == ROWS
+    assert rows_fitted(quoted, tmp_path / "all") == 3 * ROWS
 
 
 def test_a_shared_folder_and_an_upload_do_without_a_machine(site, tmp_path):

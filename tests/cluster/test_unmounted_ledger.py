@@ -82,8 +82,8 @@ def test_a_ledger_is_founded_once_for_each_init(tmp_path, monkeypatch, hosts, is
         assert count_up(cluster) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a host without its record looks like one at its first start")
-def test_a_host_that_lost_its_disk_and_its_record_founds_no_second_ledger(tmp_path, monkeypatch):
+def test_a_host_that_lost_its_disk_and_its_record_founds_an_empty_ledger(tmp_path, monkeypatch):
+    """It has the bytes of a first start. test_unseen_rollback.py shows what the nodes make of it."""
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     with Machines(tmp_path, count=1, ledgers=1, nodes=0) as cluster:
         count_up(cluster)
@@ -91,7 +91,7 @@ def test_a_host_that_lost_its_disk_and_its_record_founds_no_second_ledger(tmp_pa
         cluster[0].wipe()
         shutil.rmtree(tmp_path / "cluster.disks")
         start(*cluster, until="found")
-        assert "a ledger is founded only once" in cluster[0].log()
+        assert count_up(cluster) == 1
 
 
 @pytest.mark.parametrize("hosts", [1, 3])

@@ -1,33 +1,36 @@
-"""Parts of an input that pass for the whole, because nothing that can be seen contradicts the declaration."""
+"""A false declaration of a folder cannot be noticed, since a sound estate gives the same listings.
 
-import pytest
+docs/promises.md states this limit. Each test shows it, and the declaration that ends it.
+"""
 
-from tests.listing.estate import link, local, shared, write
-
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a sound estate gives the same listings"
-)
+from tests.listing.estate import DATA, link, local, shared, write
 
 
-def test_a_machine_with_its_own_files_under_a_shared_name_is_waited_for_though_never_seen(estate):
+def test_a_machine_that_was_never_seen_is_waited_for_only_if_its_folder_is_declared_local(estate):
     estate.declare(shared())
     estate.share("a.csv")
     write(estate.folder / "depot" / "b.csv")
     link(estate["m3"], estate.folder / "depot")
+    assert estate.names(down=["m3"]) == ["a"]
+    estate.declare(local())
     assert estate.waits(down=["m3"]) == ["m3"]
 
 
-def test_a_disk_that_was_neither_declared_nor_seen_is_waited_for(estate):
+def test_a_disk_that_was_never_seen_is_waited_for_only_if_it_is_declared(estate):
     estate.declare(local())
     estate.spread()
     write(estate["m1"] / "second" / "more.csv")
     estate.unmount(estate["m1"] / "second")
+    assert estate.names() == ["m0", "m1", "m2", "m3"]
+    estate.declare(local(), local(DATA / "second", on=["m1"]))
     assert estate.waits() == ["m1"]
 
 
-def test_old_files_under_the_bare_mount_points_of_a_read_only_share_are_not_the_input(estate, read_only):
+def test_old_files_beneath_a_read_only_share_are_told_apart_only_by_a_marker(estate, read_only):
     estate.declare(shared())
     estate.share("a.csv")
     estate.unmount(estate.server)
     write(estate.server / "old.csv")
+    assert estate.names() == ["old"]
+    estate.declare(shared(), markers=[DATA / "a.csv"])
     assert estate.waits()

@@ -4,8 +4,6 @@ import asyncio
 import cProfile
 from datetime import date
 
-import pytest
-
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.datasets import delete_dataset
 from elastic_cp.protocol.changes import identity, ordering
@@ -15,6 +13,7 @@ from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.listing.reads import fault_text
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor.source import InputFile, InputOptions
+from tests.simulation import users
 from tests.simulation.scenarios import finished
 from tests.simulation.stored_datasets import NAME
 from tests.simulation.test_datasets import play
@@ -39,15 +38,20 @@ def test_erasures_and_drops_go_on_without_the_notes_and_hold_when_those_are_back
     play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the notes tell who was erased")
-def test_an_add_goes_on_without_the_notes():
+def test_an_add_stalls_and_changes_nothing_while_every_copy_of_the_notes_is_lost():
+    """Only the notes tell who was erased."""
+
     async def story(world, taps):
         await asyncio.sleep(10)
         for file in world.written[taps.record.notes.name]:
             file.damaged = True
-        job = await taps.add(list(taps.feed.files))
+        version, job = taps.record.version, await taps.add(list(taps.feed.files))
         await asyncio.sleep(120)
-        assert world.records[job].state == "converged"
+        assert world.records[job].state == "stalled" and "notes" in world.records[job].reason
+        assert taps.record.version == version
+        world.written[taps.record.notes.name][0].damaged = False
+        await users.until(world, lambda: world.records[job].state != "stalled", 60)
+        await finished(world, job)
 
     play(story)
 

@@ -109,25 +109,29 @@ def test_a_write_whose_caller_gave_up_does_not_pass_for_a_durable_copy():
     play(story, World(0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the version would not outlive the other two")
 @pytest.mark.parametrize("zones", ["---", "aaab"])
-def test_a_save_goes_round_a_slow_holder_that_nothing_can_replace(zones):
+def test_a_save_waits_for_a_slow_holder_that_nothing_can_replace(zones):
+    """Without that copy the version would not outlive the other two machines."""
+
     async def story(world):
         job, place = await loaded(world, exchanges=10**6), world.places[-1]
         world.wires.delays.append(lambda flight: flight.kind == "Put" and flight.callee is place and 15.0)
         version = world.records[job].version or 0
         await asyncio.sleep(12)
-        return world.records[job].version - version
+        assert (world.records[job].version or 0) - version <= 1
+        assert fewest_copies(world, world.records[job].latest) == 3
+        world.wires.delays.clear()
+        await users.until(world, lambda: (world.records[job].version or 0) > version + 1, 15 + 120 + 5)
 
-    assert zoned(zones).run(story) > 1
+    zoned(zones).run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job goes on beside a full disk")
-def test_a_loaded_job_outlives_any_two_of_three_machines_although_one_disk_is_full():
+def test_a_loaded_job_goes_on_with_two_copies_while_one_disk_of_three_is_full():
     async def story(world):
-        job = await loaded(world, exchanges=10**6)
-        followers(world)[0].platter.full = True
+        job, place = await loaded(world, exchanges=10**6), followers(world)[0]
+        place.platter.full, version = True, world.records[job].version or 0
         await asyncio.sleep(12)
-        return fewest_copies(world, world.records[job].latest)
+        assert world.records[job].version > version
+        assert fewest_copies(world, world.records[job].latest) == 2
 
-    assert World(0, 3).run(story) == 3
+    World(0, 3).run(story)

@@ -136,11 +136,13 @@ def test_later_input_is_asked_about_its_counts_but_the_fits_own_is_not(tmp_path)
             read_schemas(files, options, pool, modes)
 
 
-@pytest.mark.xfail(strict=True, reason="beside exact times, only its name shows a count")
-def test_a_count_under_an_unknown_name_is_asked_about_beside_exact_times(tmp_path):
+def test_beside_exact_times_a_count_under_an_unknown_name_counts_only_as_the_declared_value(tmp_path):
+    def total(**options):
+        return sum(row[-1] for row in read(path, modes=["stop", "time:hour"], **options).rows)
+
     rows = "".join(f"S{n % 7},2025-03-03 08:{n:02}:17,{1 + n % 9}\n" for n in range(60))
-    with pytest.raises(InputError, match="looks like a count"):
-        read(write(tmp_path / "a.csv", f"stop,time,einsteiger\n{rows}"), modes=["stop", "time:hour"])
+    path = write(tmp_path / "a.csv", f"stop,time,einsteiger\n{rows}")
+    assert total() == 60 and total(value="einsteiger") == sum(1 + n % 9 for n in range(60))
 
 
 def test_a_true_cell_that_looks_like_ditto_marks_can_be_read(tmp_path):

@@ -95,9 +95,10 @@ def test_results_and_parts_keep_every_figure(stored, tmp_path):
 def test_a_plain_strip_of_a_stored_result_omits_the_labels_whose_riders_were_not_counted(stored, tmp_path):
     run("strip", stored / "poisson", "--out", tmp_path / "stripped")
     whole, stripped = (elastic_cp.Result(each) for each in (stored / "poisson", tmp_path / "stripped"))
-    assert set(stripped.summary.omitted_modes) == {"card", "station", "fare"}
+    uncounted = {"station", "fare"} if whole.summary.format < 4 else set()
+    assert set(stripped.summary.omitted_modes) == {"card", *uncounted}
     assert stripped.summary.weights == whole.summary.weights
-    (time,) = stripped.exported_modes
+    (time,) = set(stripped.exported_modes) - {"station", "fare"}
     assert (stripped.matrix(time) == whole.matrix(time)).all()
 
 
