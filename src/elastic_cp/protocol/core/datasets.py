@@ -165,6 +165,8 @@ class Pin(msgspec.Struct, frozen=True):
     dataset: str
     version: int
     """The job reads this one or a later one."""
+    epoch: int = 0
+    """The latest that has chosen a version. An earlier one's list of files is void, whenever it lands."""
 
 
 class VersionRead(msgspec.Struct, frozen=True, kw_only=True):
@@ -176,6 +178,11 @@ class VersionRead(msgspec.Struct, frozen=True, kw_only=True):
     long_mode: int
     options: InputOptions
     seen: Seen = NOTHING_SEEN
+    epoch: int = 0
+    """Of a job that pins it: the one that has chosen it."""
+
+    def is_void_beside(self, pin: Pin | None) -> bool:
+        return pin is not None and self.epoch < pin.epoch
 
 
 class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):

@@ -97,6 +97,10 @@ def follows(record: RecordT, known: RecordT) -> bool:
     )
 
 
+def _standing(inputs: Inputs | None, record: JobRecord) -> Inputs | None:
+    return None if inputs and inputs.dataset and inputs.dataset.is_void_beside(record.pin) else inputs
+
+
 def _key_of(record: JobRecord | DatasetRecord) -> str:
     return f"jobs/{record.id}" if isinstance(record, JobRecord) else f"datasets/{record.name}"
 
@@ -219,11 +223,12 @@ class Registry:
         return await self._swap(f"jobs/{job}", JobRecord, if_found)
 
     async def inputs(self, record: JobRecord) -> Inputs | None:
-        return await self._read(f"inputs/{record.id}/{record.run}", Inputs)
+        return _standing(await self._read(f"inputs/{record.id}/{record.run}", Inputs), record)
 
     async def fix_inputs(self, record: JobRecord, inputs: Inputs) -> Inputs:
-        """The first list to be written stands."""
-        fixed = await self._swap(f"inputs/{record.id}/{record.run}", Inputs, lambda found: found or inputs)
+        """The first list to be written stands, unless a later epoch has pinned the dataset anew."""
+        key = f"inputs/{record.id}/{record.run}"
+        fixed = await self._swap(key, Inputs, lambda found: _standing(found, record) or inputs)
         if inputs.sources and not fixed.sources:
             raise InputError(f"job {record.id} was deleted")
         return fixed

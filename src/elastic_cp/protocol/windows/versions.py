@@ -27,7 +27,7 @@ from elastic_cp.tensor.stored.columns import Holding
 def existing(name: str, dataset: DatasetRecord | None) -> tuple[DatasetRecord, VersionRead]:
     if dataset is None or dataset.schema is None:
         raise InputError(f"there is no dataset {name}; `dataset list` names those of the cluster")
-    own = {field: getattr(dataset, field) for field in VersionRead.__struct_fields__}
+    own = {field: getattr(dataset, field) for field in VersionRead.__struct_fields__ if field != "epoch"}
     return dataset, replace(VersionRead(**own), options=replace(dataset.options, unknown=None))
 
 
@@ -118,7 +118,7 @@ async def job_inputs(view: View) -> Inputs:
         return await fixed_inputs(view)
     writer, registry = view.writer, view.cluster.registry
     if (inputs := await registry.inputs(writer.record)) is None:
-        pin = Pin(name, existing(name, await current(registry, name))[0].version)
+        pin = Pin(name, existing(name, await current(registry, name))[0].version, view.epoch.number)
         await writer.write(lambda record: replace(record, pin=pin))
         dataset = await with_outages(view, existing(name, await current(registry, name))[0])
         found, options = await view.cluster.host.threads.compute(
@@ -127,7 +127,8 @@ async def job_inputs(view: View) -> Inputs:
         view.spec = traces.having_read(writer.record, view.spec, dataset.version)
         await complete_options(view, options)
         share = await sizing.kept_share(view, dataset, found, lambda: _located(view, found))
-        inputs = await fix(view, sizing.scaled(found.sources, share), found.schema, found.dataset)
+        read = found.dataset and replace(found.dataset, epoch=pin.epoch)
+        inputs = await fix(view, sizing.scaled(found.sources, share), found.schema, read)
     if not inputs.sources:  # The job has been deleted.
         raise Superseded
     return await _located(view, inputs)
