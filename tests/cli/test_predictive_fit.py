@@ -5,7 +5,7 @@ import pytest
 
 from elastic_cp import fit
 from tests.model.planted import events, planted
-from tests.model.second_draw import draws, true_fit
+from tests.model.second_draw import draws, holds, true_fit
 
 SHAPE = (1500, 40, 30)
 
@@ -26,8 +26,8 @@ def fitted(cluster, rows, rank, **options):
 def test_shuffled_columns_have_a_fit_and_predict_nothing(cluster, loss, grid):
     real = fitted(cluster, trips(), 4, loss=loss, grid=grid)
     noise = fitted(cluster, np.random.default_rng(1).permuted(trips(), axis=0), 8, loss=loss, grid=grid)
-    assert 0.5 * real.fit < real.predictive_fit < real.fit
-    assert noise.fit > 0.05 and noise.predictive_fit < 0.005
+    assert 0.5 * real.fit < real.predictive_interval[0] < real.predictive_interval[1] < real.fit
+    assert noise.fit > 0.05 and np.mean(noise.predictive_interval) < 0.005
 
 
 def test_it_is_what_the_smoothed_prediction_gains_on_trips_that_the_job_never_saw(cluster):
@@ -42,9 +42,7 @@ def test_it_is_what_the_smoothed_prediction_gains_on_trips_that_the_job_never_sa
     assert smoothed[known].min() > 0
     gain = np.log(smoothed[known] * len(seen) ** 2 / null[known]).sum() * len(seen) / len(unseen)
     summary = result.summary
-    assert result.predictive_fit == pytest.approx(
-        gain / (summary.null_loss - summary.saturated_loss), abs=0.02
-    )
+    assert holds(result.predictive_interval, gain / (summary.null_loss - summary.saturated_loss))
     assert np.log(smoothed[known]).mean() > np.log(plain[known] + 1e-10).mean()
 
 
@@ -60,7 +58,8 @@ def test_a_dense_signed_tensor_predicts_nearly_as_well_as_it_fits(cluster):
         fit((np.argwhere(data), values), 3, loss="gaussian", cluster=cluster)
         for values in (data.ravel(), np.random.default_rng(0).normal(size=data.size))
     )
-    assert real.predictive_fit == pytest.approx(real.fit, abs=0.05) and noise.predictive_fit < 0.02
+    assert np.mean(real.predictive_interval) == pytest.approx(real.fit, abs=0.05)
+    assert np.mean(noise.predictive_interval) < 0.02
 
 
 @pytest.mark.parametrize(
@@ -76,14 +75,14 @@ def test_a_dense_signed_tensor_predicts_nearly_as_well_as_it_fits(cluster):
 def test_it_is_what_the_model_gains_on_a_second_draw(cluster, loss, shape, mean):
     seen, unseen = draws(np.random.default_rng(2), loss, shape, mean)
     result = fit((np.argwhere(seen), seen[seen != 0]), 4, loss=loss, cluster=cluster)
-    assert result.predictive_fit == pytest.approx(true_fit(result, loss, seen, unseen), abs=0.02)
+    assert holds(result.predictive_interval, true_fit(result, loss, seen, unseen))
 
 
 def test_the_zeros_of_a_dense_tensor_are_held_out_too(cluster):
     loss = "bernoulli-odds"
     seen, *unseen = draws(np.random.default_rng(2), loss, (300, 24, 20), 1.0, 4)
     result = fit((np.argwhere(seen), seen[seen != 0]), 8, loss=loss, cluster=cluster)
-    assert result.predictive_fit == pytest.approx(true_fit(result, loss, seen, *unseen), abs=0.02)
+    assert holds(result.predictive_interval, true_fit(result, loss, seen, *unseen))
 
 
 def test_a_rank_that_learns_the_stations_by_heart_predicts_worse_than_none(cluster):
@@ -92,8 +91,8 @@ def test_a_rank_that_learns_the_stations_by_heart_predicts_worse_than_none(clust
     for seed in range(3):
         seen, unseen = draws(np.random.default_rng(seed), "poisson", (400, 70, 100), 0.002)
         result = fit((np.argwhere(seen), seen[seen != 0]), 16, cluster=cluster)
-        assert result.fit > 0.2 and result.predictive_fit < 0
-        errors.append(result.predictive_fit - true_fit(result, "poisson", seen, unseen))
+        assert result.fit > 0.2 and np.mean(result.predictive_interval) < 0
+        errors.append(np.mean(result.predictive_interval) - true_fit(result, "poisson", seen, unseen))
     assert abs(np.mean(errors)) < 0.02
 
 
@@ -103,7 +102,7 @@ def test_a_giant_slice_does_not_skew_it(cluster):
     giant = 600_000 * np.outer(*(random.dirichlet(np.full(size, 0.1)) for size in (40, 30)))
     seen[0], unseen[0] = random.poisson(giant), random.poisson(giant)
     result = fit((np.argwhere(seen), seen[seen != 0]), 5, cluster=cluster)
-    assert result.predictive_fit == pytest.approx(true_fit(result, "poisson", seen, unseen), abs=0.02)
+    assert holds(result.predictive_interval, true_fit(result, "poisson", seen, unseen))
 
 
 @pytest.mark.parametrize("loss", ["poisson", "gaussian", "huber"])
@@ -114,4 +113,6 @@ def test_patterns_that_lie_on_a_few_labels_are_all_chosen(cluster, loss):
     labels = [random.dirichlet(np.full(size, 0.05), 6).cumsum(axis=1)[pattern] for size in (200, 100)]
     drawn = [(each < random.random((len(pattern), 1))).sum(axis=1) for each in labels]
     rows = np.column_stack([riders, *drawn])
-    assert fitted(cluster, rows, [3, 6, 12], loss=loss).rank == 6
+    summary = fitted(cluster, rows, [3, 6, 12], loss=loss).summary
+    assert max(summary.ranks, key=lambda each: sum(each.predictive_interval)).rank == 6
+    assert summary.best_ranks == [6] if loss == "poisson" else 6 in summary.best_ranks

@@ -1,18 +1,11 @@
-"""Several ranks in one job, and the stability of components."""
-
-import os
+"""Several ranks in one job, and the comparison of seeds."""
 
 import numpy as np
 import pytest
 
-from elastic_cp import InputError, fit, verify
-from elastic_cp.model.search.stability import matched
+from elastic_cp import InputError, fit, track, verify
 from tests.cli.running import MODES, TAP_MODES, run, run_json
 from tests.model.planted import events
-
-needs_two_cores = pytest.mark.skipif(
-    len(os.sched_getaffinity(0)) < 2, reason="one node searches on each core"
-)
 
 
 def test_the_planted_rank_is_exported_and_the_others_can_be(cluster, taps_csv, tmp_path):
@@ -20,10 +13,12 @@ def test_the_planted_rank_is_exported_and_the_others_can_be(cluster, taps_csv, t
     job = run("submit", taps_csv, *MODES, "--rank", "12,2,3,3", *on_cluster).stdout.strip()
     best = run_json("wait", job, "--out", tmp_path / "best", *on_cluster)
     assert (best["rank"], best["options"]["rank"], best["converged"]) == (3, 3, True)
-    assert [list(each) for each in best["ranks"]] == [["rank", "fit", "predictive_fit", "stability"]] * 3
+    assert [list(each) for each in best["ranks"]] == [["rank", "fit", "predictive_interval"]] * 3 and best[
+        "best_ranks"
+    ] == [3]
     small, planted, large = best["ranks"]
     assert (small["rank"], large["rank"]) == (2, 12) and small["fit"] < planted["fit"] < large["fit"]
-    assert (planted["fit"], planted["predictive_fit"]) == (best["fit"], best["predictive_fit"])
+    assert (planted["fit"], planted["predictive_interval"]) == (best["fit"], best["predictive_interval"])
     assert {line["rank"] for line in best["history"]} == {3}
     assert sum(event["text"].startswith("read ") for event in best["events"]) == 1
     run("verify", tmp_path / "best", taps_csv)
@@ -36,26 +31,8 @@ def test_the_planted_rank_is_exported_and_the_others_can_be(cluster, taps_csv, t
     assert verify(other.location, taps_csv).agrees
 
 
-@needs_two_cores
-def test_planted_components_recur_and_those_fitted_to_noise_do_not(cluster):
-    cells, counts = events((1500, 40, 30), [3000] * 4, 0, spread=0.3)
-    rows = np.repeat(cells, counts.astype(int), axis=0)
-    noise = np.random.default_rng(1).permuted(rows, axis=0)
-    real, shuffled = (
-        fit((each, np.ones(len(each))), rank, cluster=cluster, grid=(3, 1, 1)).summary
-        for each, rank in ((rows, 4), (noise, 16))
-    )
-    assert len(real.stability) == 4 and min(real.stability) > 0.95
-    assert real.ranks[0].stability == pytest.approx(np.mean(real.stability), abs=1e-3)
-    assert (shuffled.stability, shuffled.ranks[0].stability) == ([], None)
-
-
-def test_one_node_gives_a_stability_and_a_warm_start_none(cluster, taps_csv):
+def test_a_warm_start_has_one_rank(cluster, taps_csv):
     alone = fit(taps_csv, np.array([3]), cluster=cluster, modes=TAP_MODES, grid=(1, 1, 1, 1))
-    warm = fit(taps_csv, 3, cluster=cluster, modes=TAP_MODES, warm_start=alone)
-    assert len(alone.summary.stability) == 3 and min(alone.summary.stability) > 0.95
-    assert (warm.summary.stability, warm.summary.ranks[0].stability) == ([], None)
-    assert "Stability" not in warm.report().read_text()
     with pytest.raises(InputError, match="cannot try several"):
         cluster.submit(taps_csv, [2, 3], modes=TAP_MODES, warm_start=alone)
 
@@ -81,24 +58,11 @@ def test_a_warm_start_gives_the_rank_the_loss_and_the_modes_with_their_values(cl
     assert (other.summary.loss_name, other.summary.value) == ("gaussian", None)
 
 
-def test_components_that_another_seed_draws_differently_have_a_low_stability(cluster):
+def test_track_shows_which_components_another_seed_draws_differently(cluster):
     """Twelve equal districts and a far larger one, with room for five components."""
     random = np.random.default_rng(0)
     district = np.maximum(random.integers(-12, 13, 40_000), 0)
     rows = np.column_stack([district * size + random.integers(size, size=40_000) for size in (100, 4, 4)])
     results = [fit((rows, np.ones(len(rows))), 5, cluster=cluster, seed=seed) for seed in range(4)]
-    own, *others = (
-        [each.matrix(mode)[np.argsort(each.labels(mode).to_numpy())] for mode in each.modes[1:]]
-        for each in results
-    )
-    recurs = np.mean([matched(own, other)[1] for other in others], axis=0)
-    figures = results[0].summary.stability
-    assert recurs[0] > 0.99 and figures[0] > 0.99
-    assert max(recurs[1:]) < 0.8 and max(figures[1:]) < 0.8
-
-
-@pytest.mark.parametrize(("shape", "is_given"), [((200, 60, 50), False), ((200, 6, 5), True)])
-def test_signed_factors_of_a_sparse_tensor_have_no_stability_and_an_event_says_why(cluster, shape, is_given):
-    summary = fit(events(shape, [4000] * 2, 0, spread=0.3), 2, loss="gaussian", cluster=cluster).summary
-    assert bool(summary.stability) == is_given
-    assert any("no stability" in event.text for event in summary.events) != is_given
+    least = track(results).to_pandas().groupby("component").similarity.min().sort_index().tolist()
+    assert least[0] > 0.99 and max(least[1:]) < 0.9

@@ -259,10 +259,15 @@ def test_signed_components_are_shown_positive_and_one_that_subtracts_says_so(tmp
 
 
 @pytest.mark.parametrize(
-    ("figure", "words"), [(0.31, "Predictive fit 31.0%."), (-0.05, "-5.0%: do not trust")]
+    ("figure", "words"),
+    [
+        ((0.3, 0.31), "Predictive fit 30.0% to 31.0%."),
+        ((-0.07, -0.05), "-5.0%: do not trust"),
+        ((0.0, 0.1), "10.0%: cannot tell"),
+    ],
 )
 def test_a_report_leads_with_the_predictive_fit(tmp_path, figure, words):
-    result = write_result(tmp_path, LABELS, matrices(), WEIGHTS, predictive_fit=figure)
+    result = write_result(tmp_path, LABELS, matrices(), WEIGHTS, predictive_interval=figure)
     assert words in Page(result.report()).text.split("Fit to its own input")[0]
 
 

@@ -65,7 +65,7 @@ def with_staff(folder, people="card", size=303, others=None, loss="poisson", **c
     ],
 )
 def test_a_component_of_a_handful_of_riders_is_left_out(tmp_path, how):
-    result = with_staff(tmp_path, stability=[0.9, 0.5, 0.7], **how)
+    result = with_staff(tmp_path, **how)
     assert "of it is 3 of the" in Page(result.report()).text
     stripped = result.strip(tmp_path / "stripped")
     assert stripped.factor("station").sort_by("label").to_pydict() == {
@@ -74,7 +74,7 @@ def test_a_component_of_a_handful_of_riders_is_left_out(tmp_path, how):
         "c1": [0, 0, 1],
     }
     summary = stripped.summary
-    assert (summary.omitted_components, summary.weights, summary.stability) == ([1], [3e3, 1e3], [0.9, 0.7])
+    assert (summary.omitted_components, summary.weights) == ([1], [3e3, 1e3])
     text = Page(stripped.report()).text
     assert "lacks 1 of the fit's 3 components" in text and "3 of the" not in text
     assert stripped.strip(tmp_path / "again").summary == summary

@@ -381,12 +381,17 @@ def an_end_below_the_first_version(story):
 
 @breaks("a job ends as its ranks did, on the one that predicts best")
 def a_rank_that_predicts_better(story):
-    story.first["latest"].update(rank=1, outcome="converged", predictive_fit=1.0)
+    story.first["latest"].update(rank=1, outcome="converged", predictive_interval=[1.0, 1.0])
+
+
+@breaks("a job ends as its ranks did, on the one that predicts best")
+def a_smaller_rank_that_is_tied(story):
+    story.first["latest"].update(rank=1, outcome="converged", predictive_interval=[-1.0, 1.0])
 
 
 @breaks("a job ends as its ranks did, on the one that predicts best")
 def convergence_although_a_rank_was_stopped(story):
-    story.first["latest"].update(rank=1, outcome="stopped", predictive_fit=-1.0)
+    story.first["latest"].update(rank=1, outcome="stopped", predictive_interval=[-1.0, -1.0])
 
 
 @breaks("a job ends as its ranks did, on the one that predicts best")

@@ -226,7 +226,8 @@ def summary_of(job):
         fields = ("version", "epoch", "step", "sequences", "repeats", "objective")
         fields += ("rank", "outcome")
         latest = {field: getattr(manifest, field) for field in fields}
-        latest["predictive_fit"] = manifest.merit
+        latest["predictive_interval"] = manifest.predictive_interval
+        latest["fit"] = job.history[-1].fit
         latest |= {"loss": manifest.score.loss, "files": files(manifest.shards)}
     labels = files(job.layout.dictionaries) if job.layout else {}
     return retention_of(job) | {

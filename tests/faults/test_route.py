@@ -89,7 +89,7 @@ def test_an_owner_and_then_the_coordinator_are_killed_in_the_final_refit(tmp_pat
 def test_nodes_are_killed_within_and_between_the_ranks_of_a_job(tmp_path):
     with scenario(tmp_path, 4) as s:
         s.bed.switches.on(between := f"rank-{RANKS[1]}")
-        for point in ("KeepTrial", "CompareTrials", "Apply"):
+        for point in ("KeepTrial", "EndSearch", "Apply"):
             s.bed.set_trap(point, "kill")
         job = s.submit(ranks=True)
         await_hold(s, between)
@@ -101,5 +101,5 @@ def test_nodes_are_killed_within_and_between_the_ranks_of_a_job(tmp_path):
         for last in {each["rank"]: each["version"] for each in versions}.values():
             assert s.clients.export(job, last, patience_s=120)
         audit(s.bed, thorough=True)
-    assert {"kill at KeepTrial", "kill at CompareTrials", "kill at committed"} <= s.findings.faults.keys()
+    assert {"kill at KeepTrial", "kill at EndSearch", "kill at committed"} <= s.findings.faults.keys()
     assert s.findings.checked["a fit converges only at rest"] == len(RANKS)

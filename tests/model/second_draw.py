@@ -42,3 +42,9 @@ def true_fit(result, loss, seen, *unseen):
     x, model, null = np.reshape(unseen, (len(unseen), -1))[:, known], model[known], null[known]
     gain = LOSSES[loss](x, np.log(null) if loss in LOG_LINKS else null) - LOSSES[loss](x, model)
     return gain.sum() / len(x) / (result.summary.null_loss - result.summary.saturated_loss)
+
+
+def holds(interval, truth, closely=0.02):
+    """Whether the interval has the truth, and its middle is near that."""
+    (low, high), truth = interval, min(truth, 1)  # It is a share of another draw's deviance.
+    return low <= truth <= high and abs((low + high) / 2 - truth) <= closely

@@ -5,13 +5,13 @@ import pytest
 
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.prediction import afresh, held_out
-from elastic_cp.model.prediction.figure import figure
-from elastic_cp.model.problem import Settings
+from elastic_cp.model.prediction.interval import interval
+from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.training.replica import make_replica
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import events, full
-from tests.model.second_draw import draws
+from tests.model.second_draw import draws, holds
 
 
 def partitioned(counts, grid=(1, 1, 1)):
@@ -45,7 +45,7 @@ def test_a_second_long_mode_is_not_left_with_what_it_learned_of_a_count(grid):
     terms = [held_out.held_out(job.problem, *each, job.read(n), whole) for n, each in enumerate(blocks)]
     loss = sum(replica.score(job.read(index)).loss for index, replica in enumerate(job.replicas))
     truth = true_gain(job.factors(), seen, unseen) / (bounds.null - bounds.saturated)
-    assert figure(bounds, loss, terms).value == pytest.approx(truth, abs=0.02)
+    assert holds(interval(bounds, loss, terms), truth)
 
 
 def test_a_fit_afresh_that_is_out_of_time_ends_with_one_short_fold(monkeypatch):
@@ -74,17 +74,13 @@ def test_a_later_fold_that_the_time_limit_cuts_short_is_not_counted(monkeypatch)
     assert len(begun) == 2 and len(term.estimates) == 1
 
 
-def test_a_quick_measure_of_a_versions_own_rows_tells_what_a_hurried_stand_in_does_not():
-    seen, unseen = draws(np.random.default_rng(0), "poisson", (300, 40, 30), 0.012)
+def test_a_hurried_stand_in_gives_no_interval():
+    seen, _ = draws(np.random.default_rng(0), "poisson", (300, 40, 30), 0.012)
     job = Job(tensor := partitioned(seen), Settings(rank=16), entry_s=1e-7).run()
-    block, factors = (tensor.blocks[0], tensor.block_margins(0)), job.factors()
+    block = tensor.blocks[0], tensor.block_margins(0)
     bounds, loss = baseline(job.problem, 0, *block), job.replicas[0].score(job.read(0)).loss
     hurried = held_out.gain_afresh(job.problem, 0, block[0], bounds, True, lambda: True)
-    assert figure(bounds, loss, [hurried]).merit is None
-    whole = held_out.HoldingOut(np.array([rows.sum(axis=0) for rows in factors]), bounds, True, is_quick=True)
-    quick = figure(bounds, loss, [held_out.held_out(job.problem, *block, job.read(0), whole)]).merit
-    truth = true_gain(factors, seen, unseen) / (bounds.null - bounds.saturated)
-    assert quick == pytest.approx(truth, abs=(bounds.fit(loss) - truth) / 3)
+    assert interval(bounds, loss, [hurried]) is None
 
 
 def figure_and_truth_of_a_faint_table(seed, rank, mean=150, counts_rows=False):
@@ -96,7 +92,7 @@ def figure_and_truth_of_a_faint_table(seed, rank, mean=150, counts_rows=False):
     bounds = baseline(job.problem, 0, *block)
     sums = np.array([rows.sum(axis=0, dtype=float) for rows in factors])
     term = held_out.held_out(job.problem, *block, job.read(0), held_out.HoldingOut(sums, bounds, counts_rows))
-    given = figure(bounds, job.replicas[0].score(job.read(0)).loss, [term]).value
+    given = interval(bounds, job.replicas[0].score(job.read(0)).loss, [term])
     null = np.einsum("i,j,k->ijk", *(seen.sum(axis=at) / seen.sum() for at in ((1, 2), (0, 2), (0, 1))))
     null = null * seen.sum()
     model = 0.97 * full([rows.astype(float) for rows in factors]) + 0.03 * null
@@ -109,19 +105,19 @@ def test_a_faint_table_has_no_wrong_figure(rank):
     """The fits run on a counted clock, and one wrong figure of the four is enough."""
     for seed in (3, 2, 1, 206):
         given, truth = figure_and_truth_of_a_faint_table(seed, rank)
-        assert given is None or given == pytest.approx(truth, abs=0.02)
+        assert given[0] <= truth <= given[1]
 
 
 @pytest.mark.parametrize("counts_rows", [False, True])
 def test_a_table_of_large_counts_has_a_close_figure_whether_it_comes_as_rows_or_not(counts_rows):
     given, truth = figure_and_truth_of_a_faint_table(3, 6, 2000, counts_rows)
-    assert given == pytest.approx(truth, abs=0.007)
+    assert holds(given, truth, 0.007)
 
 
 def test_counted_rows_have_no_wrong_figure_at_too_high_a_rank():
     for seed in (1, 2):
         given, truth = figure_and_truth_of_a_faint_table(seed, 12, 5, counts_rows=True)
-        assert given is None or given == pytest.approx(truth, abs=0.02)
+        assert given[0] <= truth <= given[1]
 
 
 def test_a_log_link_is_not_blamed_for_slices_of_unlike_sizes():
@@ -133,8 +129,23 @@ def test_a_log_link_is_not_blamed_for_slices_of_unlike_sizes():
     bounds, factors = baseline(job.problem, 0, *block), [rows.astype(float) for rows in job.factors()]
     whole = held_out.HoldingOut(np.array([rows.sum(axis=0) for rows in factors]), bounds, True)
     term = held_out.held_out(job.problem, *block, job.read(0), whole)
-    given = figure(bounds, job.replicas[0].score(job.read(0)).loss, [term]).value
+    given = interval(bounds, job.replicas[0].score(job.read(0)).loss, [term])
     null = full([margin[:, None] for margin in tensor.margins]) / seen.sum() ** 2
     model, null, means = (each[null > 0] for each in (full(factors), null, means))
     truth = (null - np.exp(model) + means * (model - np.log(null))).sum() / (bounds.null - bounds.saturated)
-    assert given == pytest.approx(truth, abs=0.02)
+    assert holds(given, truth)
+
+
+@pytest.mark.parametrize(
+    ("shape", "nnz", "is_measured"),
+    [
+        ((10**6, 10**5, 10**5), 3_000_000, False),
+        ((10**6, 10**5, 10**5), 1_000_000, True),
+        ((10**6, 10**5, 10**5), 10**9, True),
+        ((10**6, 500, 168), 3_000_000, True),
+    ],
+)
+def test_a_large_tensor_with_several_long_modes_is_not_measured(shape, nnz, is_measured):
+    totals = Totals(nnz, nnz, nnz, nnz, 1.0)
+    problem = Problem(settings=Settings(rank=32), shape=shape, grid=(4, 1, 1), slice_mode=0, totals=totals)
+    assert bool(held_out.validated_blocks(problem)) == is_measured

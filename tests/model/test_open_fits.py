@@ -5,11 +5,8 @@ import pytest
 
 from benchmarks import suite
 from elastic_cp.model.exchange import Verdict
-from elastic_cp.model.prediction.estimate import Estimate
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.search.stability import matched, stability
-from elastic_cp.model.search.tournament import KEPT
-from tests.model import test_figure, test_hubs_in_two_modes, test_ranking
+from tests.model import test_hubs_in_two_modes
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import fitted, full
 from tests.model.test_huber_sizes import readings
@@ -52,22 +49,6 @@ def test_huber_keeps_its_patterns_beside_a_lone_slice_of_outliers():
     assert np.median(np.abs(found - means)) < 0.05  # Twice the error without that slice.
 
 
-@is_open("stability-passes-components-that-vary")
-def test_no_component_that_varies_between_seeds_is_called_stable():
-    """Each model has 16 of 32 patterns, so another has any one of them half of the time."""
-    random = np.random.default_rng(0)
-    for _ in range(20):
-        model, *others = ([np.eye(32)[:, random.permutation(32)[:16]]] for _ in range(KEPT))
-        assert max(stability([matched(model, other)[1] for other in others])) < 0.8
-
-
-@is_open("predictive-fit-can-still-miss-its-error")
-def test_a_figure_is_given_only_if_it_cannot_be_off_by_chance():
-    estimates = 0.3 + 0.008 * np.random.default_rng(0).standard_normal(1000)
-    given = [test_figure.of(Estimate(each, 0.008**2)).value for each in estimates]
-    assert all(value is None or abs(value - 0.3) <= 0.02 for value in given)
-
-
 def test_uneven_hubs_in_a_small_table_are_fitted_or_end_as_stopped():
     for seed in (0, 3, 6, 7, 9, 15, 33):
         random, shape = np.random.default_rng(seed), (60, 12, 8)
@@ -78,21 +59,6 @@ def test_uneven_hubs_in_a_small_table_are_fitted_or_end_as_stopped():
             means += 1e9 * full(columns)
         job, planted = test_hubs_in_two_modes.fitted(random, means, 5, (2, 1, 1))
         assert job.verdict is Verdict.STOPPED or 1 - job.fit() < 2 * (1 - planted)
-
-
-@is_open("the-wrong-rank-can-be-kept")
-def test_the_rank_that_is_kept_predicts_a_second_draw_as_well():
-    def predicted(rank, data, again):
-        model = full(fitted(data, (1, 1, 1), most_exchanges=60, rank=rank, loss="gaussian").factors())
-        return 1 - np.square(again - model).sum() / np.square(again).sum()
-
-    for seed in range(60):  # About one in four fails.
-        random, shape = np.random.default_rng(seed), (20, 8, 6)
-        means = 3 * full([random.gamma(0.5, 1, (size, 5)) + 0.05 for size in shape])
-        data, again = (random.poisson(means * random.gamma(2, 1 / 2, shape)).astype(float) for _ in range(2))
-        _, kept = max((test_ranking.score(data, rank=rank, loss="gaussian"), rank) for rank in (1, 5))
-        fits = {rank: predicted(rank, data, again) for rank in (1, 5)}
-        assert fits[kept] >= max(fits.values()) - 0.02
 
 
 def test_beta_does_not_drift_down_on_sparse_noise():

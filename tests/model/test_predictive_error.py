@@ -1,4 +1,4 @@
-"""How near the model behind `predictive_fit` comes to the job's own."""
+"""How near the model behind the predictive fit comes to the job's own."""
 
 import numpy as np
 

@@ -56,5 +56,5 @@ def test_a_predictive_fit_that_is_stopped_within_a_refit_is_the_quick_one(loss):
     whole = partial(HoldingOut, sums, baseline(job.problem, 0, *block), True)
     measure = partial(held_out, job.problem, *block, job.read(0))
     stopped = measure(whole(), lambda: next(asked) >= 2).estimates
-    assert stopped == measure(whole(is_quick=True)).estimates != measure(whole()).estimates
+    assert stopped == measure(whole(), lambda: True).estimates != measure(whole()).estimates
     assert next(asked) == 3

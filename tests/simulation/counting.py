@@ -20,7 +20,7 @@ import numpy as np
 from elastic_cp.model.exchange import Baseline, Decision, Plan, Proposal, Report, Rule, Score, Verdict
 from elastic_cp.model.paging.paged import is_paged, paged
 from elastic_cp.model.prediction.estimate import Estimate
-from elastic_cp.model.prediction.figure import HeldOut
+from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.numerics import Numerics
 
@@ -57,7 +57,6 @@ def numerics(witness, spend):
         objective=objective,
         held_out=held_out,
         gain_afresh=gain_afresh,
-        held_out_deviances=held_out_deviances,
     )
 
 
@@ -68,17 +67,6 @@ def held_out(problem, *_):
 
 def gain_afresh(problem, *_):
     return held_out(problem)
-
-
-def held_out_deviances(problem, tensor, factors, folds, stopped):
-    assert (
-        tensor.sizes == problem.shape == tuple(map(len, factors)) and len(tensor.values) == problem.totals.nnz
-    )
-    return (1 - held_out_score(problem.settings.seed, problem.settings.rank)) * len(folds), float(len(folds))
-
-
-def held_out_score(seed, rank):
-    return predictive_fit(seed, rank)
 
 
 def predictive_error(rank):

@@ -24,14 +24,16 @@ async def with_delays(world, **seconds):
 @scenario()
 async def test_the_result_does_not_wait_long_for_it(world):
     seconds, record = await with_delays(world, CrossValidate=15.0)
-    assert seconds < 5 + GRACE_S + 4 and record.state == "stopped" and record.latest.predictive_fit is None
+    assert (
+        seconds < 5 + GRACE_S + 4 and record.state == "stopped" and record.latest.predictive_interval is None
+    )
     assert any("no predictive fit" in event.text for event in record.events)
 
 
 @scenario()
 async def test_it_is_not_given_up_while_the_result_waits_for_its_score(world):
     _, record = await with_delays(world, ScoreBlock=2 * GRACE_S)
-    assert record.latest.predictive_fit is not None
+    assert record.latest.predictive_interval is not None
 
 
 @scenario()

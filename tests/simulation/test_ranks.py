@@ -40,7 +40,7 @@ async def test_each_rank_can_win_and_every_ranks_result_can_be_exported(world):
 
 
 MOMENTS = {
-    "comparing trials": request("CompareTrials"),
+    "ending a search": request("EndSearch"),
     "between two searches": written(lambda record: any(s.standings.done for s in record.searches.values())),
     "between two ranks": ended_ranks(1),
     "in the second rank": written(lambda record: record.history and record.history[-1].rank == SECOND),
@@ -58,7 +58,7 @@ def test_a_node_is_lost(seed, victim, moment):
         (world.leader if victim == "leader" else followers(world)[seed]).lose_power()
         record = await finished(world, job, within_s=120)
         assert (record.state, record.rank) == ("converged", SECOND)
-        assert [len(record.finals[rank].stability) for rank in RANKS] == list(RANKS)
+        assert all(record.finals[rank].predictive_interval for rank in RANKS)
 
     play(story, World(seed, 4, 1))
 

@@ -57,13 +57,12 @@ async def test_the_time_that_a_rank_leaves_goes_to_the_next(world):
 
 
 @pytest.mark.parametrize(("limit_s", "is_whole"), [(8, False), (400, True)])
-def test_a_search_that_is_cut_short_gives_no_stability_and_says_why(limit_s, is_whole):
+def test_a_search_that_is_cut_short_says_so(limit_s, is_whole):
     async def story(world):
         world.wires.delays.append(
             lambda flight: flight.kind == "RunTrial" and min(flight.request.time_left_s, 10.0)
         )
         record = await finished(world, await users.submit(world, time_limit_s=limit_s), within_s=200)
-        assert bool(record.latest.stability) == is_whole
-        assert any("no stability" in event.text for event in record.events) != is_whole
+        assert any("cut the search short" in event.text for event in record.events) != is_whole
 
     play(story, World(0))

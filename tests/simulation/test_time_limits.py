@@ -40,7 +40,9 @@ async def seconds_with_a_slow_fit_afresh(world, ranks):
 @scenario()
 async def test_the_result_does_not_wait_long_for_the_fit_behind_the_predictive_fit(world):
     seconds, record = await seconds_with_a_slow_fit_afresh(world, ranks=1)
-    assert seconds < 5 + GRACE_S + 4 and record.state == "stopped" and record.latest.predictive_fit is None
+    assert (
+        seconds < 5 + GRACE_S + 4 and record.state == "stopped" and record.latest.predictive_interval is None
+    )
     assert any("no predictive fit" in event.text for event in record.events)
 
 
@@ -48,7 +50,7 @@ async def test_the_result_does_not_wait_long_for_the_fit_behind_the_predictive_f
 async def test_nor_does_that_of_several_ranks(world):
     seconds, record = await seconds_with_a_slow_fit_afresh(world, ranks=2)
     assert seconds < 5 + 2 * (GRACE_S + 4) and record.state == "stopped"
-    assert any("not every rank has a predictive fit" in event.text for event in record.events)
+    assert any("cannot tell it from rank" in event.text for event in record.events)
 
 
 @scenario()

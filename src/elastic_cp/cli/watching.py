@@ -146,13 +146,9 @@ def announce(summary: "Summary", folder: str, as_json: bool) -> None:
         outcome = "converged" if summary.converged else "NOT converged"
         phases = ", ".join(f"{phase} {duration(seconds)}" for phase, seconds in summary.seconds.items())
         answer(f"{outcome}: fit {summary.fit:.4f}, loss {summary.loss:.10g}, version {summary.version}")
-        if summary.predictive_fit is not None:
-            ends = (
-                "{:.3f} to {:.3f}; ".format(*summary.predictive_interval)
-                if summary.predictive_interval
-                else ""
-            )
-            answer(f"predictive fit: {summary.predictive_fit:.3f} ({ends}about 0 or less means no pattern)")
+        if summary.predictive_interval:
+            ends = _interval(summary.predictive_interval)
+            answer(f"predictive fit: {ends} (95% interval; about 0 or less means no pattern)")
         elif summary.no_predictive_fit:
             answer(f"no predictive fit: {summary.no_predictive_fit}")
         if len(summary.ranks) > 1:
@@ -173,12 +169,14 @@ def _show_ranks(summary: "Summary") -> None:
         (
             each.rank,
             f"{each.fit:.4f}",
-            None if each.predictive_fit is None else f"{each.predictive_fit:.4f}",
-            None if each.stability is None else f"{each.stability:.2f}",
+            each.predictive_interval and _interval(each.predictive_interval),
             "exported" if each.rank == summary.rank else "",
         )
         for each in summary.ranks
     ]
-    answer_table(("RANK", "FIT", "PREDICTIVE", "STABILITY", ""), rows)
-    if any(each.predictive_fit is None for each in summary.ranks):
-        answer("note: not every rank has a predictive fit, so the one that was kept may not be the best")
+    answer_table(("RANK", "FIT", "PREDICTIVE", ""), rows)
+    answer(summary.verdict_on_ranks)
+
+
+def _interval(ends: tuple[float, float]) -> str:
+    return "{:.3f} to {:.3f}".format(*ends)

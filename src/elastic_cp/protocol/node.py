@@ -69,7 +69,6 @@ from elastic_cp.protocol.train import messages as train
 from elastic_cp.protocol.train.announcing import Announcing
 from elastic_cp.protocol.train.owner import Rows
 from elastic_cp.protocol.train.predicting import gather_and_fit
-from elastic_cp.protocol.train.rank_scores import ScoreFolds, score_folds
 from elastic_cp.protocol.train.serving import ReadToSave, Serving
 from elastic_cp.protocol.train.whole_scores import ScoreWhole, score_whole
 from elastic_cp.protocol.train.worker import Working
@@ -112,7 +111,6 @@ class Roles:
         searching, rewriting = Searching(session, searches), Rewriting(session, parts, drafts)
         self._repeatable: dict[type, Handler] = {
             search.GetExcerpt: searching.excerpt,
-            search.CompareTrials: searching.compare_trials,
             search.GetPackedExcerpt: searching.packed_excerpt,
             search.EndSearch: searching.end,
             Confirm: _acknowledge,
@@ -216,7 +214,6 @@ class Roles:
             train.CrossValidate: (working.cross_validate, ("step", "block")),
             train.FitAfresh: (functools.partial(gather_and_fit, session), ("block",)),
             ScoreWhole: (functools.partial(score_whole, session), ("step", "block")),
-            ScoreFolds: (functools.partial(score_folds, session), ("step",)),
         }
 
     async def handle(self, request: Request[Any]) -> Any:

@@ -88,11 +88,18 @@ def _check_against_best(commit, saved, findings):
         has_converged = all(each["outcome"] == "converged" for each in finals)
         findings.require(
             {each["rank"] for each in finals} == {each["rank"] for each in saved}
-            and all(each["predictive_fit"] <= latest["predictive_fit"] for each in finals)
+            and latest["rank"] == _smallest_unbeaten(finals)
             and has_converged == (commit["state"] == "converged"),
             "a job ends as its ranks did, on the one that predicts best",
             _named(commit),
         )
+
+
+def _smallest_unbeaten(finals):
+    """A rank without an interval beats none, and may predict as well as it fits."""
+    lows = [each["predictive_interval"][0] for each in finals if each["predictive_interval"]]
+    highs = {each["rank"]: (each["predictive_interval"] or [each["fit"]])[-1] for each in finals}
+    return min((rank for rank, high in highs.items() if all(high >= low for low in lows)), default=None)
 
 
 def _named(event):

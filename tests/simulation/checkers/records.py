@@ -288,8 +288,8 @@ class RecordChecker:
     def _check_figure(self, record, final):
         limit_s = record.spec.time_limit_s
         has_waited = limit_s is not None and sum(record.seconds.values()) >= limit_s + GRACE_S - 0.01
-        is_rough = final.least_predictive_fit is not None and counting.predictive_error(final.rank) > 0.02
-        if final.predictive_fit is None and not (has_waited or is_rough):
+        was_hurried = counting.gain_afresh(record.layout.at_rank(final.rank).problem).was_hurried
+        if final.predictive_interval is None and not (has_waited or was_hurried):
             self._complain(f"P4: rank {final.rank} ends without a predictive fit, with time left to wait")
 
     def _check_choice(self, record):
@@ -298,14 +298,17 @@ class RecordChecker:
             return self._complain(
                 f"P4: the job is {record.state}, and has fitted only ranks {sorted(finals)}"
             )
-        merits = {
-            rank: counting.predictive_fit(record.spec.settings.seed, rank)
-            for rank in record.ranks
-            if (finals[rank].predictive_fit, finals[rank].least_predictive_fit) != (None, None)
-        }
-        if all(each.held_out_score is not None for each in finals.values()):
-            merits = {rank: counting.held_out_score(record.spec.settings.seed, rank) for rank in record.ranks}
-        best = max(merits, key=merits.get, default=record.ranks[0])
+        lows, highs = [], {}
+        for rank, final in finals.items():
+            if final.predictive_interval is None:
+                highs[rank] = 1 - final.score.loss / counting.NULL_LOSS
+            else:
+                lows.append(final.predictive_interval[0])
+                highs[rank] = final.predictive_interval[1]
+                truth = counting.predictive_fit(record.spec.settings.seed, rank)
+                if not lows[-1] <= truth <= highs[rank]:
+                    self._complain(f"P4: the interval of rank {rank} lacks its predictive fit of {truth}")
+        best = min(rank for rank in finals if all(highs[rank] >= low for low in lows))
         if last.shards.path != finals[best].shards.path:
             self._complain(f"P4: the job ends on rank {last.rank}, not on the final version of rank {best}")
         if record.state == "converged" and any(each.outcome != "converged" for each in finals.values()):

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import datetime
 import os
-import statistics
 import time
 from collections.abc import Callable, Collection
 from functools import partial
@@ -22,7 +21,6 @@ from elastic_cp.client.results.layout import FACTORS, WANTED
 from elastic_cp.client.results.readings import for_sharing, with_reading_compared
 from elastic_cp.client.results.summary import (
     FORMAT,
-    LEAST_PREDICTIVE_FIT,
     Change,
     DatasetVersion,
     Event,
@@ -35,13 +33,13 @@ from elastic_cp.client.results.summary import (
 from elastic_cp.errors import InputError, Stalled
 from elastic_cp.model.control.controller import barriers_in
 from elastic_cp.model.losses import loss_named
-from elastic_cp.model.prediction.figure import MOST_ERROR
+from elastic_cp.model.prediction.held_out import is_out_of_reach
 from elastic_cp.protocol.access import rendering
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.exporting import Destination, Exported, ExportStalled, export
 from elastic_cp.protocol.access.fetching import warm_rows
 from elastic_cp.protocol.access.patience import Patience
-from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord, Manifest
+from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord
 from elastic_cp.tensor.days.calendar import EPOCH, weekday_bounds
 from elastic_cp.tensor.stored import precedence
 from elastic_cp.version import __version__
@@ -140,29 +138,22 @@ def events_of(record: JobRecord) -> list[Event]:
     return msgspec.convert(record.events, list[Event], from_attributes=True)
 
 
-def _has_stability(manifest: Manifest) -> bool:
-    """On noise every component is close to the margins, and so to any other."""
-    return bool(manifest.stability) and manifest.predicts_at_least >= LEAST_PREDICTIVE_FIT
-
-
-def _why_no_predictive_fit(manifest: Manifest) -> str | None:
-    if manifest.least_predictive_fit is None:
+def _why_no_predictive_fit(exported: Exported) -> str | None:
+    problem = exported.layout.at_rank(exported.manifest.rank).problem
+    if exported.manifest.predictive_interval or problem.fixed:
         return None
-    why = f"the entries that can be held out do not tell it to within {MOST_ERROR}"
-    if manifest.least_predictive_fit < LEAST_PREDICTIVE_FIT:
-        return f"{why}, nor that the patterns are more than noise"
-    return why
+    if is_out_of_reach(problem):
+        return "it cannot be measured on a tensor of this size with several long modes, at this rank"
+    return "its measurement was cut short, or gave no number"
 
 
 def _ranks(exported: Exported) -> list[FittedRank]:
     """The exported version, and the final version of each other rank that has one."""
-    record, fitted = exported.record, []
-    for rank, each in sorted((record.finals | {exported.manifest.rank: exported.manifest}).items()):
-        mean = round(statistics.fmean(each.stability), 3) if _has_stability(each) else None
-        fitted.append(
-            FittedRank(rank, exported.layout.baseline.fit(each.score.loss), each.predictive_fit, mean)
-        )
-    return fitted
+    versions = exported.record.finals | {exported.manifest.rank: exported.manifest}
+    return [
+        FittedRank(rank, exported.layout.baseline.fit(each.score.loss), each.predictive_interval)
+        for rank, each in sorted(versions.items())
+    ]
 
 
 def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
@@ -191,13 +182,12 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         null_loss=layout.baseline.null,
         saturated_loss=layout.baseline.saturated,
         fit=layout.baseline.fit(manifest.score.loss),
-        predictive_fit=manifest.predictive_fit,
         predictive_interval=manifest.predictive_interval,
-        no_predictive_fit=_why_no_predictive_fit(manifest),
+        no_predictive_fit=_why_no_predictive_fit(exported),
         rank=manifest.rank,
         ranks=_ranks(exported),
+        best_ranks=record.best_ranks,
         weights=exported.weights.tolist(),
-        stability=[manifest.stability[c] for c in exported.order] if _has_stability(manifest) else [],
         modes=modes,
         typed_modes={
             mode.name: "bytes" if mode.as_hex else "integers"

@@ -27,7 +27,6 @@ from elastic_cp.model.search.samples import COUNTED
 from elastic_cp.protocol.core.records import MOST_EVENTS
 from elastic_cp.tensor.labelling.users import HANDFUL
 
-LEAST_STABILITY = 0.8
 LEAST_ENTRIES = 4
 """Of a label of the long mode. With three, the loss itself prefers wrong patterns."""
 
@@ -53,16 +52,11 @@ class Component:
     """The largest label of each mode with its value, without which 6% would pass for most."""
     similarity: float | None
     has_changed: bool
-    stability: float | None
 
     @property
     def is_shared(self) -> bool:
         """Many take part in it and hardly any mainly, so a count of members would make it look small."""
         return self.members is not None and self.members < HANDFUL <= (self.effective or 0)
-
-    @property
-    def is_unstable(self) -> bool:
-        return self.stability is not None and self.stability < LEAST_STABILITY
 
 
 def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
@@ -98,7 +92,6 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
             few="; ".join(filter(None, (_few(each, number, nouns[mode]) for mode, each in spreads.items()))),
             similarity=summary.similarities[number] if summary.similarities else None,
             has_changed=number in summary.changed_components,
-            stability=summary.stability[number] if summary.stability else None,
             title=names[number][0],
             mark=names[number][1],
             leaders=leaders_of(own),
@@ -123,7 +116,6 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         filters=list(dict.fromkeys(map(str, summary.filters_without(hidden)))),
         indexes=[index(result, each.mode) for each in by_component[0] if each.kind == "top"],
         least_predictive_fit=LEAST_PREDICTIVE_FIT,
-        least_stability=LEAST_STABILITY,
         least_similarity=LEAST_SIMILARITY,
         least_share=LEAST_SHARE,
         member_share=spread and spread.member_share,

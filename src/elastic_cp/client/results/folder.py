@@ -60,7 +60,7 @@ class ResultFolder:
         self.converged = self.summary.converged
         self.loss = self.summary.loss
         self.fit = self.summary.fit
-        self.predictive_fit = self.summary.predictive_fit
+        self.predictive_interval = self.summary.predictive_interval
         self.components = tuple(f"c{number}" for number in range(self.rank))
         self.exported_modes = tuple(mode for mode in self.modes if mode not in self.summary.omitted_modes)
         self._orders: dict[str, pa.Array] = {}
@@ -214,7 +214,7 @@ class ResultFolder:
         return predict(*self._asked(cells), self.weights)
 
     def predict_smoothed(self, cells: Any) -> Array:
-        """As `predict`, from the model that `predictive_fit` scores, which suits counts not yet seen.
+        """As `predict`, from the model that the predictive fit scores, which suits counts not yet seen.
 
         It gives no label that has counts a rate of zero. Only non-negative factors are smoothed.
         """

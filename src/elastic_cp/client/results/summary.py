@@ -56,9 +56,7 @@ class SavedVersion(msgspec.Struct, frozen=True):
 class FittedRank(msgspec.Struct, frozen=True):
     rank: int
     fit: float
-    predictive_fit: float | None
-    stability: float | None
-    """The mean over its components."""
+    predictive_interval: tuple[float, float] | None = None
 
 
 class Event(msgspec.Struct, frozen=True):
@@ -188,13 +186,13 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     null_loss: float
     saturated_loss: float
     fit: float
-    predictive_fit: float | None = None
     predictive_interval: tuple[float, float] | None = None
     no_predictive_fit: str | None = None
     rank: int
     ranks: list[FittedRank] = []
+    best_ranks: list[int] = []
+    """Those that no other is shown to beat. Empty if some rank had not ended, and before format 5."""
     weights: list[float]
-    stability: list[float] = []
     modes: list[str]
     public: list[str] = []
     typed_modes: dict[str, Literal["integers", "bytes"]] | None = None
@@ -483,9 +481,15 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             rank=len(left),
             omitted_components=[number for number in fitted if number not in left],
             weights=kept(self.weights),
-            stability=kept(self.stability),
             spread=spread,
         )
+
+    @property
+    def verdict_on_ranks(self) -> str:
+        if len(self.best_ranks) == 1:
+            return f"rank {self.best_ranks[0]} predicts best"
+        *others, last = self.best_ranks or [each.rank for each in self.ranks]
+        return f"cannot tell which of ranks {', '.join(map(str, others))} and {last} predicts best"
 
     def check_unchanged(self, folder: Path) -> None:
         found = Summary.read(folder)
@@ -503,7 +507,6 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             summary = json_files.read(path, Summary, FORMAT)
         except OSError as error:
             raise InputError(f"{folder} is not a result: {SUMMARY}: {error.strerror}") from error
-        lengths = {len(summary.weights), len(summary.stability or summary.weights)}
-        if lengths != {summary.rank} or len(summary.shape) != len(summary.modes):
+        if len(summary.weights) != summary.rank or len(summary.shape) != len(summary.modes):
             raise InputError(f"{path} is damaged: its weights, rank, modes and shape disagree")
         return summary

@@ -35,7 +35,7 @@ from elastic_cp.client.results.strays import without_strays
 from elastic_cp.client.results.withheld import may_be_withheld, sizes_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.model.search.stability import paired
+from elastic_cp.model.search.likeness import paired
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of, weekdays_of
 from elastic_cp.tensor.source import InputOptions
 

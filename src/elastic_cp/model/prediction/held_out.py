@@ -20,7 +20,7 @@ from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.prediction import general, poisson, splitting
 from elastic_cp.model.prediction.afresh import fit_of, fitted
 from elastic_cp.model.prediction.estimate import Estimate, mean_of
-from elastic_cp.model.prediction.figure import MOST_ERROR, OTHER_OPTIMUM, HeldOut
+from elastic_cp.model.prediction.interval import OTHER_OPTIMUM, HeldOut
 from elastic_cp.model.prediction.smoothing import is_sparse
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.slice_rows import selected
@@ -32,8 +32,10 @@ MOST_FOLDS, FOLDED_ENTRIES = 4, 2000
 """A small tensor is held out of up to so many times, until about so many entries have been scored."""
 AIMED_ERROR, MOST_FOLDS_A_NODE = 0.011, 10
 """Further folds follow until the error is so small, or each node has made so many."""
+CLOSE_ERROR = 0.02
+"""With one rank, more work is spent only on an error that it can bring below this."""
 CHEAP_FOLD_ENTRIES = 50_000
-"""On a larger tensor whose figure is already safe, a further fold must also be `WORTHWHILE`."""
+"""On a larger tensor whose error is already close, a further fold must also be `WORTHWHILE`."""
 MOST_BLOCKS = 16
 """The cost is mostly a block's, whatever its sample, and a save waits for the slowest."""
 SAMPLED_ENTRIES = (240_000, 60_000)
@@ -54,8 +56,6 @@ class HoldingOut(msgspec.Struct, frozen=True, eq=False):
     baseline: Baseline
     counts_rows: bool
     """Whether a value is a number of input rows. Whole numbers with a mean below 2 also count events."""
-    is_quick: bool = False
-    """Whether time is out, and a small sample must do."""
 
 
 class _OutOfTime(Exception):
@@ -63,15 +63,29 @@ class _OutOfTime(Exception):
 
 
 def is_fitted_afresh(problem: Problem) -> bool:
+    few, most = _limits(problem)
+    return splitting.FOLDS <= problem.totals.nnz <= min(few, most) and not (
+        problem.assigning or problem.fixed
+    )
+
+
+def is_out_of_reach(problem: Problem) -> bool:
+    """Whether only a fit afresh would show what the shared rows have overfitted, and none is affordable."""
+    few, most = _limits(problem)
+    return most < problem.totals.nnz <= few
+
+
+def _limits(problem: Problem) -> tuple[int, int]:
+    """The nonzeros up to which a fit afresh is needed, and up to which it is affordable."""
     numbers = (sum(problem.shape) - problem.shape[problem.slice_mode]) * problem.settings.rank
     nnz, kind = problem.totals.nnz, "poisson" if problem.settings.is_poisson else "other"
     few, most = MOST_AFRESH[kind if is_sparse(nnz, problem.shape) or problem.settings.only_given else "dense"]
-    return splitting.FOLDS <= nnz <= min(few * numbers, most) and not (problem.assigning or problem.fixed)
+    return few * numbers, most
 
 
 def validated_blocks(problem: Problem) -> list[int]:
     """None beside fixed modes, since both methods take every row to have been fitted to these entries."""
-    if problem.fixed:
+    if problem.fixed or is_out_of_reach(problem):
         return []
     count = min(problem.blocks, _folds(problem) if is_fitted_afresh(problem) else MOST_BLOCKS)
     return [(2 * place + 1) * problem.blocks // (2 * count) for place in range(count)]
@@ -84,6 +98,7 @@ def gain_afresh(
     baseline: Baseline,
     counts_rows: bool,
     stopped: Callable[[], bool],
+    is_compared: bool = False,
 ) -> HeldOut:
     """Of the folds that fall to this block's node. Once `stopped()`, their fits end as a job's would."""
     nodes, method = validated_blocks(problem), _method(problem, tensor, counts_rows)
@@ -98,10 +113,11 @@ def gain_afresh(
         return latest[1]
 
     def needs_more() -> bool:
-        """Only where more can make the difference between a figure and none, or a close one."""
+        """Only where more can make the interval a close one, or part it from another rank's."""
         counts = len(found) * len(nodes), (len(found) + 1) * len(nodes), most
         so_far, with_more, at_best = (mean_of(found, count).error for count in counts)
-        allowed = MOST_ERROR - OTHER_OPTIMUM * min(max(fits[0] - mean_of(found).gain, 0.0), 1.0)
+        allowed = CLOSE_ERROR - OTHER_OPTIMUM * min(max(fits[0] - mean_of(found).gain, 0.0), 1.0)
+        allowed = math.inf if is_compared else allowed
         if problem.totals.nnz > CHEAP_FOLD_ENTRIES and so_far < (1 - WORTHWHILE) * allowed:
             return so_far > AIMED_ERROR and with_more < (1 - WORTHWHILE) * so_far
         return so_far > AIMED_ERROR and at_best < allowed
@@ -138,7 +154,7 @@ def held_out(
     """
 
     def check() -> bool:
-        if whole.is_quick or stopped():
+        if stopped():
             raise _OutOfTime
         return False
 
@@ -150,7 +166,7 @@ def held_out(
     found = None
     with contextlib.suppress(_OutOfTime):
         found = estimate(method, 1, check)
-        if of_cells.holds_zeros and not method.holds_zeros and mean_of([found], count).error > MOST_ERROR:
+        if of_cells.holds_zeros and not method.holds_zeros and mean_of([found], count).error > CLOSE_ERROR:
             # Among large counts, one event is lost in the error of its slice's refit.
             other = estimate(of_cells, 1, check)
             found, method = (other, of_cells) if other.error < found.error else (found, method)

@@ -10,9 +10,9 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.division import ROUNDED, Division
+from elastic_cp.model.search.likeness import twins
 from elastic_cp.model.search.new_patterns import with_new_patterns
 from elastic_cp.model.search.samples import COUNTED, Sample
-from elastic_cp.model.search.stability import twins
 from elastic_cp.model.search.tournament import RENAMING_GAIN
 from elastic_cp.model.training.assigning import UNKNOWN
 from elastic_cp.model.training.masked_samples import shared_lifts

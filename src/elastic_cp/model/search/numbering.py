@@ -1,6 +1,6 @@
 """Gives each component of a warm start's model the number of the earlier one that it is most like.
 
-Likeness is that of `stability.py`, and a label that either model lacks is zero there. A mode whose labels are
+Likeness is that of `likeness.py`, and a label that either model lacks is zero there. A mode whose labels are
 mostly new, as dates are in another week, would hide what the others show, and is left out.
 """
 
@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.search.stability import paired
+from elastic_cp.model.search.likeness import paired
 
 LEAST_COSINE = 1e-3
 """So that the other modes still tell a pattern whose labels in one have all been replaced."""

@@ -13,11 +13,11 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.search.alternating import AlternatingSearcher
 from elastic_cp.model.search.annealing import AnnealingSearcher
 from elastic_cp.model.search.hubs import AroundHubs, hubs_in
+from elastic_cp.model.search.likeness import twins
 from elastic_cp.model.search.newcomers import has_newcomers
 from elastic_cp.model.search.overgrowing import OvergrowingSearcher
 from elastic_cp.model.search.restarting import RestartingSearcher
 from elastic_cp.model.search.samples import Sample, searches_as_poisson
-from elastic_cp.model.search.stability import twins
 from elastic_cp.model.search.tournament import DECLINED, RENAMING_GAIN, Trial
 from elastic_cp.model.solvers import faint
 from elastic_cp.model.training import masked_samples

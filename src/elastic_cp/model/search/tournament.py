@@ -14,8 +14,8 @@ from elastic_cp.model.problem import Problem
 
 MOST_SEARCHERS = 32
 KEPT = 4
-"""Models, of different lineages. Siblings would crowd out the rest, the best of the first trials is often not
-the best in the end, and only independent models show which components are stable."""
+"""Models, of different lineages. Siblings would crowd out the rest, and the best of the first trials is often
+not the best in the end."""
 HEAT = (0.33, 0.65)
 """The usual, and the most."""
 HEAT_CHANGE = 3

@@ -6,9 +6,8 @@ from dataclasses import dataclass
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.exchange import Baseline, Proposal, Rule
-from elastic_cp.model.prediction.figure import HeldOut
 from elastic_cp.model.prediction.held_out import HoldingOut, gain_afresh, held_out
-from elastic_cp.model.prediction.ranking import held_out_deviances
+from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring import baseline, objective
 from elastic_cp.model.search import searcher
@@ -31,10 +30,7 @@ class Numerics:
     held_out: Callable[
         [Problem, Block, Sequence[Array], Sequence[Array], HoldingOut, Callable[[], bool]], HeldOut
     ]
-    gain_afresh: Callable[[Problem, int, Block, Baseline, bool, Callable[[], bool]], HeldOut]
-    held_out_deviances: Callable[
-        [Problem, Block, list[Array], Sequence[int], Callable[[], bool]], tuple[float, float]
-    ]
+    gain_afresh: Callable[[Problem, int, Block, Baseline, bool, Callable[[], bool], bool], HeldOut]
 
 
 GENERALIZED_CP = Numerics(
@@ -49,5 +45,4 @@ GENERALIZED_CP = Numerics(
     objective.objective,
     held_out,
     gain_afresh,
-    held_out_deviances,
 )

@@ -7,6 +7,7 @@ import msgspec
 
 from elastic_cp import objects
 from elastic_cp.model.exchange import Baseline, Score
+from elastic_cp.model.prediction.interval import Interval, unbeaten
 from elastic_cp.model.problem import Problem, Settings
 from elastic_cp.model.search.continuing import Earlier
 from elastic_cp.model.search.tournament import Standings
@@ -202,8 +203,6 @@ class Found(msgspec.Struct, frozen=True):
     standings: Standings = Standings()
     models: tuple[Folder, ...] = ()
     """Those that the standings keep, stored as a warm start's rows are, until the first version."""
-    stability: tuple[float, ...] = ()
-    """How well the first's components recur in the rest. Empty after a warm start."""
     counts: tuple[float, ...] = ()
     """The tensor's, in each of a warm start's patterns."""
     errors: tuple[float, ...] = ()
@@ -235,37 +234,17 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     bytes_exchanged: int
     objective: float | None = None
     """The loss with the ridge penalty. None in a record from before it was kept."""
-    predictive_fit: float | None = None
-    least_predictive_fit: float | None = None
-    """A cautious bound, where the held-out entries do not give a figure."""
-    rough_predictive_fit: float | None = None
-    """The estimate then, less any bias in its favour, for the choice of a rank alone."""
-    predictive_interval: tuple[float, float] | None = None
-    """Around `predictive_fit`."""
-    held_out_score: float | None = None
-    """Of a small table in a job of several ranks, on cells that are the same for every rank."""
+    predictive_interval: Interval | None = None
     repeats: int | None = None
     """The earlier version whose rows this one has, if the fit has gone back to it."""
     undone_exchanges: float = 0.0
     """Made before the fit went back, as a mean per worker."""
     outcome: State | None = None
     """How its rank's fit ended, if it did so on this version."""
-    stability: tuple[float, ...] = ()
-    """Of its components, as the search that they come from found it."""
 
     @property
     def rank(self) -> int:
         return len(self.norms[0].sums)
-
-    @property
-    def predicts_at_least(self) -> float:
-        return (self.least_predictive_fit if self.predictive_fit is None else self.predictive_fit) or 0.0
-
-    @property
-    def merit(self) -> float:
-        """What ranks are compared by. One that was never measured is below any that was."""
-        measured = self.rough_predictive_fit if self.predictive_fit is None else self.predictive_fit
-        return -2.0 if measured is None else measured
 
     @property
     def exchanges(self) -> float:
@@ -440,16 +419,21 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return {each.rank: each for each in self.manifests if each.outcome}
 
     @property
+    def best_ranks(self) -> list[int]:
+        """Those that no other is shown to beat. Empty until every rank's fit has ended."""
+        finals, layout = self.finals, self.layout
+        if layout is None or len(finals) < len(self.ranks):
+            return []
+        fit = layout.baseline.fit
+        return unbeaten({r: (fit(each.score.loss), each.predictive_interval) for r, each in finals.items()})
+
+    @property
     def rank(self) -> int:
-        """The smallest whose fit has not ended, or else the smallest of those that predict best."""
+        """The smallest whose fit has not ended, or else the one that is kept."""
         finals = self.finals
-        waiting = [rank for rank in self.ranks if rank not in finals]
-        if waiting:
+        if waiting := [rank for rank in self.ranks if rank not in finals]:
             return waiting[0]
-        scores = {r: each.held_out_score for r, each in finals.items() if each.held_out_score is not None}
-        if len(scores) < len(finals):
-            scores = {r: each.merit for r, each in finals.items()}
-        return max(scores, key=lambda r: (scores[r], -r))
+        return self.manifests[-1].rank if self.state in SUCCEEDED else self.best_ranks[0]
 
     @property
     def latest(self) -> Manifest | None:

@@ -70,14 +70,6 @@ class KeepTrial(Request[Stored], frozen=True):
     file: str
 
 
-class CompareTrials(Request[tuple[float, ...]], frozen=True):
-    """Answered with the stability of each of the model's components."""
-
-    epoch: Epoch
-    model: Located
-    independent: tuple[Located, ...]
-
-
 class EndSearch(Request[None], frozen=True):
     epoch: Epoch
     rank: int

@@ -14,8 +14,6 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from elastic_cp.model.control.quorum import Quorum
-from elastic_cp.model.losses import loss_of
-from elastic_cp.model.prediction.smoothing import is_sparse
 from elastic_cp.model.search import continuing, samples, tournament
 from elastic_cp.model.search.tournament import Standings, Trial, Winner
 from elastic_cp.model.training.budget import share_after_search
@@ -24,7 +22,7 @@ from elastic_cp.protocol.core.mesh import MOST_DIRECT_NODES
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout
 from elastic_cp.protocol.core.stored import Folder
-from elastic_cp.protocol.core.tasks import abandon, both, every, now
+from elastic_cp.protocol.core.tasks import abandon, every, now
 from elastic_cp.protocol.epochs.time_shares import left_but_for_s
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import messages as m
@@ -100,15 +98,10 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
         await view.writer.write(commit)
     with_samples = [*nodes, *(node for node, opened in view.opened.items() if rank in opened.trials)]
     is_cut = _time_left_s(view, layout) == 0 and found.standings.generations > 0
-    why_none = continuing.CUT_SHORT if is_cut else _why_no_stability(layout)
-    steadiness, _ = await both(
-        _stability(view, nodes[0], Found() if why_none else found),
-        view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank)),
-    )
-    ended = replace(found.standings, done=True)
-    found = replace(found, standings=ended, models=found.models[:1], stability=steadiness)
-    if why_none and (is_cut or not layout.problem.warm):
-        text = why_none if layout.problem.warm else f"no stability at rank {rank}: {why_none}"
+    await view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank))
+    found = replace(found, standings=replace(found.standings, done=True), models=found.models[:1])
+    if is_cut:
+        text = f"rank {rank}: {continuing.CUT_SHORT}"
         return await view.writer.write(lambda record: view.writer.noted(commit(record), text))
     await view.writer.write(commit)
 
@@ -162,22 +155,6 @@ def _trials(view: View, layout: Layout, searchers: list[int], standings: Standin
     )
     others = (trial for trial in chosen if trial.seed not in begun)
     return [by_block.get(block) or next(others) for block in searchers]
-
-
-def _why_no_stability(layout: Layout) -> str | None:
-    """Where the lineages say too little of what other seeds find. journal/stability.md has the errors."""
-    problem = layout.problem
-    if loss_of(problem).signed and is_sparse(problem.totals.nnz, problem.shape):
-        return "under this loss, a search of sparse data does not tell it"
-    return None
-
-
-async def _stability(view: View, node: Member, found: Found) -> tuple[float, ...]:
-    inventory = view.inventory
-    others = tuple(inventory.locate(each, 0) for each in found.models[1:] if inventory.can_read(each))
-    if not others or view.writer.record.warm_start:
-        return ()
-    return await view.call(node, m.CompareTrials(view.epoch, inventory.locate(found.models[0], 0), others))
 
 
 async def _generation(

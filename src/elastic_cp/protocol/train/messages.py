@@ -9,8 +9,8 @@ import numpy as np
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Baseline, Plan, Proposal, Rule, Score
 from elastic_cp.model.paging.paged import part
-from elastic_cp.model.prediction.figure import HeldOut
 from elastic_cp.model.prediction.held_out import HoldingOut
+from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Epoch, Request
@@ -231,6 +231,8 @@ class FitAfresh(Request[HeldOut], frozen=True):
     addresses: tuple[str, ...]
     """Of every block."""
     time_left_s: float | None
+    is_compared: bool
+    """Whether the job has several ranks, so that a narrower interval may decide between them."""
 
 
 class Stage(Request[None], frozen=True):

@@ -2,20 +2,16 @@
 
 A fit afresh needs nothing of the job's model, so it begins with the search, and a version only collects it.
 Under a time limit it may be given up, and its rank then counts as one without a figure.
-If it was cut short of the job's fit, ranks are not compared by it, but by a quick measure of their own rows.
 A measure of the own rows turns to the quick one when the rank's time is out, and may be given up too.
 """
 
 import asyncio
 from collections.abc import Callable
-from typing import Any
-
-from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Score
 from elastic_cp.model.prediction import held_out
-from elastic_cp.model.prediction.figure import Figure, HeldOut, figure, quick_merit
+from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.search import samples
 from elastic_cp.model.training.budget import REFIT_SHARE
@@ -43,32 +39,21 @@ async def terms(
     if held_out.is_fitted_afresh(layout.problem):
         if not is_final:
             return await first(fit_afresh(view, layout), asyncio.sleep(PATIENCE_S, list[HeldOut]()))
-        return await first(fit_afresh(view, layout), given_up(view)) or await _without_a_figure(view)
+        return await first(fit_afresh(view, layout), _given_up(view)) or await _without_a_figure(view)
 
     async def too_late() -> list[HeldOut]:
         """The nodes need the rows that they read for the score, and the version waits for that anyway."""
         await asyncio.wait([scoring])
-        return await given_up(view)
+        return await _given_up(view)
 
     if not held_out.validated_blocks(layout.problem):
         return []
-    found = await first(_of_own_rows(view, layout, step, sums, is_quick=False), too_late())
+    found = await first(_of_own_rows(view, layout, step, sums), too_late())
     return found if found or not is_final else await _without_a_figure(view)
 
 
-async def concluded(
-    view: View, layout: Layout, step: int, sums: Array, loss: float, measured: list[HeldOut]
-) -> Figure:
-    """From the `terms` of that version, which has this loss."""
-    found = figure(layout.baseline, loss, measured)
-    if not measured or found.merit is not None or len(view.writer.record.ranks) == 1:
-        return found
-    own = await first(_of_own_rows(view, layout, step, sums, is_quick=True), given_up(view))
-    return found._replace(rough=quick_merit(layout.problem, layout.baseline, loss, own))
-
-
-async def _of_own_rows(view: View, layout: Layout, step: int, sums: Array, is_quick: bool) -> list[HeldOut]:
-    whole = held_out.HoldingOut(sums, layout.baseline, layout.schema.value is None, is_quick)
+async def _of_own_rows(view: View, layout: Layout, step: int, sums: Array) -> list[HeldOut]:
+    whole = held_out.HoldingOut(sums, layout.baseline, layout.schema.value is None)
     blocks = held_out.validated_blocks(layout.problem)
     left_s = LONGEST_S / (SHARE_BESIDE_PRIORITY if view.cluster.allocation.why_slowed(view.epoch.job) else 1)
     if (of_rank_s := left_but_for_s(view, 0.0)) is not None:
@@ -78,7 +63,7 @@ async def _of_own_rows(view: View, layout: Layout, step: int, sums: Array, is_qu
     )
 
 
-async def given_up(view: View) -> list[Any]:
+async def _given_up(view: View) -> list[HeldOut]:
     limit_s = view.spec.time_limit_s
     if limit_s is None:
         await asyncio.Future()
@@ -98,12 +83,8 @@ async def fit_afresh(view: View, layout: Layout) -> list[HeldOut]:
     problem, addresses = layout.problem, tuple(node.address for node in view.blocks)
     blocks = held_out.validated_blocks(problem) if held_out.is_fitted_afresh(problem) else []
     whole = problem, layout.baseline, layout.schema.value is None, layout.layer_sizes, addresses
-    return await view.calls(
-        [
-            (view.blocks[b], m.FitAfresh(view.epoch, b, *whole, left_but_for_s(view, REFIT_SHARE)))
-            for b in blocks
-        ]
-    )
+    limits = left_but_for_s(view, REFIT_SHARE), len(view.writer.record.ranks) > 1
+    return await view.calls([(view.blocks[b], m.FitAfresh(view.epoch, b, *whole, *limits)) for b in blocks])
 
 
 def stopped_after(session: Session, time_left_s: float | None) -> Callable[[], bool]:
@@ -126,26 +107,26 @@ async def gather_and_fit(session: Session, request: m.FitAfresh) -> HeldOut:
 
     def fit() -> HeldOut:
         return session.numerics.gain_afresh(
-            problem, request.block, tensor, request.baseline, request.counts_rows, stopped
+            problem,
+            request.block,
+            tensor,
+            request.baseline,
+            request.counts_rows,
+            stopped,
+            request.is_compared,
         )
 
-    tensor = await whole_tensor(session, problem, request.layer_sizes, request.addresses, interleaved=True)
+    tensor = await _whole_tensor(session, problem, request.layer_sizes, request.addresses)
     return await session.threads.compute(fit)
 
 
-async def whole_tensor(
-    session: Session,
-    problem: Problem,
-    layer_sizes: tuple[tuple[int, ...], ...],
-    addresses: tuple[str, ...],
-    interleaved: bool,
+async def _whole_tensor(
+    session: Session, problem: Problem, layer_sizes: tuple[tuple[int, ...], ...], addresses: tuple[str, ...]
 ) -> Block:
-    """From the blocks at these addresses. Layers follow each other, unless their slices are mixed."""
+    """From the blocks at these addresses."""
     cuts = [samples.Cut(block, 1.0, 0, whole=True) for block in range(problem.blocks)]
     parts = await every(
         session.peers.insist(addresses[cut.block], GetExcerpt(session.epoch, problem, cut)) for cut in cuts
     )
-    placed = [
-        (cut, replace(part, places=interleaved * part.places)) for cut, part in zip(cuts, parts, strict=True)
-    ]
+    placed = list(zip(cuts, parts, strict=True))
     return await session.threads.compute(lambda: samples.assemble(problem, layer_sizes, False, placed).block)

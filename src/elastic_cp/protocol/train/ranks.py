@@ -4,8 +4,8 @@ Rules:
 - The ranks are trained in rising order on the same blocks, and no epoch serves two of them.
 - The write that commits a rank's final version also moves the job to the next: `JobRecord.rank` follows from
   the kept versions, so a new coordinator needs nothing else.
-- Each rank's final version is kept. After the last, the one that predicts best is committed again as the
-  job's latest, once its files have been found on live nodes.
+- Each rank's final version is kept. After the last, the smallest rank that no other is shown to beat is
+  committed again as the job's latest, once its files have been found on live nodes.
 - A fit that keeps diverging ends as stopped on its best version, unless that would leave the job with nothing
   better than the null model. That version is made the latest once its copies are counted, and the next epoch
   refits its private rows. If even that diverges, the epoch after it ends on the version as it stands.
@@ -27,8 +27,8 @@ def with_final(writer: JobWriter, record: JobRecord, manifest: Manifest, outcome
     record = record.with_version(replace(manifest, outcome=outcome))
     record = replace(record, setbacks=0, rolled_back_in=record.epoch, waited_in=record.epoch)
     text = f"rank {manifest.rank} {outcome} at version {manifest.version}"
-    figure = manifest.predictive_fit
-    said = "no predictive fit" if figure is None else f"a predictive fit of {figure:.4f}"
+    ends = manifest.predictive_interval
+    said = "a predictive fit of {:.3f} to {:.3f}".format(*ends) if ends else "no predictive fit"
     return writer.noted(record.pruned(), f"{text}, with {said}")
 
 
@@ -84,8 +84,8 @@ async def conclude(writer: JobWriter) -> None:
         best = record.finals[record.rank]
         again = replace(best, version=(record.version or 0) + 1, epoch=record.epoch, repeats=best.version)
         has_converged = all(each.outcome == "converged" for each in record.finals.values())
-        is_measured = all(each.predictive_fit is not None for each in record.finals.values())
-        why = "predicts best" if is_measured else "is kept, but not every rank has a predictive fit"
+        rivals = " or ".join(map(str, record.best_ranks[1:]))
+        why = f"is kept; cannot tell it from rank {rivals}" if rivals else "predicts best"
         record = writer.noted(record, f"rank {best.rank} {why}")
         return _ended(writer, record, again, "converged" if has_converged else "stopped")
 

@@ -20,11 +20,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.exchange import Score, Verdict
+from elastic_cp.model.prediction.interval import interval
 from elastic_cp.model.scoring.objective import CLEARLY_WORSE, is_clearly_short
 from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
-from elastic_cp.protocol.core.records import Found, JobRecord, Layout, Manifest, Norms, State
+from elastic_cp.protocol.core.records import JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, beside, every, first, now
 from elastic_cp.protocol.dealing.deal import Deal, is_scored_whole
 from elastic_cp.protocol.epochs import durability, thin_links
@@ -35,7 +36,7 @@ from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.storage.replication import SLOW_COPY_S
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train import predicting, rank_scores, ranks, restoring, whole_scores
+from elastic_cp.protocol.train import predicting, ranks, restoring, whole_scores
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 
 FIRST_SAVE_AFTER_S = 0.5
@@ -61,7 +62,7 @@ MOST_SECOND_TRIES = 2
 """Counted with the setbacks. After so many, a fit that rests clearly below its best is stopped."""
 
 WRITING = (m.SaveShards, Confirm)
-SCORING = (m.ScoreBlock, m.CrossValidate, m.FitAfresh, rank_scores.ScoreFolds)
+SCORING = (m.ScoreBlock, m.CrossValidate, m.FitAfresh)
 FINAL_STATES: dict[Verdict, State] = {Verdict.CONVERGED: "converged", Verdict.STOPPED: "stopped"}
 
 
@@ -235,15 +236,11 @@ class Versions:
             raise Diverged
         if layout.problem.sampling != "margins":
             score = layout.baseline.possible(score)
-        predicted = await predicting.concluded(view, layout, pin.step, sums, score.loss, validated)
-        held_out_score = None
-        if pin.verdict in FINAL_STATES:
-            held_out_score = await rank_scores.held_out_score(view, layout, pin.step, score.loss)
         # The job depends on a version from its commit on, so that waits for the third copies too.
         began = now()
         shards = await first(durability.secured(view, shards, view.owners, took_s), self._name_holders(pin))
         self._idle_s = now() - began
-        latest, found = view.writer.record.latest, view.writer.record.searches.get(len(sums[0]), Found())
+        latest = view.writer.record.latest
         return Manifest(
             version=(view.writer.record.version or 0) + 1,
             epoch=view.epoch.number,
@@ -255,13 +252,8 @@ class Versions:
             controller=pin.controller,
             bytes_exchanged=pin.bytes_exchanged,
             objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
-            predictive_fit=predicted.value,
-            predictive_interval=predicted.interval,
-            held_out_score=held_out_score,
-            least_predictive_fit=predicted.least,
-            rough_predictive_fit=predicted.rough,
+            predictive_interval=interval(layout.baseline, score.loss, validated),
             undone_exchanges=latest.undone_exchanges if latest else 0.0,
-            stability=(latest or found).stability,
         )
 
     async def _save_shards(self, pin: Pin, path: str) -> m.SavedShards:
@@ -317,12 +309,9 @@ class Versions:
             epoch=manifest.epoch,
             step=manifest.step,
             bytes_exchanged=manifest.bytes_exchanged,
-            held_out_score=manifest.held_out_score,
             repeats=best.version,
             undone_exchanges=manifest.exchanges - best.exchanges + best.undone_exchanges,
         )
-        if best.predictive_fit is None and best.rough_predictive_fit is None:  # It did not wait for one.
-            again = replace(again, rough_predictive_fit=manifest.merit)
         if self._earned or best is not record.latest:
             await durability.secure_again(self._view, best.shards)
         if self._earned:

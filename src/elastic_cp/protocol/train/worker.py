@@ -5,8 +5,8 @@ import numpy as np
 from elastic_cp.model.block import Array, run_of_slices
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.paging.paged import flushed, is_paged
-from elastic_cp.model.prediction.figure import HeldOut
 from elastic_cp.model.prediction.held_out import validated_blocks
+from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.replica import Replica
 from elastic_cp.protocol.core.ports import Refused

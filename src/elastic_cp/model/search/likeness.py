@@ -1,4 +1,4 @@
-"""Matches the components of two models, and says how well each recurs among independent trials.
+"""The likeness of components, by which those of two models are paired.
 
 Likeness is the cosine of two rank-one tensors: the factor match score of Acar, Dunlavy, Kolda and Mørup's
 "Scalable tensor factorizations for incomplete data" (2011), without the weights and the slice mode.
@@ -14,12 +14,6 @@ from elastic_cp.model.scoring.zeros import in_float64
 
 TWINS = 1 - 1e-8
 """The cosine of components that differ only by rounding."""
-
-
-def matched(model: Sequence[Array], other: Sequence[Array]) -> tuple[Array, Array]:
-    """For each component of `model`, its own one of `other` and their likeness. The most alike pair first."""
-    pairs = zip(map(_of_length_one, model), map(_of_length_one, other), strict=True)
-    return paired(np.abs(np.prod([own.T @ others for own, others in pairs], axis=0)))
 
 
 def paired(likeness: Array) -> tuple[Array, Array]:
@@ -39,13 +33,3 @@ def twins(model: Sequence[Array]) -> Array:
     return np.asarray(
         np.triu(grams > TWINS * np.sqrt(np.outer(np.diag(grams), np.diag(grams))), 1).any(axis=0)
     )
-
-
-def stability(likenesses: Sequence[Array]) -> tuple[float, ...]:
-    """By component, from its likeness in the best model of each other lineage."""
-    return tuple(np.mean(likenesses, axis=0).round(3).tolist())
-
-
-def _of_length_one(rows: Array) -> Array:
-    rows = np.nan_to_num(rows)
-    return np.asarray(rows / (np.linalg.norm(rows, axis=0) + 1e-30))
