@@ -32,7 +32,7 @@ if TYPE_CHECKING:
     from elastic_cp.client.tables import Coordinates
     from elastic_cp.client.verify.verification import Verification
     from elastic_cp.client.verify.verification_in_parts import save_keys, save_part, verify_parts
-    from elastic_cp.errors import Stalled
+    from elastic_cp.errors import LargeDrop, Stalled
     from elastic_cp.synthetic.generate import generate
     from elastic_cp.synthetic.raw import generate_raw
 
@@ -46,6 +46,7 @@ _HOMES = {
     "ElasticCP": "client.api.estimator",  # Not in `__all__`, since it needs scikit-learn.
     "Job": "client.api.job",
     "JobFailed": "client.status",
+    "LargeDrop": "errors",
     "Options": "client.options",
     "Result": "client.api.result",
     "Stalled": "errors",
@@ -82,6 +83,7 @@ __all__ = [
     "InputError",
     "Job",
     "JobFailed",
+    "LargeDrop",
     "Options",
     "Result",
     "Score",

@@ -16,6 +16,10 @@ class InputError(ElasticError):
     """Bad input or usage. The message names the file, the place and the cause, where there is one."""
 
 
+class LargeDrop(InputError):
+    """A drop that takes most of a dataset, and was not confirmed."""
+
+
 class Stalled(ElasticError):
     """A job or a server stood still for longer than the caller would wait."""
 

@@ -4,6 +4,7 @@ import random
 import uuid
 from datetime import date, datetime, time, timedelta
 
+from elastic_cp import InputError
 from tests.tensor.reading_support import save
 
 STORED = ["card", "station", "time", "fare"]
@@ -45,6 +46,15 @@ def timed(rows, form):
 
 def as_columns(rows):
     return {name: [row[name] for row in rows] for name in rows[0]}
+
+
+def told(dataset, options):
+    """An add's options, with `no_key` if it is the dataset's first and has no key."""
+    try:
+        dataset.show()
+    except InputError:
+        return {"no_key": not options.get("key")} | options
+    return options
 
 
 def write(path, rows):

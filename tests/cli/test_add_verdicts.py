@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from elastic_cp import Cluster, InputError, fit
-from tests.cli.dataset_support import FITTED, KEY, STORED, changed, day, taps, timed, voided, write
+from tests.cli.dataset_support import FITTED, KEY, STORED, changed, day, taps, timed, told, voided, write
 
 MINUTES, DAY_FIRST, MONTH_FIRST = "%Y-%m-%d %H:%M", "%d/%m/%Y %H:%M:%S", "%m/%d/%Y %H:%M:%S"
 
@@ -25,7 +25,7 @@ def dataset(cluster, tmp_path):
 @pytest.fixture
 def add(dataset, tmp_path):
     def add(name, rows, **options):
-        return dataset.add(write(tmp_path / name, rows), **{"modes": STORED} | options)
+        return dataset.add(write(tmp_path / name, rows), **told(dataset, {"modes": STORED} | options))
 
     return add
 
@@ -60,31 +60,32 @@ def test_a_repeated_day_is_refused_whichever_file_lacks_seconds(add, tmp_path, c
 def test_seconds_are_stored_beside_a_file_that_lacks_them(add, dataset, tmp_path):
     write(tmp_path / "a.csv", timed(taps(0), MINUTES))
     write(tmp_path / "b.csv", timed(taps(1), f"{MINUTES}:10"))
-    dataset.add(tmp_path, modes=STORED)
+    dataset.add(tmp_path, modes=STORED, no_key=True)
     (tmp_path / "b.csv").unlink()
     assert add("c.csv", timed(taps(1), f"{MINUTES}:40")).rows == 600
 
 
 def test_a_few_repeated_rows_are_refused_as_in_a_fit(add, cluster, tmp_path):
     add("a.csv", taps(0))
-    with pytest.raises(InputError, match="count twice") as of_the_add:
+    with pytest.raises(InputError, match=r"3 of its rows equal .* count twice"):
         add("b.csv", taps(1) + taps(0)[:3])
-    with pytest.raises(InputError) as of_the_fit:
+    with pytest.raises(InputError, match="count twice"):
         fit(tmp_path, 1, cluster=cluster, modes=FITTED)
-    assert str(of_the_add.value) == str(of_the_fit.value)
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_rows_without_dates_are_compared_across_adds(add, tmp_path, is_deleted):
-    def add_undated(name, rows):
-        count = add(name, rows, modes=["card", "station"]).rows
+    def add_undated(name, rows, **words):
+        count = add(name, rows, modes=["card", "station"], **words).rows
         if is_deleted:
             (tmp_path / name).unlink()
         return count
 
-    assert [add_undated(f"{number}.csv", taps(number)) for number in range(3)] == [200, 400, 600]
+    days = [[row | {"card": f"{row['card']}-{number}"} for row in taps(number)] for number in range(4)]
+    assert [add_undated(f"{number}.csv", days[number]) for number in range(3)] == [200, 400, 600]
     with pytest.raises(InputError, match=r"1\.csv.*count twice"):
-        add_undated("again.csv", taps(1)[::-1] + taps(3))
+        add_undated("again.csv", days[1][::-1] + days[3])
+    assert add_undated("regulars.csv", days[1][:150] + days[3], equal_rows_are_usual=True) == 950
 
 
 def test_a_copy_beside_its_original_is_refused(add, dataset, tmp_path):

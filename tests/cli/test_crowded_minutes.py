@@ -8,6 +8,8 @@ import pytest
 from elastic_cp import InputError
 from tests.cli.dataset_support import day, write
 
+USUAL = {"no_key": True, "equal_rows_are_usual": True}
+
 
 def taps(number, stations=10):
     draw = random.Random(number)
@@ -37,11 +39,14 @@ def test_nor_do_those_of_a_file_that_ends_within_a_quarter_of_an_hour(cluster, t
     assert dataset.add(write(tmp_path / "b.csv", rows[end:])).rows == 30_000
 
 
-def test_late_rows_pass_where_most_minutes_of_a_station_are_empty(cluster, tmp_path):
+def test_late_rows_that_equal_stored_ones_pass_on_the_users_word(cluster, tmp_path):
     dataset, rows = cluster.dataset(tmp_path.name), taps(0, 200)
     random.Random(0).shuffle(rows)
     dataset.add(write(tmp_path / "a.csv", rows[1000:]), modes=["station", "time"])
-    assert dataset.add(write(tmp_path / "b.csv", rows[:1000] + taps(1, 200))).rows == 60_000
+    write(tmp_path / "b.csv", rows[:1000] + taps(1, 200))
+    with pytest.raises(InputError, match="--equal-rows-are-usual"):
+        dataset.add(tmp_path)
+    assert dataset.add(tmp_path, equal_rows_are_usual=True).rows == 60_000
 
 
 @pytest.mark.parametrize("stored", [0, 60])
@@ -53,22 +58,6 @@ def test_late_rows_of_a_quiet_station_hide_no_repeats(cluster, tmp_path, stored)
         dataset.add(write(tmp_path / "b.csv", old[-100:] + quiet[:150] + taps(1)))
 
 
-def test_late_rows_pass_if_columns_that_are_not_kept_tell_them_from_repeats(cluster, tmp_path):
-    dataset, draw = cluster.dataset(tmp_path.name), random.Random(0)
-    old, new = ([row | {"card": f"C{draw.randrange(10**6)}"} for row in taps(number)] for number in (0, 1))
-    late = old[::300]
-    del old[::300]
-    first = write(tmp_path / "a.csv", old)
-    dataset.add(first, modes=["station", "time"])
-    with pytest.raises(InputError, match="would count twice"):
-        dataset.add(write(tmp_path / "b.csv", late + old[-40:] + new))
-    hidden = first.rename(tmp_path / "hidden")
-    with pytest.raises(InputError, match="would count twice"):
-        dataset.add(write(tmp_path / "b.csv", late + new))
-    hidden.rename(first)
-    assert dataset.add(tmp_path).rows == 60_000
-
-
 @pytest.mark.parametrize("column", ["fare", "line", "serial", "export"])
 def test_columns_that_tell_no_rows_apart_excuse_no_repeats(cluster, tmp_path, column):
     def written(name, rows, start):
@@ -78,7 +67,7 @@ def test_columns_that_tell_no_rows_apart_excuse_no_repeats(cluster, tmp_path, co
         return write(tmp_path / name, [row | {column: cell(at, row)} for at, row in enumerate(rows)])
 
     dataset = cluster.dataset(tmp_path.name)
-    dataset.add(written("a.csv", taps(0), 0), modes=["station", "time"])
+    dataset.add(written("a.csv", taps(0), 0), modes=["station", "time"], no_key=True)
     with pytest.raises(InputError, match="would count twice"):
         dataset.add(written("b.csv", taps(0)[-100:] + taps(1), 30_000))
 
@@ -99,17 +88,18 @@ def busy_minutes(stations):
 
 
 @CUTS
-@pytest.mark.xfail(strict=True, raises=InputError, reason="chance is measured where no row is stored")
-def test_a_file_that_is_cut_within_a_busy_minute_passes_if_its_cards_differ(cluster, tmp_path, stations, cut):
+def test_a_file_that_is_cut_within_a_busy_minute_passes_where_equal_rows_are_usual(
+    cluster, tmp_path, stations, cut
+):
     dataset, rows = cluster.dataset(tmp_path.name), busy_minutes(stations)
-    dataset.add(write(tmp_path / "a.csv", rows[:cut]), modes=["station", "time"])
+    dataset.add(write(tmp_path / "a.csv", rows[:cut]), modes=["station", "time"], **USUAL)
     assert dataset.add(write(tmp_path / "b.csv", rows[cut:])).rows == 9000
 
 
 @CUTS
 def test_repeats_at_a_cut_within_a_busy_minute_do_not_count_twice(cluster, tmp_path, stations, cut):
     dataset, rows = cluster.dataset(tmp_path.name), busy_minutes(stations)
-    dataset.add(write(tmp_path / "a.csv", rows[:cut]), modes=["station", "time"])
+    dataset.add(write(tmp_path / "a.csv", rows[:cut]), modes=["station", "time"], no_key=True)
     without_cards = [{"time": row["time"], "station": row["station"]} for row in rows]
     for wrong in (rows[cut - 30 :], without_cards[cut - 30 :]):
         with pytest.raises(InputError, match="would count twice"):
@@ -140,13 +130,12 @@ def test_taps_with_coarse_times_do_not_count_twice_under_new_ids(cluster, tmp_pa
     def export(name, rows):
         return write(tmp_path / name, [row | {"id": f"x{draw.getrandbits(128):x}"} for row in rows])
 
-    dataset.add(export("a.csv", first := of_day(0)), modes=modes)
+    dataset.add(export("a.csv", first := of_day(0)), modes=modes, no_key=True)
     with pytest.raises(InputError, match="would count twice"):
         dataset.add(export("b.csv", first[:again] + of_day(1)))
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bugs/an-add-refuses-disjoint-cash-taps.md")
-def test_cash_taps_with_whole_hours_pass_if_their_ids_differ(cluster, tmp_path):
+def test_cash_taps_with_whole_hours_pass_where_equal_rows_are_usual(cluster, tmp_path):
     dataset, count = cluster.dataset(tmp_path.name), 10_000
     for number in (0, 1):
         draw, rows = random.Random(number), []
@@ -157,5 +146,8 @@ def test_cash_taps_with_whole_hours_pass_if_their_ids_differ(cluster, tmp_path):
             )
             time, station = f"{day(0)} {hour:02}:{minute:02}:{second:02}", f"S{draw.randrange(5)}"
             rows.append({"card": card, "station": station, "time": time, "tx": 50 + number * count + at})
-        added = dataset.add(write(tmp_path / f"{number}.csv", rows), modes=["card", "station", "time"])
+        words = {} if number else USUAL
+        added = dataset.add(
+            write(tmp_path / f"{number}.csv", rows), modes=["card", "station", "time"], **words
+        )
     assert added.rows == 2 * count

@@ -132,7 +132,9 @@ def test_files_whose_times_are_all_missing_do_not_undo_the_service_day(add):
         assert add(f"{name}.csv", {"station": [name] * 12, "time": [""] * 12}).rows == 12
 
 
-@pytest.mark.parametrize("options", [{"allow_overlap": True}, {"modes": ["card", "station"]}])
+@pytest.mark.parametrize(
+    "options", [{"allow_overlap": True}, {"modes": ["card", "station"], "equal_rows_are_usual": True}]
+)
 def test_rows_may_equal_stored_ones_while_files_are_merged(dataset, tmp_path, options):
     for night in range(4):
         buses = [f"B{night}" if "allow_overlap" in options else f"B{night}-{card}" for card in CARDS]

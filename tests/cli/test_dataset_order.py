@@ -149,7 +149,7 @@ def test_deleted_files_of_dropped_days_hold_up_no_other_folders_files(add, datas
 def test_an_unloaded_week_is_back_with_its_rows(dataset, tmp_path, way):
     days = [taps(0), taps(7), taps(8) + taps(0, 1, "late")]
     first, _, late = paths = [write(tmp_path / f"{number}.csv", rows) for number, rows in enumerate(days)]
-    dataset.add(paths, modes=STORED)
+    dataset.add(paths, modes=STORED, no_key=True)
     whole, again = dataset.show().rows_by_day, [first, late]
     dataset.unload(day(0))
     if way == "compressed":

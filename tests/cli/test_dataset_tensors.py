@@ -109,7 +109,7 @@ def test_the_uploads_of_a_failed_add_leave_the_disks(cluster, tmp_path):
 def test_a_later_column_of_counts_is_not_passed_over(cluster, tmp_path):
     dataset, rows = cluster.dataset("uncounted"), {"card": ["a", "b"], "time": ["2025-03-10 08:00"] * 2}
     dataset.add(save(tmp_path / "a.parquet", rows), modes=list(rows))
-    dataset.drop("2025-03-11")
+    dataset.erase({"card": rows["card"]})
     with pytest.raises(InputError, match=r"has no values.*b\.parquet has the column 'count'"):
         dataset.add(save(tmp_path / "b.parquet", rows | {"count": [7, 9]}))
 
@@ -129,8 +129,8 @@ def test_an_add_that_drops_is_one_version_with_the_rows_of_an_add_and_a_drop(clu
         together.add(taps("bad.parquet", [17, 99], [30, 31]), drop_before=before)
     assert together.show().rows == 14
     new = [new, taps("0.parquet", [19], [1])]  # A row that is being dropped supersedes this one.
-    apart.add(new), apart.drop(before)
-    assert [together.add(new, drop_before=before).version for _ in range(2)] == [2, 2]
+    apart.add(new), apart.drop(before, yes=True)
+    assert [together.add(new, drop_before=before, yes=True).version for _ in range(2)] == [2, 2]
     days = {f"2025-03-{day}": 1 for day in range(int(before[-2:]), 19) if day != 16}
     assert together.show().rows_by_day == apart.show().rows_by_day == days
     assert together.add(new, drop_before="2025-03-18").rows == 1

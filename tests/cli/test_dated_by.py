@@ -33,7 +33,7 @@ def dataset(cluster, tmp_path):
 
 @pytest.mark.parametrize("key", [None, ["card", "trip"]])
 def test_a_drop_asks_once_which_column_is_meant(dataset, cluster, tmp_path, key):
-    dataset.add(tmp_path, modes=ISSUED_FIRST, key=key, where="station!=S0")
+    dataset.add(tmp_path, modes=ISSUED_FIRST, key=key, no_key=not key, where="station!=S0")
     with pytest.raises(InputError, match="--dated-by issued or --dated-by time"):
         dataset.drop(SECOND_WEEK)
     assert dataset.show().rows == 13 * 14
@@ -52,7 +52,7 @@ def test_a_drop_asks_once_which_column_is_meant(dataset, cluster, tmp_path, key)
 
 
 def test_a_drop_that_is_right_by_every_column_needs_no_word(dataset, tmp_path):
-    dataset.add(tmp_path, modes=TIME_FIRST)
+    dataset.add(tmp_path, modes=TIME_FIRST, no_key=True)
     dataset.drop(SECOND_WEEK)
     assert dataset.show().rows_by_day == by_day(range(7, 14))
     save(tmp_path / "b.csv", taps([2], issued=lambda _: date(2025, 4, 1)))
@@ -62,14 +62,14 @@ def test_a_drop_that_is_right_by_every_column_needs_no_word(dataset, tmp_path):
 
 
 def test_naming_another_column_drops_nothing_by_itself(dataset, tmp_path):
-    dataset.add(tmp_path, modes=TIME_FIRST, drop_before=SECOND_WEEK)
+    dataset.add(tmp_path, modes=TIME_FIRST, drop_before=SECOND_WEEK, no_key=True)
     with pytest.raises(InputError, match="say the first date to keep again"):
         dataset.add(tmp_path, dated_by="issued")
     assert dataset.show().rows == 140
 
 
 def test_an_add_without_new_files_names_the_column(dataset, cluster, tmp_path):
-    dataset.add(tmp_path, modes=ISSUED_FIRST)
+    dataset.add(tmp_path, modes=ISSUED_FIRST, no_key=True)
     assert dataset.show().rows_by_day == Counter(taps(range(14))["issued"])
     with pytest.raises(InputError, match="its weeks are those of 'issued'"):
         dataset.unload(SECOND_WEEK)
@@ -83,7 +83,7 @@ def test_an_add_without_new_files_names_the_column(dataset, cluster, tmp_path):
 
 @pytest.mark.parametrize("is_stored", [False, True])
 def test_a_period_asks_which_column_is_meant(dataset, cluster, tmp_path, is_stored):
-    dataset.add(tmp_path, modes=ISSUED_FIRST)
+    dataset.add(tmp_path, modes=ISSUED_FIRST, no_key=True)
     data = dataset if is_stored else tmp_path
     asked = {"cluster": cluster, "since": SECOND_WEEK}
     modes = ["issued:month", "station", "time:hour-of-week"]

@@ -14,7 +14,9 @@ from tests.tensor.reading_support import save
 def added(cluster, tmp_path):
     def added(rows, modes=TIME_FIRST, **options):
         save(tmp_path / "a.csv", rows)
-        (dataset := cluster.dataset(tmp_path.name)).add(tmp_path, modes=modes, **options)
+        (dataset := cluster.dataset(tmp_path.name)).add(
+            tmp_path, modes=modes, no_key=not options.get("key"), **options
+        )
         return dataset
 
     return added

@@ -56,6 +56,7 @@ class History:
             path,
             modes=list(COLUMNS[:4]),
             key=self.key,
+            no_key=not self.key,
             where=["fare!=staff", f"card!={STAFF}", f"account!={STAFF_ACCOUNT}"],
             unknown=[
                 {"card": card, "start": day(days[0]), "end": f"{day(days[0])} 05:00"} for card in blocked
@@ -116,7 +117,7 @@ class History:
     def drop(self):
         """Fits keep what they have read, so they go too."""
         self.first_day = max(self.first_day, self.draw.randrange(7 * self.weeks - 5, 7 * self.weeks - 1))
-        self.dataset.drop(day(self.first_day))
+        self.dataset.drop(day(self.first_day), yes=True)
         for job in {each.job for each in self.cluster.jobs()}.intersection(self.fits):
             self.cluster.delete(job)
         self.require_gone(

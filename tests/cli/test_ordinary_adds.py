@@ -73,7 +73,7 @@ def test_regular_riders_without_dates_are_no_copy_of_a_file_that_is_gone(add, tm
     (tmp_path / "a.csv").unlink()
     pairs = zip(taps(0)[:55], taps(1), strict=False)
     rows = [new | {"card": old["card"], "station": old["station"]} for old, new in pairs]
-    assert add("b.csv", rows, modes=["card", "station"]).rows == 115
+    assert add("b.csv", rows, modes=["card", "station"], equal_rows_are_usual=True).rows == 115
 
 
 def exported(rows, stamp):
@@ -90,4 +90,5 @@ def test_a_copy_of_a_file_that_is_gone_is_refused_in_any_order_and_format(add, t
         with pytest.raises(InputError, match="count twice"):
             add(name, exported(copy, "second"), modes=["card", "station"])
     next_day = [row | {"time": row["time"] + timedelta(1)} for row in rows]
-    assert add("e.csv", exported(next_day, "second"), modes=["card", "station"]).rows == 2 * count
+    words = {"modes": ["card", "station"], "allow_overlap": True}
+    assert add("e.csv", exported(next_day, "second"), **words).rows == 2 * count

@@ -160,7 +160,9 @@ def test_a_marker_is_refused_only_in_a_week_that_has_that_time(cluster, tmp_path
         if number:
             assert fit(dataset, 1, cluster=cluster, missing=[marker]).summary.total == len(week(0, cards=20))
             taps.loc[5, next(iter(formats))] = marker
-        dataset.add(written(tmp_path / f"{number}.csv", taps), modes=modes, **options)
+        dataset.add(
+            written(tmp_path / f"{number}.csv", taps), modes=modes, no_key=not options.get("key"), **options
+        )
     with pytest.raises(InputError, match="would count as missing"):
         fit(dataset, 1, cluster=cluster, missing=[marker])
 

@@ -55,7 +55,7 @@ def test_a_job_from_submit_to_a_shared_export(at, taps_csv, tmp_path):
 
 
 def test_an_add_can_have_priority_and_a_submitter(cluster, at, taps_csv):
-    options = "--modes", "card,station,fare", "--count-rows", "--priority", "--submitter", "timer"
+    options = "--modes", "card,station,fare", "--count-rows", "--no-key", "--priority", "--submitter", "timer"
     status = cluster.job(run_json("dataset", "add", "urgent", taps_csv, *options, *at)["job"]).status()
     cluster.dataset("urgent").delete()
     assert (status.state, status.submitter, status.priority) == ("converged", "timer", True)

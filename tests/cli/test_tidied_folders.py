@@ -41,7 +41,7 @@ def test_deleted_files_of_another_feed_hold_up_no_add(add, dataset, tmp_path, na
 
 
 def test_a_later_add_advises_no_option_that_only_the_first_may_give(dataset, tmp_path):
-    dataset.add(write(tmp_path / "a.csv", taps(0)), modes=STORED)
+    dataset.add(write(tmp_path / "a.csv", taps(0)), modes=STORED, no_key=True)
     write(tmp_path / "b.csv", changed(taps(1), card=str.upper))
     for _ in range(2):
         with pytest.raises(InputError, match="begin a new dataset with --exact-labels"):
@@ -50,7 +50,7 @@ def test_a_later_add_advises_no_option_that_only_the_first_may_give(dataset, tmp
 
 
 def test_late_rows_are_no_repeats_in_a_dataset_without_cards(dataset, tmp_path):
-    dataset.add(write(tmp_path / "a.csv", taps(0, 50_000)), modes=["station", "time"])
+    dataset.add(write(tmp_path / "a.csv", taps(0, 50_000)), modes=["station", "time"], no_key=True)
     write(tmp_path / "b.csv", taps(0, 1000, "late") + taps(1, 5000))
     rows = inspect(tmp_path, modes=["station", "time:hour"]).rows
-    assert dataset.add(tmp_path).rows == rows
+    assert dataset.add(tmp_path, equal_rows_are_usual=True).rows == rows

@@ -58,7 +58,7 @@ def test_double_taps_excuse_no_second_export(dataset, tmp_path, modes):
         rows = [row | {"loaded_at": f"{day(number)} 02:00:{at // 100:02}"} for at, row in rows]
         return write(tmp_path / f"{number}.csv", rows)
 
-    dataset.add(exported(1), modes=modes)
+    dataset.add(exported(1), modes=modes, no_key=True)
     with pytest.raises(InputError, match="would count twice"):
         dataset.add(exported(2))
 
@@ -90,7 +90,7 @@ def test_a_keyed_file_with_dropped_rows_may_lose_an_erased_rider(add, dataset, t
 
 @pytest.mark.parametrize(("name", "packed"), [("a.csv.gz", gzip.compress), ("b.csv", bytes)])
 def test_a_trimmed_file_is_remembered_by_an_add_that_brings_nothing(dataset, tmp_path, name, packed):
-    dataset.add(path := write(tmp_path / "a.csv", taps(0)), modes=STORED)
+    dataset.add(path := write(tmp_path / "a.csv", taps(0)), modes=STORED, no_key=True)
     rows = dataset.erase({"card": [GONE]}).rows
     version = dataset.add(write(path, [row for row in taps(0) if row["card"] != GONE])).version
     (tmp_path / name).write_bytes(packed(path.read_bytes()))

@@ -9,7 +9,7 @@ from tests.cli.test_worker_processes import MODES, week  # noqa: F401
 
 
 def test_it_tells_of_each_part_of_a_workers_share(cluster, week, monkeypatch):  # noqa: F811
-    (dataset := cluster.dataset("progress")).add(week, modes=["card", "station", "time", "fare"])
+    (dataset := cluster.dataset("progress")).add(week, modes=["card", "station", "time", "fare"], no_key=True)
     result, steps = fit(dataset, 1, cluster=cluster, modes=MODES, grid=(4, 1, 1, 1)), []
     monkeypatch.setattr(baseline, "ALWAYS_VISITED_ENTRIES", 0)
     monkeypatch.setattr(workers, "count", lambda: 1)

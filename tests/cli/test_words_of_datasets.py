@@ -21,7 +21,9 @@ def added(cluster, tmp_path):
     def added(name="a", taps=TAPS, **options):
         dataset = cluster.dataset(f"words-{tmp_path.name}{name}")
         taps.to_csv(path := tmp_path / f"{name}.csv", index=False)
-        dataset.add(path, modes=[own for own in taps if own != "id"], **options)
+        dataset.add(
+            path, modes=[own for own in taps if own != "id"], no_key=not options.get("key"), **options
+        )
         return dataset
 
     return added

@@ -54,7 +54,9 @@ def test_inspect(week, request):
 def test_a_dataset_is_verified_by_ranges_as_its_files_are_as_a_whole(
     cluster, week, in_processes, monkeypatch
 ):
-    (dataset := cluster.dataset("by-ranges")).add(week, modes=["card", "station", "time", "fare"])
+    (dataset := cluster.dataset("by-ranges")).add(
+        week, modes=["card", "station", "time", "fare"], no_key=True
+    )
     station = inspect(dataset, cluster=cluster, modes=MODES, public="station").modes[1].busiest[0]
     dark = {"station": [station], "start": ["2025-03-04 06:00"], "end": ["2025-03-04 12:00"]}
     result = fitted(dataset, 2, cluster=cluster, modes=MODES, grid=(2, 1, 1, 1), unknown=dark)

@@ -45,10 +45,11 @@ class Taps:
 
     async def add(self, paths, *, upload=False):
         uploads = files.list_share(tuple(paths), None, str, slice(None))[1] if upload else ()
-        return await self._submit(tuple(paths), self.feed.options, uploads, change=Change(dataset=NAME))
+        change = Change(dataset=NAME, no_key=not self.feed.has_key)
+        return await self._submit(tuple(paths), self.feed.options, uploads, change=change)
 
     async def drop(self, before):
-        return await self._submit((), {}, change=Change(dataset=NAME, before=before))
+        return await self._submit((), {}, change=Change(dataset=NAME, before=before, yes=True))
 
     async def erase(self, riders):
         salt = (await dataset_record(self._world.control, NAME)).salt

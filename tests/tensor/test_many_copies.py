@@ -57,7 +57,6 @@ def history(folder, kind, seed, rows, kinds):
         told[-1]["contests"] = Counter(
             dict(zip(counts.contests, told[-1].pop("keys_contested"), strict=True))
         )
-        told[-1]["overlaps"] = sorted(counts.overlaps, key=repr)
     return told, dataset.opened_cells(1)
 
 

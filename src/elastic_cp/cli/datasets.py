@@ -1,6 +1,7 @@
 """Commands about the rows that a cluster keeps."""
 
-from collections.abc import Iterator
+import sys
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
@@ -11,7 +12,7 @@ from elastic_cp.cli import parameters as p
 from elastic_cp.cli.output import answer, answer_json, answer_table, say
 from elastic_cp.cli.watching import change_line, showing_stalls, watching
 from elastic_cp.client.wording import size
-from elastic_cp.errors import STALL_TIMEOUT_S, InputError
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError, LargeDrop
 
 if TYPE_CHECKING:
     from elastic_cp.client.api.datasets import DatasetFacts
@@ -20,6 +21,33 @@ if TYPE_CHECKING:
 app = typer.Typer(no_args_is_help=True, help="Keep rows on a cluster, and fit them as dataset:NAME.")
 
 _Name = Annotated[str, Argument(metavar="NAME")]
+_Yes = Annotated[
+    bool, Option("--yes", help="Confirm a drop of over half of the days, and of more than seven.")
+]
+_DryRun = Annotated[bool, Option("--dry-run", help="Only say what would go.")]
+
+
+def _is_at_a_terminal() -> bool:
+    return all(stream is not None and stream.isatty() for stream in (sys.stdin, sys.stderr))
+
+
+def _ask(question: str) -> None:
+    say(f"{question} [y/N]")
+    if sys.stdin.readline().strip().lower() not in ("y", "yes"):
+        raise InputError("that was not confirmed, so nothing was changed")
+
+
+def confirmed(change: Callable[[bool], "Changed"], yes: bool) -> "Changed":
+    """Makes a change, which is told `yes`. At a terminal, a large drop is asked about and not refused."""
+    try:
+        return change(yes)
+    except LargeDrop as error:
+        if not _is_at_a_terminal():
+            raise
+        from elastic_cp.protocol.core.drops import CONFIRM
+
+        _ask(f"{str(error).removesuffix(CONFIRM)}Go on?")
+    return change(True)
 
 
 def _move(text: str) -> tuple[str, str]:
@@ -37,9 +65,22 @@ def add(
     inputs: p.Inputs,
     cluster: p.ClusterPath,
     flags: p.ReadingFlags,
+    no_key: Annotated[
+        bool,
+        Option("--no-key", help="Every row counts, although a column that is not stored seems to be an id."),
+    ] = False,
+    equal_rows_are_usual: Annotated[
+        bool | None,
+        Option(
+            "--equal-rows-are-usual/--equal-rows-are-rare",
+            help="Without a key: whether to take rows that equal stored ones, from now on.",
+            show_default=False,
+        ),
+    ] = None,
     drop_before: Annotated[
         str | None, Option(metavar="DATE", help="Also drop the days before this, in the same version.")
     ] = None,
+    yes: _Yes = False,
     moved: Annotated[
         list[str] | None,
         Option(metavar="OLD/=NEW/", help="With a key: a folder from which files were added has moved."),
@@ -52,16 +93,23 @@ def add(
 ) -> None:
     """Store the rows of the files that are not in yet. The first add fixes the columns and the options."""
     options = flags.options() | {"submitter": submitter, "priority": priority}
-    with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
-        changed = connected.dataset(name).add(
-            inputs,
-            drop_before=drop_before,
-            moved=dict(map(_move, moved or ())),
-            upload=upload,
-            stall_timeout=stall_timeout,
-            on_status=on_status,
-            **options,
-        )
+
+    def change(yes: bool) -> "Changed":
+        with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
+            return connected.dataset(name).add(
+                inputs,
+                no_key=no_key,
+                equal_rows_are_usual=equal_rows_are_usual,
+                drop_before=drop_before,
+                yes=yes,
+                moved=dict(map(_move, moved or ())),
+                upload=upload,
+                stall_timeout=stall_timeout,
+                on_status=on_status,
+                **options,
+            )
+
+    changed = confirmed(change, yes)
     _announce(name, changed, as_json)
 
 
@@ -96,7 +144,8 @@ def show(name: _Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
         "dropped before": facts.dropped_before,
         "columns": ", ".join(facts.columns),
         "value": facts.value,
-        "key": ", ".join(facts.key),
+        "key": ", ".join(facts.key) or ("none, so every row counts" if facts.no_key else None),
+        "equal rows": "usual" if facts.equal_rows_are_usual else None,
         "bytes": f"{facts.bytes:,} in one copy",
         "copies": facts.copies.fewest,
     }
@@ -151,16 +200,26 @@ def drop(
     name: _Name,
     cluster: p.ClusterPath,
     before: Annotated[str, Option(metavar="YYYY-MM-DD", help="The first date to keep.")],
+    yes: _Yes = False,
+    dry_run: _DryRun = False,
     dated_by: p.DatedBy = None,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
 ) -> None:
     """Remove the earlier days. No later add brings them back."""
-    with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
-        changed = connected.dataset(name).drop(
-            before, dated_by=dated_by, stall_timeout=stall_timeout, on_status=on_status
-        )
-    _announce(name, changed, as_json)
+
+    def change(yes: bool) -> "Changed":
+        with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
+            return connected.dataset(name).drop(
+                before,
+                yes=yes,
+                dry_run=dry_run,
+                dated_by=dated_by,
+                stall_timeout=stall_timeout,
+                on_status=on_status,
+            )
+
+    _announce(name, confirmed(change, yes), as_json)
 
 
 @app.command()
@@ -186,6 +245,7 @@ def erase(
     cluster: p.ClusterPath,
     labels: p.Labels,
     exact_labels: p.OtherSpellings = False,
+    dry_run: _DryRun = False,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
 ) -> None:
@@ -194,14 +254,19 @@ def erase(
         dataset, lists = connected.dataset(name), p.files_by_mode("--labels", labels)
         with watching(cluster, fits=False) as on_status:
             changed = dataset.erase(
-                lists, exact_labels=exact_labels, stall_timeout=stall_timeout, on_status=on_status
+                lists,
+                exact_labels=exact_labels,
+                dry_run=dry_run,
+                stall_timeout=stall_timeout,
+                on_status=on_status,
             )
         _announce(name, changed, as_json)
         if not changed.erased:
             say("note: no row had any of these labels, so check their spelling")
         elif changed.labels_absent:
-            say(f"note: {changed.labels_absent:,} of the labels had no row. Later adds leave them out too")
-        for note in _notes(dataset.show()):
+            later = "" if dry_run else ". Later adds leave them out too"
+            say(f"note: {changed.labels_absent:,} of the labels had no row{later}")
+        for note in () if dry_run else _notes(dataset.show()):
             say(note)
 
 
@@ -219,10 +284,17 @@ def reopen(
 
 
 @app.command()
-def delete(name: _Name, cluster: p.ClusterPath) -> None:
+def delete(
+    name: _Name,
+    cluster: p.ClusterPath,
+    yes: Annotated[bool, Option("--yes", help="Do not ask at a terminal.")] = False,
+) -> None:
     """Remove a dataset from every node, also from nodes that return later."""
     with showing_stalls(cluster) as connected:
-        connected.dataset(name).delete()
+        dataset = connected.dataset(name)
+        if not yes and _is_at_a_terminal():
+            _ask(f"Delete dataset {name}, with its {dataset.show().rows:,} rows, for good?")
+        dataset.delete()
     answer(f"dataset {name}: deleted")
 
 

@@ -65,6 +65,10 @@ def tensor_lines(status: Status) -> list[str]:
 
 def change_line(dataset: str | None, changed: Mapping[str, int]) -> str:
     done = ", ".join(f"{text} {changed[name]:,}" for name, text in _CHANGES.items() if changed[name])
+    if changed["dry_run"]:
+        days = f", of {changed['days_dropped']:,} days," * bool(changed["days_dropped"])
+        gone = f"{changed['dropped'] + changed['erased']:,} rows{days} would go"
+        return f"dataset {dataset}: {gone} and {changed['rows']:,} would stay. Nothing was changed"
     now = f"version {changed['version']} has {changed['rows']:,} rows"
     return f"dataset {dataset}: {now} ({done or 'as before'})"
 

@@ -50,7 +50,7 @@ from elastic_cp.protocol.load.keeping import Keeping
 from elastic_cp.protocol.load.labeller import Labeller
 from elastic_cp.protocol.load.opener import OpenWindow, open_window
 from elastic_cp.protocol.load.reader import Reader
-from elastic_cp.protocol.load.repeats import SampleRows, SumRows
+from elastic_cp.protocol.load.repeats import SampleRows, SampleVariety, SumRows
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.load.spellings import SearchKeys
 from elastic_cp.protocol.nodes.following import Following
@@ -284,6 +284,7 @@ class Node:
             listing.FindFiles: self._lister.find_files,
             listing.Describe: self._reader.describe,
             SampleRows: self._reader.sample_rows,
+            SampleVariety: self._reader.sample_variety,
             SumRows: self._reader.sum_rows,
             SearchKeys: self._reader.search_keys,
             SumBy: Summer(host, self._peers, self._reader, of_sums).sum_by,

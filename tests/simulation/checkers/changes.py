@@ -95,6 +95,8 @@ class ChangeChecker:
         if self._feed.bad_file in self._submitted[job][0].inputs:
             world.complain(f"D1: job {job} has made a version with a bad file")
             return self.versions[-1]
+        if (before := self._submitted[job][0].change.before) and not record.rows:
+            world.complain(f"D1: job {job} has dropped before {before}, and left no row")
         self._made[job] = record.version
         world.counts["versions of datasets"] += 1
         return self._after(self.versions[-1], job)
@@ -123,6 +125,8 @@ class ChangeChecker:
             has_cause = not all(each.window(spec.options.since, spec.options.until) for each in versions)
             if empty := re.match(r"the input has no rows on \w+ ([-0-9]+)", job.reason):
                 has_cause = not all(each.serves(date.fromisoformat(empty[1])) for each in versions)
+        elif "so a drop before it would leave nothing" in job.reason:
+            has_cause = not all(each.window(spec.change.before, None) for each in versions)
         elif "cannot tell which rows they correct" in job.reason:
             has_cause = self._feed.has_key and any(
                 path > min(set(spec.inputs) - each.files, default=path) and each.before > date.min

@@ -16,10 +16,11 @@ from elastic_cp.client.input_names import paths_in
 from elastic_cp.client.options import Location, Options, checked, checked_date, with_list_read
 from elastic_cp.client.status import OnStatus
 from elastic_cp.client.tables import as_paths
-from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError, LargeDrop, Stalled
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.datasets import dataset_record, dataset_state, delete_dataset, name_filters
+from elastic_cp.protocol.core import drops
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import PREFIX, Change, Changed, DatasetRecord, checked_name, named_by
 from elastic_cp.protocol.core.ports import LedgerUnavailable
@@ -41,9 +42,12 @@ class DatasetFacts(DatasetState, frozen=True, kw_only=True):
     columns: tuple[str, ...]
     value: str | None
     key: tuple[str, ...]
+    no_key: bool
+    equal_rows_are_usual: bool
     dropped_before: date | None
     unloaded_weeks: tuple[date, ...]
     erased_in: int | None
+    erased_rows: int
     rows_by_day: dict[str, int]
 
 
@@ -71,7 +75,10 @@ class Dataset:
         self,
         data: Any,
         *,
+        no_key: bool = False,
+        equal_rows_are_usual: bool | None = None,
         drop_before: date | str | None = None,
+        yes: bool = False,
         moved: Mapping[str, Location] | None = None,
         upload: bool | None = None,
         stall_timeout: float = STALL_TIMEOUT_S,
@@ -80,6 +87,9 @@ class Dataset:
     ) -> Changed:
         """Stores the rows of `data`, in any form that `fit` takes. The first add fixes the options.
 
+        A first add of files that seem to have an id needs a `key`, or `no_key` for every row to count.
+        `equal_rows_are_usual` lifts the guard against overlapping exports, until an add gives False.
+        `drop_before` and `yes` are as in `drop`.
         `moved` has folders from which files were added, each with where it is now.
         """
         if options.get("unknown") is not None and (
@@ -93,6 +103,9 @@ class Dataset:
         before = None if drop_before is None else checked_date("--drop-before", drop_before)
         moves = tuple((_folder(old), _folder(new)) for old, new in (moved or {}).items())
         change = Change(dataset=self.name, before=before, moved=moves)
+        change = replace(change, yes=yes, no_key=no_key, equal_rows_are_usual=equal_rows_are_usual)
+        if no_key and values.get("key"):
+            raise InputError("--key names what identifies a row, so it cannot go with --no-key")
         is_table = paths_in(data) is None
         with as_paths(data) as paths:
             if named_by(tuple(paths)):
@@ -114,12 +127,17 @@ class Dataset:
         self,
         before: date | str,
         *,
+        yes: bool = False,
+        dry_run: bool = False,
         dated_by: str | None = None,
         stall_timeout: float = STALL_TIMEOUT_S,
         on_status: OnStatus | None = None,
     ) -> Changed:
-        """Removes the days before this date for good."""
-        change = Change(dataset=self.name, before=checked_date("--before", before))
+        """Removes the days before this date for good. A `dry_run` only counts them.
+
+        A date after the last day is refused. Without `yes`, a drop of most of the days raises `LargeDrop`.
+        """
+        change = Change(dataset=self.name, before=checked_date("--before", before), yes=yes, dry_run=dry_run)
         self._record()
         return self._change(change, stall_timeout, on_status, dated_by)
 
@@ -141,12 +159,14 @@ class Dataset:
         labels: Mapping[str, Location | Iterable[object]],
         *,
         exact_labels: bool = False,
+        dry_run: bool = False,
         stall_timeout: float = STALL_TIMEOUT_S,
         on_status: OnStatus | None = None,
     ) -> Changed:
         """Removes the rows of these labels for good. Each column has a file of them, or the labels.
 
         It is refused if the dataset has one in another spelling, unless `exact_labels` keeps those apart.
+        A `dry_run` only counts the rows.
         """
         given, record = labels_to_erase(labels), self._record()
         assert record.schema
@@ -162,7 +182,7 @@ class Dataset:
         )
         unlisted = unlisting.digests(lists, record.options, record.salt)
         try:
-            change = Change(dataset=self.name, erases=erases, salt=record.salt)
+            change = Change(dataset=self.name, erases=erases, salt=record.salt, dry_run=dry_run)
             return self._change(change, stall_timeout, on_status, unlisted=unlisted)
         except InputError as error:
             listed = [as_listed[name][label] for name, own in lists.items() for label in own]
@@ -190,9 +210,12 @@ class Dataset:
             columns=tuple("+".join(mode.sources) for mode in record.schema.modes),
             value=record.schema.value,
             key=tuple(column.source for column in record.schema.key),
+            no_key=record.no_key,
+            equal_rows_are_usual=record.equal_rows_are_usual,
             dropped_before=record.before,
             unloaded_weeks=tuple(date_of(7 * week - 3) for week in sorted(record.unloaded)),
             erased_in=record.erased_in or None,
+            erased_rows=record.erased_rows.rows,
             rows_by_day={str(day): rows for day, rows in days.items()},
         )
 
@@ -222,5 +245,10 @@ def _folder(path: Location) -> str:
 
 
 def _outcome(job: Job, stall_timeout: float, on_status: OnStatus | None) -> Changed:
-    status = job.wait(stall_timeout=stall_timeout, on_status=on_status)
-    return Changed(job=job.id, **status.changed)
+    try:
+        status = job.wait(stall_timeout=stall_timeout, on_status=on_status)
+    except InputError as error:
+        if str(error).endswith(drops.CONFIRM):
+            raise LargeDrop(str(error)) from None
+        raise
+    return msgspec.convert({"job": job.id, **status.changed}, Changed, strict=False)

@@ -23,6 +23,7 @@ from elastic_cp.tensor.days.calendar import EPOCH, Time, WeekdayBounds, WeekdayH
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.input.unknown.declared import DARK_ROWS
 from elastic_cp.tensor.source import Filter, InputOptions, Schema
+from elastic_cp.tensor.stored.erased_rows import NONE_ERASED, ErasedRows
 
 T = TypeVar("T")
 
@@ -37,9 +38,10 @@ class Fingerprint(msgspec.Struct, frozen=True):
     fingerprint: str
 
 
-class DatasetVersion(msgspec.Struct, frozen=True):
+class DatasetVersion(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     version: int
+    erased_rows: ErasedRows = NONE_ERASED
 
 
 class SavedVersion(msgspec.Struct, frozen=True):

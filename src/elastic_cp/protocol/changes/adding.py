@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes import identity, ordering, rereading, spellings
+from elastic_cp.protocol.changes import identity, ordering, rereading, row_identity, spellings
 from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Inputs, Source
@@ -140,6 +140,8 @@ async def place(view: View, dataset: DatasetRecord, inputs: Inputs) -> tuple[Gri
     if not (survey or dataset.exists):
         raise judging.no_entries(view, inputs)
     long_mode = _choose_long_mode(inputs, survey) if survey else dataset.long_mode
+    if survey:
+        await row_identity.require_a_word(view, inputs, long_mode)
     rows = dataset.rows + shuffling.rows_of(inputs)
     grid = gridding.place_ranges(view, inputs.schema, long_mode, dataset.tile_files, rows)
     gridding.check_least_room(view, inputs, grid)

@@ -22,6 +22,7 @@ from elastic_cp.protocol.changes import (
     overlaps,
     receipts,
     rereading,
+    row_identity,
     spellings,
     struck,
     undone,
@@ -47,7 +48,6 @@ from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.input.formats.lines import codec_of
 from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.layout.grid import Grid
-from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.source import Numerals, Schema, Seen
 from elastic_cp.tensor.stored import erasures, facts, precedence, schemas, unlisting
@@ -60,7 +60,9 @@ SPARE_COPIES_S, LAGGING_COPIES_S = 10.0, 1.0
 
 class Changing:
     def __init__(self, view: View, change: Change, dataset: DatasetRecord) -> None:
-        self._view, self._change, self._dataset = view, change, dataset
+        self._view, self._change, self._claimed = view, change, dataset
+        self._dataset = dataset
+        """The claimed record, with what this change declares before it reads a row."""
         self._notes = self._stored_notes = Notes()
         self._compute = view.cluster.host.threads.compute
         self.stored_rows = dataset.rows
@@ -79,31 +81,39 @@ class Changing:
         return changing
 
     async def finish(self) -> None:
-        view, dataset, change = self._view, self._dataset, self._change
+        view, dataset, change = self._view, self._claimed, self._change
         drops = change.before is not None and (dataset.before is None or change.before > dataset.before)
         if not (changed := claims.committed(dataset, view.epoch.job)):
             changed = view.writer.record.changed or Changed(job=view.epoch.job, version=0)
-            changed = replace(changed, version=dataset.version, rows=dataset.rows)
-            declares = await self._options_differ() or await self._have_files_changed()
+            changed = replace(changed, version=dataset.version, rows=dataset.rows, dry_run=change.dry_run)
+            is_told = self._dataset is not dataset
+            declares = is_told or await self._options_differ() or await self._have_files_changed()
             removes = self._erases() or drops or (change.clears and dataset.has_struck_rows)
             if self.inputs or removes or self._kept() is not dataset or declares:
                 changed, dataset = await self._make_version(changed)
             elif change.reopens and dataset.is_unconfirmed:
                 changed = replace(changed, version=dataset.version + 1)
                 await claims.commit(view, dataset, replace(dataset, reopened_in=changed.version), changed)
-        if change.erases and dataset.erased_in:
+        if change.erases and dataset.erased_in and not change.dry_run:
             await receipts.leave(view, dataset)
 
         def ended(record: JobRecord) -> JobRecord:
             text = f"dataset {dataset.name} has {changed.rows:,} rows in version {changed.version}"
+            text = f"dataset {dataset.name} is unchanged after a dry run" if change.dry_run else text
             return view.writer.noted(replace(record, state="converged", reason=None, changed=changed), text)
 
         await view.writer.write(ended)
 
     async def _look(self) -> None:
         view, dataset, change = self._view, self._dataset, self._change
-        needs_files = bool(view.spec.inputs or change.unloads or view.spec.options.dated_by)
+        is_reopened = dropping.is_reopened(
+            dataset, change, date.fromtimestamp(view.cluster.host.wall_clock())
+        )
+        needs_files = bool(view.spec.inputs or change.unloads or view.spec.options.dated_by or is_reopened)
         notes = self._stored_notes = await notes_of.load(view, dataset, needs_files=needs_files)
+        if is_reopened:  # Its files are read again when they are next added.
+            dataset = self._dataset = dropping.without_rows(dataset)
+            notes = replace(notes, added=())
         if not view.spec.inputs:
             columns = existing(dataset.name, dataset)[1].schema
             erased = await self._compute(lambda: erasing.erased_after(notes.erased, dataset, change))
@@ -113,17 +123,23 @@ class Changing:
                 lambda: unlisting.without(as_said(view), dataset.options.unlisted, dataset.salt)
             )
             options = precedence.options_of_add(dataset.name, given, dataset.options, dataset.schema)
+            dataset = self._dataset = row_identity.as_told(dataset, change, options)
             await complete_options(view, options)
             await late_options.refuse(view, dataset)
             self.inputs, self._notes = await adding.planned(view, dataset, notes)
             columns = self.inputs.schema if self.inputs else existing(dataset.name, dataset)[1].schema
         dropping.planned(dataset, change, view.spec.options, schemas.as_stored(columns))  # It may refuse.
+        if not (self.inputs or is_reopened or view.spec.options.dated_by):
+            dropping.check_before_writing(dataset, change)
         await unloading.refuse_a_loss(view, dataset, self._kept(), self._notes.added)
 
     def _kept(self) -> DatasetRecord:
         if (day := self._change.unloads) is None:
             return self._dataset
         return rereading.without_week(self._dataset, int(week_of(day_of(day))), self._notes.added)
+
+    def _guards_overlaps(self) -> bool:
+        return not (self._view.spec.options.allow_overlap or self._dataset.equal_rows_are_usual)
 
     def _repeats_erasures(self) -> bool:
         return undone.REPEATS_NOTE in self._view.spec.notes
@@ -180,13 +196,16 @@ class Changing:
         recognized = (inputs and inputs.recognized) or Recognized()
         added, kept = [own for own in read if own.file.path not in recognized.again], self._kept()
         plan = await self._compute(lambda: self._plan(columns, grid, before, read, recognized))
-        matches = bool(inputs and (columns.key or not view.spec.options.allow_overlap))
+        matches = bool(inputs and (columns.key or self._guards_overlaps()))
         with_erased, absent = await writing.find_erased(view, kept, plan, self._change)
         with_erased, to_strike = await struck.chosen(view, kept, self._change, with_erased)
         files, replies = await writing.write(
             view, kept, plan, with_erased=with_erased, matches=matches, struck=to_strike
         )
         counts, unsent = [reply.counts for reply in replies], replies[0].unsent
+        days_dropped = 0
+        if inputs or (self._change.before and dataset.before == self._claimed.before):
+            days_dropped = dropping.check(dataset, self._change, columns, [own.rows_by_day for own in counts])
         seen = dataset.seen | Seen(numerals=unsent.seen.numerals) | _former_integers(dataset.schema, columns)
         if inputs and dataset.exists and not (notes.has_all_facts or view.spec.options.exact_labels):
             seen |= await spellings.stored_signs(view, replace(kept, tile_files=tuple(files)), plan.form)
@@ -216,7 +235,6 @@ class Changing:
         contests = await self._compute(lambda: {pair for own in counts for pair in own.contests})
         if inputs:
             await self._judge(inputs, new, plan, replies)
-            added = await overlaps.sketched(view, inputs, added)
             if columns.key and not view.spec.options.allow_overlap:
                 added, idle = await origins.of_new_files(view, dataset, notes, inputs, added, counts)
                 known = [*notes.added, *added]
@@ -239,13 +257,17 @@ class Changing:
             files_added=len(added) + sum(map(bool, plan.again.values())),
             rows_read=rows_read,
             superseded=superseded,
-            dropped=dataset.rows + rows_read - superseded - erased - new.rows,
+            dropped=self._claimed.rows + rows_read - superseded - erased - new.rows,
             erased=erased,
             labels_absent=absent,
             rows=new.rows,
+            days_dropped=days_dropped,
         )
+        if self._change.dry_run:
+            return replace(changed, version=dataset.version), self._claimed
+        new = erasing.with_rows_counted(dataset, new, self._change, changed)
         await _await_third_copies(view, dataset.claim_folder)
-        await claims.commit(view, dataset, new, changed)
+        await claims.commit(view, self._claimed, new, changed)
         return changed, new
 
     def _plan(
@@ -276,11 +298,11 @@ class Changing:
         if not self._dataset.exists:  # Later files need not have the labels again.
             options.require_matches(seen, has_entries=any(own.rows_by_day for own in counts))
             options.require_lists_used(seen)
-        await judging.refuse_repeats(
-            view, inputs, Equals.total([own.equals for own in counts]), replies[0].unsent
-        )
-        if verdict.is_needed(inputs.schema, options):  # Files that are merged meet the new rows in any case.
-            await overlaps.refuse_stored_rows(view, new.name, inputs, self._notes.added, counts)
+        if inputs.schema.key or not new.equal_rows_are_usual:
+            equals = Equals.total([own.equals for own in counts])
+            await judging.refuse_repeats(view, inputs, equals, replies[0].unsent, no_key=new.no_key)
+        if not inputs.schema.key and self._guards_overlaps():  # Merged files meet the new rows in any case.
+            overlaps.refuse_stored_rows(new.name, inputs, self._notes.added, counts)
         await spellings.refuse_two_spellings(view, self._dataset, new, plan, inputs, self._notes.added)
 
     async def _gather(self, inputs: Inputs) -> tuple[Grid, list[Added]]:

@@ -6,11 +6,14 @@ Rules:
 - Until it is said, a row is dropped only if all its dates are too early. Any other drop is refused.
 """
 
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from datetime import date
 
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import drops
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.source import InputOptions, Schema
@@ -39,6 +42,46 @@ def planned(
             f"{options.dated_by}, say the first date to keep again, as in --drop-before {dataset.before}"
         )
     return columns, change.before
+
+
+def is_reopened(dataset: DatasetRecord, change: Change, today: date) -> bool:
+    """Whether the change corrects a date that has shut the dataset."""
+    if not (change.before and dataset.before):
+        return False
+    yes = change.yes or change.dry_run
+    return drops.reopens(dataset.name, change.before, dataset.before, _days(dataset), today, yes=yes)
+
+
+def without_rows(dataset: DatasetRecord) -> DatasetRecord:
+    """What a reopened dataset begins from. It keeps its columns, its options and its erasures."""
+    return replace(
+        dataset, before=None, tile_files=(), rows_by_day={}, dropped_from=0, unloaded={}, unloaded_rows={}
+    )
+
+
+def check(dataset: DatasetRecord, change: Change, columns: Schema, gains: Sequence[Mapping[int, int]]) -> int:
+    """Refuses a mistyped drop, and returns the stored days that go. `gains` are the ranges' rows by day."""
+    gained = Counter[int]()
+    for own in gains:
+        gained.update(own)
+    is_refiled = refiles(dataset, columns)  # Then all rows are among the gains.
+    stored, added = (+gained, Counter[int]()) if is_refiled else (_days(dataset), +gained)
+    if change.before and (is_refiled or change.before > (dataset.before or date.min)):
+        drops.check(dataset.name, change.before, stored, added, yes=change.yes or change.dry_run)
+        return len(drops.days_before(stored, change.before))
+    if dataset.before:
+        drops.check_open(dataset.name, dataset.before, {*stored, *added})
+    return 0
+
+
+def check_before_writing(dataset: DatasetRecord, change: Change) -> None:
+    """For a change without new rows. Where several columns have dates, that question comes first."""
+    if change.before and dataset.schema and not dating.is_in_doubt(dataset.schema):
+        check(dataset, change, dataset.schema, ())
+
+
+def _days(dataset: DatasetRecord) -> dict[int, int]:
+    return dataset.unloaded_rows | dataset.rows_by_day
 
 
 def refiles(dataset: DatasetRecord, columns: Schema) -> bool:

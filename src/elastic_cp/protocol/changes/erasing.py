@@ -1,9 +1,12 @@
 """The coordinator's side of an erasure. It accounts for each listed label: found, absent, or in doubt."""
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.datasets import Change, DatasetRecord
+from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
 from elastic_cp.tensor.stored import erasures
 from elastic_cp.tensor.stored.erasures import Met
 from elastic_cp.tensor.stored.rewriting import Counts
@@ -38,6 +41,16 @@ def count_absent(dataset: DatasetRecord, change: Change, met: Sequence[Mapping[s
         count += len(fates)
         absent += sum(not own.is_found for own in fates)
     return absent
+
+
+def with_rows_counted(
+    old: DatasetRecord, new: DatasetRecord, change: Change, changed: Changed
+) -> DatasetRecord:
+    """The next version, which knows how many rows the change has erased or left out."""
+    lost = Counter(old.rows_by_day) - Counter(new.rows_by_day) if change.erases else {}
+    riders = sum(erasures.count(listed) for _, listed in change.erases) - changed.labels_absent
+    is_dated = new.schema is not None and new.schema.dated_mode is not None
+    return replace(new, erased_rows=old.erased_rows.plus(changed.erased, lost if is_dated else {}, riders))
 
 
 def refuse_respelled(dataset: DatasetRecord, counts: Sequence[Counts]) -> None:

@@ -11,7 +11,6 @@ from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges
-from elastic_cp.tensor.repeats.sketches import Sketch
 from elastic_cp.tensor.source import InputFile
 from elastic_cp.tensor.stored import erasures
 
@@ -31,8 +30,8 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """Those in which its rows were stored. None in format 3."""
     plain_digest: str | None = None
     """That of its plain bytes, if it has been compressed since its add, or came so and has a key."""
-    sketch: Sketch | None = None
-    """Only in a dataset without a key and without dates."""
+    unused: object = None
+    """Format 4 kept a sketch of the unstored columns here."""
     first_path: str | None = None
     """Where it was added, if it has moved since; or where the file lay that it was made from."""
     later_paths: tuple[str, ...] = ()
@@ -97,7 +96,7 @@ async def saved_in(view: View, dataset: DatasetRecord, notes: Notes, loaded: Not
     if dataset.notes and notes == loaded:
         return dataset
     saved = await save(view, notes, f"{dataset.claim_folder}/notes")
-    if dataset.notes and not loaded.added:
+    if dataset.notes and not (loaded.added or notes.added):
         return replace(dataset, addendum=saved)
     return replace(dataset, notes=saved, addendum=None)
 

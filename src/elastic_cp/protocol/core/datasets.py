@@ -25,6 +25,7 @@ from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import NOTHING_SEEN, InputFile, InputOptions, Schema, Seen
+from elastic_cp.tensor.stored.erased_rows import NONE_ERASED, ErasedRows
 
 PREFIX = "dataset:"
 ID_PREFIX = backup_folders.ID_PREFIX
@@ -95,6 +96,13 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     dataset: str
     before: date | None = None
     """Drops the earlier days."""
+    yes: bool = False
+    """Confirms a large drop."""
+    dry_run: bool = False
+    """The next version is made and counted, but not committed."""
+    no_key: bool = False
+    equal_rows_are_usual: bool | None = None
+    """Both as in the dataset's record. None leaves it as it is."""
     unloads: date | None = None
     """Takes out this day's week, until its files are added again."""
     erases: tuple[tuple[str, bytes], ...] = ()
@@ -127,6 +135,9 @@ class Changed(msgspec.Struct, frozen=True, kw_only=True):
     """Those of an erasure that no row had."""
     rows: int = 0
     """Of that version."""
+    days_dropped: int = 0
+    dry_run: bool = False
+    """Nothing was changed. The counts tell what would have been, and `rows` what would be left."""
 
 
 class Recognized(msgspec.Struct, frozen=True, kw_only=True):
@@ -178,6 +189,7 @@ class VersionRead(msgspec.Struct, frozen=True, kw_only=True):
     long_mode: int
     options: InputOptions
     seen: Seen = NOTHING_SEEN
+    erased_rows: ErasedRows = NONE_ERASED
     epoch: int = 0
     """Of a job that pins it: the one that has chosen it."""
 
@@ -197,6 +209,10 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """With which its files are read."""
     seen: Seen = NOTHING_SEEN
     """What the readers of all its files saw."""
+    no_key: bool = False
+    """An add has said that every row counts, whatever ids its files have."""
+    equal_rows_are_usual: bool = False
+    """No add is refused for rows that equal others."""
     tile_files: tuple[TileFile, ...] = ()
     notes: Named | None = None
     """Every input file that was ever added, and the digests of the erased labels."""
@@ -220,6 +236,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The version that the latest erasure made."""
     erased_by: str = ""
     """Its job."""
+    erased_rows: ErasedRows = NONE_ERASED
     cleared_in: int = 0
     """The latest that has retired a struck file."""
     deleted_in: int = 0

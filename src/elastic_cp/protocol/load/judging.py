@@ -47,9 +47,9 @@ async def require_one_state(view: View, inputs: Inputs, earlier: Sequence[Receip
 
 
 async def refuse_repeats(
-    view: View, inputs: Inputs, equals: Equals, unsent: Unsent | None = None
-) -> verdict.Found:
-    """Returns the last samples. With `unsent`, of all the files, a key in two spellings is refused too."""
+    view: View, inputs: Inputs, equals: Equals, unsent: Unsent | None = None, *, no_key: bool = False
+) -> None:
+    """With `unsent`, of all the files, a key in two spellings is refused too."""
     if unsent and view.spec.options.reader_edition >= 5:
         await refuse_respelled_keys(view, inputs, unsent.seen)
     equals = replace(equals, dropped=unsent.dropped) if unsent else equals
@@ -57,16 +57,14 @@ async def refuse_repeats(
     files = [source.file for source in sources]
     # A job is asked only what the release that accepted it would have asked.
     orders = verdict.orders(files, equals, schema, options) if options.reader_edition >= 5 else []
-    found: verdict.Found = []
     while orders:
-        found = await sampled(view, sources, orders, schema)
+        found = await _sampled(view, sources, orders, schema)
         orders = await view.cluster.host.threads.compute(
-            partial(verdict.refuse_repeats, files, found, schema)
+            partial(verdict.refuse_repeats, files, found, schema, no_key=no_key)
         )
-    return found
 
 
-async def sampled(
+async def _sampled(
     view: View, sources: Sequence[Source], orders: Sequence[Order], schema: Schema
 ) -> list[tuple[Order, RowSample]]:
     nodes = {node.address: node for node in view.members}

@@ -25,7 +25,7 @@ from elastic_cp.protocol.listing.manifests import CheckClaims
 from elastic_cp.protocol.listing.reads import WatchedReads, fault_text
 from elastic_cp.protocol.load.messages import HashFiles, Lent, ReadOrder
 from elastic_cp.protocol.load.notes import Notes
-from elastic_cp.protocol.load.repeats import SampleRows, SumRows
+from elastic_cp.protocol.load.repeats import SampleRows, SampleVariety, SumRows
 from elastic_cp.protocol.load.spellings import SearchKeys
 from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.protocol.storage.store import Store
@@ -34,6 +34,7 @@ from elastic_cp.protocol.windows.parts import Cancelled
 from elastic_cp.tensor.input import access, files, manifests, reading, small_files
 from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, open_stored
 from elastic_cp.tensor.labelling.pairs import Probes, probed, vouched_for
+from elastic_cp.tensor.repeats.row_ids import Variety, variety_of
 from elastic_cp.tensor.repeats.whole_rows import Order, RowSample, sample_of
 from elastic_cp.tensor.scatter.placed import Placed, of_piece
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
@@ -125,6 +126,20 @@ class Reader(WatchedReads):
         return await self.watched(
             "the input", lambda on_step: [sample(*own, on_step) for own in request.orders]
         )
+
+    async def sample_variety(self, request: SampleVariety) -> Variety:
+        source, schema = request.source, request.schema
+
+        def sample(on_step: OnStep) -> Variety:
+            on_step(source.name)
+            with self._opened(source) as file:
+                read = reading.read_piece(
+                    file, request.piece, schema, request.options, _any_value, schema.others
+                )
+                return variety_of(_in_steps(read, source, on_step), schema, request.long_mode)
+
+        await self._check_all([source])
+        return await self.watched("the input", sample)
 
     async def search_keys(self, request: SearchKeys) -> Probes:
         def search(on_step: OnStep) -> Probes:

@@ -8,6 +8,7 @@ from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.load.post import grouped
+from elastic_cp.tensor.repeats.row_ids import Variety
 from elastic_cp.tensor.repeats.whole_rows import Order, RowSample
 from elastic_cp.tensor.source import InputOptions, Schema
 from elastic_cp.tensor.stored.key_sums import Wanted
@@ -18,6 +19,14 @@ class SampleRows(Request[list[RowSample]], frozen=True):
     orders: tuple[tuple[Source, Order], ...]
     schema: Schema
     options: InputOptions
+
+
+class SampleVariety(Request[Variety], frozen=True):
+    source: Source
+    piece: int
+    schema: Schema
+    options: InputOptions
+    long_mode: int
 
 
 class SumRows(Request[np.ndarray], frozen=True):

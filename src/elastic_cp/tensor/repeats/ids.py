@@ -39,7 +39,7 @@ class Distinct(msgspec.Struct, frozen=True, eq=False):
         count = len(next(iter(columns.values())))
         hashes, whole, bare = {}, np.zeros(count, np.uint64), np.zeros(count, np.uint64)
         for number, name in enumerate(sorted(columns)):
-            own = _hashes(columns[name])
+            own = column_hashes(columns[name])
             if name in unfitted:
                 hashes[name] = _sample(own, share)
             whole += (own := own * np.uint64(2 * number + 1))
@@ -91,9 +91,9 @@ def _sample(hashes: Array, share: float) -> Array:
     return np.unique(hashes[sampled(hashes, share)])
 
 
-def _hashes(column: pa.Array) -> Array:
+def column_hashes(column: pa.Array) -> Array:
     if pa.types.is_dictionary(column.type) and not column.null_count:
-        return _hashes(column.dictionary).take(as_numpy(column.indices))
+        return column_hashes(column.dictionary).take(as_numpy(column.indices))
     kind = (column := decoded(column)).type
     if pa.types.is_primitive(kind) and not pa.types.is_null(kind) and kind.bit_width in (32, 64):
         bits = column.view(pa.int64() if kind.bit_width == 64 else pa.int32()).cast(pa.int64())

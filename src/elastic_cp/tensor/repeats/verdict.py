@@ -28,7 +28,7 @@ from elastic_cp.tensor.repeats.sharing import DEVIATIONS, SUSPECT_SHARE
 from elastic_cp.tensor.repeats.whole_rows import Census, Order, Roles, RowSample, Spread, likely_date_order
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 
-__all__ = ["DEVIATIONS", "SUSPECT_SHARE", "is_needed", "orders", "refuse_repeats", "told_apart"]
+__all__ = ["DEVIATIONS", "SUSPECT_SHARE", "is_needed", "orders", "refuse_repeats"]
 
 Found = Sequence[tuple[Order, RowSample]]
 _Excesses = dict[tuple[int, int], float]
@@ -88,8 +88,13 @@ def _fewest_kept(file: InputFile, dropped: float) -> float:
     return max(0, file.rows - 2 * dropped)
 
 
-def refuse_repeats(files: Sequence[InputFile], found: Found, schema: Schema) -> list[Order]:
-    """Returns what to sample for another call, if these samples cannot decide."""
+def refuse_repeats(
+    files: Sequence[InputFile], found: Found, schema: Schema, *, no_key: bool = False
+) -> list[Order]:
+    """Returns what to sample for another call, if these samples cannot decide.
+
+    Under a dataset's `no_key` the repeats within one file count, and only files that overlap are refused.
+    """
     found, pieces = sorted(found, key=lambda pair: pair[0][:2]), defaultdict(list)
     for order, sample in found:
         pieces[0 if schema.is_one_table else order.file].append(sample)
@@ -107,7 +112,7 @@ def refuse_repeats(files: Sequence[InputFile], found: Found, schema: Schema) -> 
     if shown and not last.date_order and likely_date_order(schema) not in shown:
         return [order._replace(date_order=shown[0]) for order in again]
     by_file = {at: sample for at, some in pieces.items() if len((sample := RowSample.union(some)).rows)}
-    excesses = _judge(files, by_file, roles, schema) if by_file else {}
+    excesses = _judge(files, by_file, roles, schema, no_key) if by_file else {}
     share = share_of(sum(sample.census.kept for _, sample in found))
     if not last.roles and share >= LEAST_GAIN * last.share:
         return [order._replace(share=share) for order in again]
@@ -117,25 +122,6 @@ def refuse_repeats(files: Sequence[InputFile], found: Found, schema: Schema) -> 
         roles = Roles((), (*roles.row_numbers, *sorted(spoilt)), roles.counters, ())
         return [order._replace(roles=roles) for order in again]
     return _closer_look(excesses, found, roles)
-
-
-def told_apart(found: Found) -> set[int]:
-    """The sampled files, if their whole rows are so varied that repeats would show, and none do."""
-    pieces = defaultdict(list)
-    for order, sample in found:
-        pieces[order.file].append(sample)
-    samples = [RowSample.union(own) for own in pieces.values()]
-    if len(samples) < 2 or any(sample.wanted for _, sample in found):
-        return set()
-    constant = set.intersection(*(set(own.constants) for own in samples))
-    if len({frozenset(own.terms) for own in samples}) > 1:  # A counter cannot be left out of all.
-        return set()
-    distinct = [np.unique(own.without(constant, own.terms).rows) for own in samples]
-    shared = sum(map(len, distinct)) - count_distinct(np.concatenate(distinct))
-    are_varied = all(
-        len(rows) > ids.NEARLY_UNIQUE * own.size for rows, own in zip(distinct, samples, strict=True)
-    )
-    return set(pieces) if are_varied and shared <= SUSPECT_SHARE * min(map(len, distinct)) else set()
 
 
 def _kept(found: Found) -> dict[int, int]:
@@ -176,14 +162,14 @@ def _other_date_order(whole: RowSample, shown: Sequence[DateOrder], schema: Sche
 
 
 def _judge(
-    files: Sequence[InputFile], by_file: Mapping[int, RowSample], roles: Roles, schema: Schema
+    files: Sequence[InputFile], by_file: Mapping[int, RowSample], roles: Roles, schema: Schema, no_key: bool
 ) -> _Excesses:
     constant = set.intersection(*(set(sample.constants) for sample in by_file.values()))
     constant -= {*roles.ids, *(name.lower() for at in by_file for name, _ in files[at].partitions)}
 
     def without(numbering: Collection[str], own_ids: Sequence[str]) -> _Excesses:
         samples = {at: sample.without(constant, numbering) for at, sample in by_file.items()}
-        return _refuse_shared(files, samples, constant, own_ids, schema)
+        return _refuse_shared(files, samples, constant, own_ids, schema, no_key)
 
     excesses = without(roles.row_numbers, roles.ids)
     # Without times, or in one log for each vehicle, a serial number is all that tells like rows apart.
@@ -201,6 +187,7 @@ def _refuse_shared(
     constant: Collection[str],
     own_ids: Sequence[str],
     schema: Schema,
+    no_key: bool,
 ) -> _Excesses:
     paths, samples = [files[at].path for at in by_file], list(by_file.values())
     advice = _ADVICE.format(
@@ -227,7 +214,7 @@ def _refuse_shared(
         is_like_one_file = count_distinct(rest.rows) >= ids.NEARLY_UNIQUE * rest.size
         if is_like_one_file and (share := sharing.copied(samples[one], rest, schema, bool(own_ids))[0]):
             refuse(paths[one], "the other files", share)
-    for path, own, once in zip(paths, samples, distinct, strict=True) if own_ids else ():
+    for path, own, once in zip(paths, samples, distinct, strict=True) if own_ids and not no_key else ():
         if (share := 1 - len(once) / own.size) > SUSPECT_SHARE:
             raise InputError(
                 f"{path}: {_percent(share)} of its rows repeat another in every column, "

@@ -121,6 +121,11 @@ def digests(
     return table[is_due].tobytes()
 
 
+def count(listed: bytes) -> int:
+    """The labels of one erasure's `digests`."""
+    return len(Met().fates(listed, 0))
+
+
 def with_labels(message: str, labels: Sequence[str]) -> str:
     return _TOKEN.sub(lambda found: repr(labels[int(found[1])]), message)
 

@@ -13,13 +13,11 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored.columns import FILE, Column, Numbers, at, each, looked_up
-from elastic_cp.tensor.stored.overlaps import Overlap, largest, overlaps_among
 from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile
 from elastic_cp.tensor.stored.rows import Rows
 
@@ -35,7 +33,6 @@ _STORED = 1 << 62
 _ROW_BITS = 40
 _TRIAL_ROWS = 64
 _ROUND_SHARE = 0.2
-_SHIFT_S = 300
 
 
 def compared_columns(columns: Sequence[Column], *, has_key: bool) -> list[int]:
@@ -56,20 +53,15 @@ class Matcher:
         """`ranks` has each input file's place by name, if there is a key."""
         self.compared = compared_columns(columns, has_key=ranks is not None)
         self.superseded = self.equal_rows = 0
-        self.equal_to_stored = np.zeros(len(file_of_piece), np.int64)
-        """By each file's first piece."""
-        self.equal_by_chance = np.zeros(len(file_of_piece), np.int64)
-        """The same, had the new rows come at another time of their quarter of an hour."""
-        self.equal_either_way = np.zeros(len(file_of_piece), np.int64)
-        """Those that are equal both at their own time and at the other."""
-        self.amid_stored = np.zeros(len(file_of_piece), np.int64)
-        """Those whose times lie among the stored rows', whether they equal one or not."""
+        self.equal_to_stored = Counter[tuple[int, int]]()
+        """By a new file's first piece and a stored file's number, the new rows that equal a stored one."""
+        self.sampled = Counter[int]()
+        """Without dates: by each new file's first piece, the rows that were held against the stored ones."""
         self.contests = Counter[tuple[int, int]]()
         """By the numbers of two files, the keys that the first has lost to the second."""
-        self.overlaps: list[Overlap] = []
         coarse = {mode.name for mode in schema.modes if mode.by_minute}
         self._seconds = [at for at, own in enumerate(columns) if own.role == "second" and own.name in coarse]
-        self._is_sample, self._rows_met = ranks is None and not schema.dated_mode, 0
+        self._is_sample = ranks is None and not schema.dated_mode
         self._columns, self._file_of_piece, self._ranks = columns, file_of_piece, ranks
         self._with_equals = np.zeros(len(file_of_piece), np.int64)
         self._shares = np.zeros(len(file_of_piece), np.bool_)
@@ -127,7 +119,7 @@ class Matcher:
 
     def candidates(self, new: Rows, files: Sequence[OpenFile]) -> Rows:
         """The rows that may have a stored row's key. Where keys rise with time, those are few."""
-        has_enough = self._is_sample and self._rows_met >= UNDATED_ROWS
+        has_enough = self._is_sample and self.sampled.total() >= UNDATED_ROWS
         return new.only(not has_enough and self._are_in_range(new, files, slice(None)))
 
     def may_meet(self, candidates: Sequence[Rows], file: OpenFile) -> bool:
@@ -156,46 +148,19 @@ class Matcher:
 
     def _count_equals(self, met: Rows, origins: Array) -> None:
         is_stored, copies = origins >= _STORED, each(self._copies(met), met.size)
-        self._rows_met += int(copies[~is_stored].sum())
-        shared, groups = self._shared(met, origins)
         owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
-        is_amid = self._are_amid(met, is_stored)
-        np.add.at(self.amid_stored, owners[is_amid], copies[is_amid])
-        if not len(shared):
-            return
-        np.add.at(self.equal_to_stored, owners[shared], copies[shared])
-        found = overlaps_among(groups, owners, copies, is_stored, is_sample=self._is_sample)
-        self.overlaps = largest([*self.overlaps, *found])
-        if not self._is_sample:
-            columns, shifts = list(met.columns), np.where(is_stored, 0, _SHIFT_S)
-            for index in (index for index, own in enumerate(self._columns) if own.role == "second"):
-                columns[index] = (columns[index] + shifts) % QUARTER_S
-            by_chance = self._shared(met._replace(columns=columns), origins)[0]
-            by_chance = by_chance[is_amid[by_chance]]
-            np.add.at(self.equal_by_chance, owners[by_chance], copies[by_chance])
-            either_way = by_chance[np.isin(by_chance, shared)]
-            np.add.at(self.equal_either_way, owners[either_way], copies[either_way])
+        if self._is_sample:
+            self.sampled.update(_sums_by(owners[~is_stored], copies[~is_stored]))
+        shared, stored = self._shared(met, is_stored, owners)
+        for pair, rows in _sums_by(owners[shared] << 32 | owners[stored], copies[shared]).items():
+            self.equal_to_stored[divmod(pair, 1 << 32)] += rows
 
-    def _are_amid(self, met: Rows, is_stored: Array) -> Array:
-        """The new rows that lie between the first and the last stored row of their quarter of an hour."""
-        columns, is_amid = self._by_minute(met).columns, ~is_stored
-        clocks = {own.name: columns[at] for at, own in enumerate(self._columns) if own.role == "second"}
-        for index, column in enumerate(self._columns):
-            if column.role == "quarter":
-                quarters, seconds = each(columns[index], met.size), each(clocks.get(column.name, 0), met.size)
-                first, last = (np.full(quarters.max() + 1, own) for own in (QUARTER_S, -1))
-                np.minimum.at(first, quarters[is_stored], seconds[is_stored])
-                np.maximum.at(last, quarters[is_stored], seconds[is_stored])
-                is_amid &= (first[quarters] <= seconds) & (seconds <= last[quarters])
-        return is_amid
-
-    def _shared(self, met: Rows, origins: Array) -> tuple[Array, Array]:
-        """The new rows that equal a stored one, and if any do, each row's group. Stored rows come first."""
-        is_stored, (later, firsts) = origins >= _STORED, self._by_minute(met).equals(self.compared)
+    def _shared(self, met: Rows, is_stored: Array, owners: Array) -> tuple[Array, Array]:
+        """The new rows that equal a stored one, and such a row for each. Stored rows come first."""
+        later, firsts = self._by_minute(met).equals(self.compared)
         if not len(shared := later[~is_stored[later] & is_stored[firsts]]):
-            return shared, NO_ROWS
+            return NO_ROWS, NO_ROWS
         groups = _groups(later, firsts, met.size)
-        owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
         if self._seconds:  # Two times of a minute are the same only if one of them may lack its seconds.
             seconds = (each(met.columns[own] % 60, met.size) for own in self._seconds)
             files, copies = 2 * owners + is_stored, each(self._copies(met), met.size)
@@ -204,7 +169,7 @@ class Matcher:
             is_equal = is_round | np.isin(groups, groups[is_stored & is_round])
             is_equal[later[is_stored[firsts]]] = True
             shared = shared[is_equal[shared]]
-        return shared, groups
+        return shared, groups[shared]
 
     def _are_in_range(self, new: Rows, files: Sequence[OpenFile], rows: slice) -> Array | bool:
         are_inside: Array | bool = True
@@ -243,6 +208,11 @@ class Matcher:
         for pair, own in zip(pairs.tolist(), keys.tolist(), strict=True):
             self.contests[divmod(pair, 1 << 32)] += int(own)
         return np.asarray(losers)
+
+
+def _sums_by(keys: Array, counts: Array) -> dict[int, int]:
+    distinct, codes = np.unique(keys, return_inverse=True)
+    return dict(zip(distinct.tolist(), map(int, np.bincount(codes, counts)), strict=True))
 
 
 def _groups(later: Array, firsts: Array, size: int) -> Array:

@@ -34,7 +34,6 @@ from elastic_cp.tensor.stored.columns import (
 )
 from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.matching import ORIGIN, Matcher
-from elastic_cp.tensor.stored.overlaps import Overlap
 from elastic_cp.tensor.stored.reading import (
     Cut,
     OpenFile,
@@ -124,15 +123,11 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     superseded: int
     erased: int
     equals: Equals
-    equal_to_stored: dict[int, int]
-    """Without a key: the new rows that equal a stored one, by their file's first piece."""
-    equal_by_chance: dict[int, int]
-    equal_either_way: dict[int, int]
-    amid_stored: dict[int, int]
-    """All three as in the matcher."""
+    equal_to_stored: list[tuple[int, int, int]]
+    sampled: dict[int, int]
+    """Both as in the matcher."""
     timed: list[str]
     """The columns of times in which it has met a time of day."""
-    overlaps: list[Overlap]
     weeks_of_files: list[tuple[int, int]]
     """Numbers of files, each with a week in which some of its rows were written."""
     passed_over: int
@@ -285,7 +280,6 @@ class Rewriter:
         by_day, matcher = Counter[int](), self._matcher
         for code in np.flatnonzero(self._gains).tolist():
             by_day[int(self._days[code])] += int(self._gains[code])
-        shared = {piece: count for piece, count in enumerate(matcher.equal_to_stored.tolist()) if count}
         quarters = (
             (own.name, self._lists[at]) for at, own in enumerate(self._columns) if own.role == "quarter"
         )
@@ -295,12 +289,9 @@ class Rewriter:
             matcher.superseded,
             self._erased_rows,
             matcher.equals(),
-            shared,
-            {piece: int(matcher.equal_by_chance[piece]) for piece in shared},
-            {piece: int(matcher.equal_either_way[piece]) for piece in shared},
-            {piece: count for piece, count in enumerate(matcher.amid_stored.tolist()) if count},
+            sorted((*pair, rows) for pair, rows in matcher.equal_to_stored.items()),
+            dict(matcher.sampled),
             timed,
-            matcher.overlaps,
             sorted(self._weeks_of_files),
             self._passed_over,
             self._dropped_from,

@@ -1,0 +1,43 @@
+"""A dataset of fe49e0b7 that a mistyped drop has shut."""
+
+import pytest
+
+from elastic_cp import Cluster, InputError
+from tests.cli.dataset_support import KEY, STORED, day, taps, voided, write
+
+pytestmark = pytest.mark.parametrize("release", ["fe49e0b7"], indirect=True)
+
+
+def test_the_right_date_brings_back_every_file_and_no_erased_rider(release, tmp_path):
+    home, folder, erased = tmp_path / "cluster", tmp_path / "in", taps(0)[0]["card"]
+    (cards := tmp_path / "cards.txt").write_text(erased)
+    words = {"keyed": ("--key", ",".join(KEY)), "plain": ()}
+    for number in range(3):
+        write(folder / f"{day(number)}.csv", taps(number))
+    release.run("cluster", "up", home, "--nodes", 2)
+    try:
+        for name, own in words.items():
+            release.run("dataset", "add", name, folder, "--modes", ",".join(STORED), *own, "--cluster", home)
+            release.run("dataset", "erase", name, "--labels", f"card={cards}", "--cluster", home)
+            release.run("dataset", "drop", name, "--before", "2052-03-25", "--cluster", home)
+        write(folder / f"{day(3)}.csv", taps(3) + voided(taps(2)[:9]))
+        for name in words:
+            assert release.run_json("dataset", "add", name, folder, "--cluster", home)["rows"] == 0
+    finally:
+        release.run("cluster", "down", home)
+    write(folder / f"{day(4)}.csv", taps(4))
+    kept = sum(row["card"] != erased for number in range(1, 5) for row in taps(number))
+    corrections = sum(row["card"] != erased for row in taps(2)[:9])
+    with Cluster.up(home, 2) as cluster:
+        try:
+            keyed, plain = map(cluster.dataset, words)
+            with pytest.raises(InputError, match=r"dropped before 2052-03-25.* with the right one"):
+                keyed.add(folder)
+            assert keyed.drop(day(1)).version == keyed.drop(day(1)).version
+            assert keyed.add(folder).rows == kept
+            assert plain.add(folder, drop_before=day(1)).rows == kept + corrections
+            for dataset in (keyed, plain):
+                assert dataset.add(folder, drop_before=day(0)).files_added == 0
+                assert dataset.show().dropped_before == day(1)
+        finally:
+            cluster.down()
