@@ -1,7 +1,6 @@
 """An id that a list writes with other marks is erased or refused, and never counted as absent."""
 
 import base64
-import contextlib
 import itertools
 import random
 import uuid
@@ -36,7 +35,12 @@ CASES = [
     ("ann@example.org", "<ann@example.org>", "refused"),
     *((700001, own, "absent") for own in ("# 700001", "R700001", "card", "70001.0")),
     (700, "7.00", "absent"),
-    ("12-3", "1-23", "absent"),
+    ("12-3", "1-23", "refused"),
+    *((*pair, "refused") for pair in itertools.permutations(("0070-0021", "70-0021", "70-21", "070 021"), 2)),
+    *((*pair, "refused") for pair in itertools.permutations(("AB-0012", "ab012", "AB 12", "00AB-12"), 2)),
+    ("0A3F", "a3f", "refused"),
+    *(("70-21", own, "absent") for own in ("70-210", "700-21", "7-21")),
+    ("1a03f", "1a3f", "absent"),
     ("-7", "7", "absent"),
     ("7", "-7", "absent"),
     ("-", "?", "absent"),
@@ -94,7 +98,10 @@ def test_integers_with_marks_are_erased_or_refused(add, dataset):  # noqa: F811
 
 def test_an_erased_id_does_not_come_back_with_marks(add, dataset):  # noqa: F811
     add(["K1", "K2", "1-23", "12-3"])
-    assert dataset.erase({"card": ["K2", "1-23"]}).erased == 2
+    assert dataset.erase({"card": ["K2"]}).erased == 1
+    with pytest.raises(InputError, match="--exact-labels"):
+        dataset.erase({"card": ["1-23"]})
+    assert dataset.erase({"card": ["1-23"]}, exact_labels=True).erased == 1
     assert add(["K1", "12-3"]).erased == 0
     with pytest.raises(InputError, match="'K-2', which was erased"):
         add(["K1", "K-2"])
@@ -131,9 +138,35 @@ def test_an_adds_filter_may_list_both_spellings(dataset, tmp_path, spellings):  
     assert dataset.add(path, modes=["card", "operator"], where=f"operator!={','.join(spellings)}").rows == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zeros-before-a-first-group-erase-nobody")
 @pytest.mark.parametrize(("stored", "listed"), [("0070-0021", "70-0021"), ("70-0021", "0070-0021")])
 def test_zeros_before_the_first_group_make_no_id_absent(add, dataset, stored, listed):  # noqa: F811
     add([stored, "1234-5678"])
-    with contextlib.suppress(InputError):
-        assert dataset.erase({"card": [listed]}).labels_absent == 0
+    with pytest.raises(InputError, match="in another spelling"):
+        dataset.erase({"card": [listed]})
+
+
+def doubted(listed, labels):
+    return erasures.Erased(listed, SALT).judged(Labels.from_strings(labels), erasures.Met())[1]
+
+
+def test_an_exact_list_lifts_only_its_own_guards():
+    guards = erasures.joined(b"", erasures.digests(["AB-1234", "ZZ-99"], SALT))
+    lifted = erasures.joined(guards, erasures.digests(["ZZ-99"], SALT, are_exact=True))
+    assert (doubted(guards, ["AB1234", "ZZ99"]), doubted(lifted, ["AB1234", "ZZ99"])) == ([0, 1], [0])
+
+
+OLD_LABELS = ["0070-0021", "C007", "AB-0012"]
+OLD_DIGESTS = bytes.fromhex(
+    "09845a0016a1796128f4d2529d9708afe640fe541a954700c871641573d06f1b518328a2315716ed"
+    "1fbb6a00bfb091ccaa09a847f8236740fea5bcb97ec06600faab9b94c29d7a44c99f5eef7932d9e3"
+    "7f7e5700b5517232ba97952b7524f7b2dbb1597b9d9e1f0025df357e81986c9d43dccc3515641171"
+    "b5223e006542b7a97bd3328c8e37df2d71946f58bf152b00b19d0aa67a7a06bc607a94b9fe0d1e03"
+)
+"""What fe49e0b7 kept of those labels."""
+
+
+def test_the_digests_of_an_earlier_release_still_guard_and_can_be_lifted():
+    others = ["0070/0021", "700021", "70-0021", "c-007", "ab0012", "AB 0012"]
+    assert doubted(OLD_DIGESTS, others) == list(range(len(others)))
+    assert erasures.Erased(OLD_DIGESTS, SALT).among(Labels.from_strings(OLD_LABELS)).all()
+    assert not doubted(erasures.joined(OLD_DIGESTS, erasures.digests(OLD_LABELS, SALT, are_exact=True)), others)

@@ -19,11 +19,13 @@ def assert_is_back_and_says_so(path, feed, result, erased=()):
     with Cluster(path) as cluster:
         dataset = cluster.dataset("taps")
         job = cluster.submit(dataset, 1, modes=["rider", "station"])
-        eventually(lambda: dataset.show().restored_in == 1 + bool(erased) and not dataset.show().erasure)
-        assert not dataset.show().keeps_files
+        eventually(lambda: dataset.show().restored_in == 1 + bool(erased))
+        assert not dataset.show().keeps_files and job.status().dataset_version is None
+        assert_says_so(path)
+        dataset.reopen()
+        eventually(lambda: not dataset.show().erasure)
         summary = job.finish(result).summary
     assert summary.total == total_of(feed, erased)
-    assert_says_so(path)
 
 
 def total_of(feed, erased=()):
@@ -31,7 +33,7 @@ def total_of(feed, erased=()):
 
 
 def assert_says_so(path):
-    assert "Later erasures cannot be applied" in " ".join(run("status", "--cluster", path).stdout.split())
+    assert "has gone back to version" in " ".join(run("status", "--cluster", path).stdout.split())
 
 
 @pytest.mark.parametrize(("hosts", "undo"), [(3, "yes"), (3, "no"), (5, "no")])
@@ -122,8 +124,8 @@ DATASET, BARE = "nodes/0/files/dataset-1", {"nodes/0/files/a": b"saved"}
         (["erasures/1-a-b"], ["undo"], ["1-a-b", "meant"]),
         (["erasures/1-a-b"], ["undo", "right"], ["1-a-b"]),
         (["2/tiles"], ["early", "right"], []),
-        ([], ["right"], ["new-disk"]),
-        ([], ["early", "right", "right"], ["new-disk"]),
+        ([], ["right"], []),
+        ([], ["early", "right", "right"], []),
     ],
 )
 def test_what_a_disk_knows_of_erasures_outlasts_any_row_of_restores(tmp_path, before, restores, carried):

@@ -60,7 +60,7 @@ class Restore:
             place.kill()
             self.before[place] = contents(place)
             if at < NEW_DISKS.get(disks, 0):
-                put_back(place, saved[place] | {f"{record.id}/erasures/new-disk": b""})
+                put_back(place, saved[place])
             elif disks == "carried" or disks in NEW_DISKS:
                 put_back(place, saved[place] | receipts_on(place))
             elif disks == "meant":
@@ -79,11 +79,17 @@ class Restore:
     async def reopen(self):
         await finished(self.world, await self.taps._submit((), {}, change=Change(dataset=NAME, reopens=True)))
 
+    async def reopen_for(self, fit):
+        """The version that the fit then reads. It must have waited for the word."""
+        await asyncio.sleep(40)
+        assert not self.world.records[fit].pin and "has gone back" in await notes(self.world)
+        await self.reopen()
+        return (await finished(self.world, fit)).layout.dataset.version
+
     async def assert_gone(self, fit):
         """The checker compares every version's rows, and every fit's, with its own."""
         world, taps = self.world, self.taps
-        assert (await finished(world, fit)).layout.dataset.version == taps.record.erased_in == 2
-        assert taps.record.before is None and "has gone back" in await notes(world)
+        assert await self.reopen_for(fit) == 3 and taps.record.erased_in == 2 and taps.record.before is None
         await finished(world, await taps.add(self.paths))
         assert taps.checker.versions[-1].erased == set(self.riders)
         await asyncio.sleep(40)
@@ -103,6 +109,18 @@ def test_an_erasure_outlives_the_restore_of_an_earlier_backup_and_a_drop_does_no
     (restore := Restore(seed)).world.run(story)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_a_word_that_comes_before_the_erasures_are_repeated_lets_no_rider_through(seed):
+    async def story(world):
+        await restore.play()
+        fit = await restore.taps.fit()
+        restore.start()
+        await restore.reopen()
+        assert (await finished(world, fit)).layout.dataset.version >= restore.taps.record.erased_in > 0
+
+    (restore := Restore(seed)).world.run(story)
+
+
 def test_nothing_passes_for_right_until_they_are_repeated():
     async def story(world):
         await restore.play()
@@ -118,7 +136,7 @@ def test_nothing_passes_for_right_until_they_are_repeated():
         assert (why := (await world.control.progress(fit)).failure) and why in await notes(world)
         for place in world.places:
             place.platter.full = False
-        await users.until(world, lambda: world.records[fit].ended, 600)
+        await users.until(world, lambda: restore.taps.record.erased_in, 600)
         await restore.assert_gone(fit)
 
     (restore := Restore(0)).world.run(story)
@@ -129,7 +147,7 @@ def test_a_mistaken_erasure_is_undone_on_the_operators_word():
         await restore.play("meant")
         restore.start()
         await asyncio.sleep(150)
-        assert (await finished(world, await restore.taps.fit())).layout.dataset.version == 1
+        assert await restore.reopen_for(await restore.taps.fit()) == 2 and not restore.taps.record.erased_in
 
     (restore := Restore(0)).world.run(story)
 
@@ -139,6 +157,7 @@ def test_no_old_disk_has_an_undone_erasure_repeated_however_late_it_comes():
         await restore.play("meant")
         restore.start()
         await asyncio.sleep(60)
+        await restore.reopen()
         await finished(world, await restore.taps.add(restore.paths))
         for place in world.places[:3]:
             place.kill()
@@ -146,7 +165,7 @@ def test_no_old_disk_has_an_undone_erasure_repeated_however_late_it_comes():
             put_back(place, contents(place) | old, is_marked=False)
             place.start()
             await asyncio.sleep(40)
-        assert (await finished(world, await restore.taps.fit())).layout.dataset.version == 2
+        assert (await finished(world, await restore.taps.fit())).layout.dataset.version == 3
         assert not restore.taps.record.erased_in and all(len(receipts_on(own)) == 1 for own in world.places)
 
     (restore := Restore(0)).world.run(story)
@@ -188,7 +207,7 @@ def test_stubs_tell_of_a_large_receipt_that_only_a_few_machines_have(holders_are
         if not holders_are_lost:
             return await restore.assert_gone(fit)
         await asyncio.sleep(40)
-        assert "cannot be read" in await notes(world) and not world.records[fit].pin
+        assert "dataset reopen taps" in await notes(world) and not world.records[fit].pin
 
     restore = Restore(0)
     restore.world.limits += [(receipts, "LEAST_COPIES", 2), (receipts, "BYTES_OF_COPIES", 0)]
@@ -242,7 +261,6 @@ def test_where_the_disks_cannot_tell_no_fit_begins_until_the_operator_does(disks
         assert (await finished(world, fit)).layout.dataset.version == taps.record.version
         await asyncio.sleep(40)
         assert not (await state_of(world)).erasure and not await notes(world)
-        assert not any("new-disk" in name for place in world.places for name in receipts_on(place))
 
     (restore := Restore(0)).world.run(story)
 
@@ -254,6 +272,7 @@ def test_a_machine_that_starts_empty_or_is_forgotten_does_not_vouch_for_the_eras
     async def story(world):
         await restore.play()
         (first, second, third), taps = world.places, restore.taps
+        # The script of an earlier release marks a new disk, and that mark must still be swept.
         new_disk = restore.saved[first] | {f"{taps.record.id}/erasures/new-disk": b""}
         put_back(first, {} if "kept" in case else new_disk)
         put_back(second, {})
@@ -287,7 +306,6 @@ def test_a_machine_that_starts_empty_or_is_forgotten_does_not_vouch_for_the_eras
     (restore := Restore(0, machines=3)).world.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like machines without the dataset")
 def test_two_empty_disks_beside_two_old_ones_raise_a_doubt():
     async def story(world):
         await restore.play()
@@ -307,7 +325,7 @@ def test_the_outage_of_a_machine_that_joined_after_the_restore_raises_no_doubt()
         await restore.play()
         put_back(world.places[1], {})
         restore.start()
-        await finished(world, await restore.taps.fit())
+        await restore.reopen_for(await restore.taps.fit())
         (late := world.add_place("late")).start()
         await asyncio.sleep(40)
         late.kill()
@@ -319,7 +337,7 @@ def test_the_outage_of_a_machine_that_joined_after_the_restore_raises_no_doubt()
     (restore := Restore(0, machines=2)).world.run(story)
 
 
-def test_machines_that_have_nothing_of_a_small_dataset_raise_no_doubt():
+def test_a_small_dataset_is_reopened_beside_machines_that_have_nothing_of_it():
     async def story(world):
         await users.assembled(world)
         await finished(world, await restore.taps.add(restore.paths[:1]))
@@ -333,13 +351,13 @@ def test_machines_that_have_nothing_of_a_small_dataset_raise_no_doubt():
         restore.start()
         await asyncio.sleep(40)
         assert restore.taps.record.restored_in
-        await finished(world, await restore.taps.fit())
+        await restore.reopen_for(await restore.taps.fit())
 
     (restore := Restore(0, machines=3)).world.run(story)
 
 
 @pytest.mark.parametrize("case", ["one empty", "one new beside unrestored ones"])
-def test_one_lost_disk_raises_no_doubt(case):
+def test_one_lost_disk_hides_no_erasure(case):
     async def story(world):
         await restore.play("one new")
         first, *others = world.places
@@ -361,12 +379,12 @@ def test_who_reads_without_a_job_gets_no_erased_rider_either(disks):
     async def story(world):
         await restore.play(disks)
         restore.start()
+        for read in (summed(world), find_window(world.control, NAME, OPTIONS)):
+            with pytest.raises(Stalled, match="dataset reopen taps"):
+                await read
         if disks == "all new":
-            for read in (summed(world), find_window(world.control, NAME, OPTIONS)):
-                with pytest.raises(Stalled, match="dataset reopen taps"):
-                    await read
             await finished(world, await restore.taps.erase(restore.riders))
-            await restore.reopen()
+        await restore.reopen()
         sums = await summed(world)
         assert (last := restore.taps.checker.versions[-1]).erased and sums == by_station(last)
 
@@ -387,7 +405,7 @@ def test_disks_that_are_replaced_after_a_deletion_get_its_receipt():
         await restore.play("one new", then=replace_disks)
         fit = await restore.taps.fit()
         restore.start()
-        assert (await finished(world, fit)).layout.dataset.version == restore.taps.record.erased_in == 2
+        assert await restore.reopen_for(fit) == 3 and restore.taps.record.erased_in == 2
         assert restore.taps.checker.versions[-1].erased == set(restore.riders)
 
     (restore := Restore(0, machines=3)).world.run(story)

@@ -178,7 +178,8 @@ def _notes(facts: "DatasetFacts") -> Iterator[str]:
     if facts.restored_in is not None:
         yield (
             f"note: a restore or `cluster resume` took it back to version {facts.restored_in}. "
-            "Later erasures may be undone, so repeat them"
+            "No job reads it until you have repeated any later erasures, and run "
+            f"`elastic-cp dataset reopen {facts.name}`"
         )
     if facts.erasure:
         awaited = [*(f"job {job}" for job in facts.erasure.jobs), *facts.erasure.machines]
@@ -277,7 +278,7 @@ def reopen(
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
 ) -> None:
-    """Say that you have repeated any erasures after the backup from which a dataset was restored."""
+    """Let a restored dataset be read, once you have repeated any erasures that came after its backup."""
     with showing_stalls(cluster) as connected, watching(cluster, fits=False) as on_status:
         changed = connected.dataset(name).reopen(stall_timeout=stall_timeout, on_status=on_status)
     _announce(name, changed, as_json)

@@ -14,7 +14,7 @@ from elastic_cp.client.results.first_selves import to_hand_on
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days
 from elastic_cp.client.results.origin import for_fewer_rows, origin_of
-from elastic_cp.client.results.privacy import is_kept_though_long
+from elastic_cp.client.results.privacy import are_riders, is_kept_though_long
 from elastic_cp.client.results.summary import Event, Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
@@ -91,7 +91,8 @@ def rows_of(
 ) -> dict[str, EarlierRows]:
     """A mode that is clearly the longest is not sent: its rows are refitted from the others in one pass.
 
-    Where only that mode may tell the patterns apart, some of its rows are.
+    Nor are the riders' rows sent, however few, unless `--public` or `--fix` names them.
+    Where only a long public mode may tell the patterns apart, some of its rows are sent.
     """
     if earlier.rank != settings.rank:
         raise InputError(
@@ -110,12 +111,17 @@ def rows_of(
         long_mode, refitted = assigned, True
     elif long_mode in (settings.fix or ()) and earlier.summary.omitted_modes:
         long_mode, refitted = earlier.summary.omitted_modes[0], True  # Another mode takes its place.
+    elif not refitted or long_mode in (settings.fix or ()):
+        for mode in (own for own in earlier.modes if are_riders(own)):
+            if mode not in (*named, *(settings.fix or ())):
+                long_mode, refitted = mode, True
     rows = {
         mode: _read(earlier, mode)
         for mode in earlier.modes
         if not (mode == long_mode and refitted) or mode in (settings.fix or ())
     }
-    if long_mode in earlier.exported_modes and not (long_mode in rows or assigned or settings.fix):
+    may_be_sent = long_mode in earlier.exported_modes and is_kept_though_long(long_mode, named)
+    if may_be_sent and not (long_mode in rows or assigned or settings.fix):
         lasting = [len(own.labels) for mode, own in rows.items() if not is_of_dates(earlier, mode)]
         if numbering.needs_slices(earlier.rank, len(rows), lasting):
             rows[long_mode] = _read(earlier, long_mode, numbering.MOST_SLICES)

@@ -16,7 +16,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.fetching import INVENTORY_TIMEOUT_S
 from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
+from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile, awaiting_reopen
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Unreachable
 from elastic_cp.protocol.core.records import Inputs
@@ -64,10 +64,8 @@ async def _until_ready(control: Control, name: str) -> None:
     while (answer := await control.ask_leader(WhyUnready(name))) != "":
         why = answer or why
         if now() > deadline or not (why or await control.alive()):
-            if why or existing(name, await control.registry.dataset(name))[0].may_lack_erasures:
-                raise Stalled(
-                    why or f"dataset {name} was restored, and no coordinator says that it may be read"
-                )
+            if why or existing(name, await control.registry.dataset(name))[0].is_unconfirmed:
+                raise Stalled(why or awaiting_reopen(name))
             return
         await asyncio.sleep(ASK_AGAIN_S)
 

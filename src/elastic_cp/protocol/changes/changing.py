@@ -153,9 +153,7 @@ class Changing:
         return await self._compute(lambda: receipts.joined(erased, found.erased))
 
     def _erases(self) -> bool:
-        has_new_labels = self._notes.erased != self._stored_notes.erased
-        ends_the_note = self._dataset.may_lack_erasures and not self._repeats_erasures()
-        return bool(self._change.erases) and (has_new_labels or ends_the_note)
+        return bool(self._change.erases) and self._notes.erased != self._stored_notes.erased
 
     async def _have_files_changed(self) -> bool:
         """Only with a key do their paths matter. A trimmed file could not be recognized once it has moved."""
@@ -229,7 +227,7 @@ class Changing:
             erased_in=dataset.version + 1 if self._change.erases else dataset.erased_in,
             erased_by=view.epoch.job if self._change.erases else dataset.erased_by,
         )
-        if self._repeats_erasures() and dataset.may_lack_erasures:  # The operator must still hear of it.
+        if self._repeats_erasures() and dataset.is_unconfirmed:  # That version is still the restore's.
             new = replace(new, restored_in=dataset.version + 1)
         new = lists.with_dates_left_out(new, unsent.seen)
         contests = await self._compute(lambda: {pair for own in counts for pair in own.contests})

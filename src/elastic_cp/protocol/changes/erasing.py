@@ -61,8 +61,8 @@ def refuse_respelled(dataset: DatasetRecord, counts: Sequence[Counts]) -> None:
         raise InputError(
             f"the new files have the {name} {label!r}, which was erased from dataset {dataset.name} in "
             "another spelling, and those may be the same ids. If so, erase it in this spelling too, and add "
-            "the files again. If labels that are spelled differently are other people's, repeat any "
-            f"erasure of a {name} with --exact-labels"
+            "the files again. If labels that are spelled differently are other people's, repeat "
+            "that id's erasure with --exact-labels"
         )
 
 

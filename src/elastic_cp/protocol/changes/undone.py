@@ -6,12 +6,11 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import receipts, witnesses
+from elastic_cp.protocol.changes import receipts
 from elastic_cp.protocol.changes.receipts import Stem
-from elastic_cp.protocol.core.backup_folders import MEANT, NEW_DISK
+from elastic_cp.protocol.core.backup_folders import MEANT
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import Cluster
-from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.storage.saved_records import Listings
 from elastic_cp.tensor.stored import erasures, unlisting
 
@@ -26,8 +25,6 @@ class Undone(msgspec.Struct):
     erased: dict[str, bytes] = {}
     """The digests of the receipts that have some which the dataset lacks."""
     unlisted: str = ""
-    doubt: str = ""
-    """Why the disks cannot tell whether that is all."""
     spared: set[str] = set()
     """The names that must stay in the folder. The others are void, or covered by the record's own."""
 
@@ -52,10 +49,8 @@ async def find(cluster: Cluster, record: DatasetRecord, listings: Listings) -> U
     erased, is_all = None, False
     for stem, files in stems.items():
         is_later = stem.version > record.erased_in
-        if not record.exists or stem.salt != own.salt:
-            if stem.version > record.restored_in:
-                found.doubt = "it was begun again after the backup, and had erasures then"
-        elif (stem.version, stem.history) == (own.version, own.history):
+        is_anothers = not record.exists or stem.salt != own.salt
+        if is_anothers or (stem.version, stem.history) == (own.version, own.history):
             pass
         elif not (is_later or record.restored_in):  # It is of this history.
             if not record.addendum:
@@ -69,17 +64,9 @@ async def find(cluster: Cluster, record: DatasetRecord, listings: Listings) -> U
             elif is_all or is_later:
                 found.erased = await compute(functools.partial(receipts.joined, found.erased, receipt.erased))
                 found.unlisted = unlisting.united(found.unlisted, receipt.unlisted)
-        elif is_later:
-            found.doubt = "the receipt of a later erasure cannot be read"
-        else:
+        elif not is_later:
             continue
         found.spared.update(files)
-    if witnesses.are_too_few(record, listings, cluster.members):
-        found.doubt = "it was restored on new disks"
-    if not (record.exists and record.is_unconfirmed):
-        found.doubt = ""
-    if found.doubt or not saved_records.are_all(listings, cluster.members):
-        found.spared.add(NEW_DISK)
     return found
 
 

@@ -125,6 +125,6 @@ def state_of(
         moving=moving,
         erasure=erasure,
         jobs_before_erasure=tuple(job.id for job in traces.to_delete(record, jobs)),
-        restored_in=record.restored_in if record.may_lack_erasures else None,
+        restored_in=record.restored_in if record.is_unconfirmed else None,
         keeps_files=record.keeps_files,
     )

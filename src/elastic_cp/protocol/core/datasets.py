@@ -38,6 +38,15 @@ def checked_name(name: str) -> str:
     return name
 
 
+def awaiting_reopen(name: str) -> str:
+    """Why a restored dataset is not read."""
+    return (
+        f"dataset {name} was restored, and is not read while it may have riders who were erased after its "
+        f"backup. Repeat any such erasures with `elastic-cp dataset erase {name} --labels MODE=FILE`, and "
+        f"then run `elastic-cp dataset reopen {name}`"
+    )
+
+
 def named_by(inputs: tuple[str, ...]) -> str | None:
     """The dataset that a job's inputs stand for, if they do."""
     if not any(each.startswith(PREFIX) for each in inputs):
@@ -251,8 +260,6 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The version that the operator's latest word made, that it lacks no erasure."""
     marked: tuple[str, ...] = ()
     """The nodes that may still have that restore's mark, which is then no sign of another."""
-    witnesses: dict[str, bool] = {}
-    """The machines at that restore, and whether each has shown a disk from before it."""
     keeps_files: bool = False
     """Nothing leaves a disk, since a backup is being taken."""
     retired: tuple[Retired, ...] = ()
@@ -275,11 +282,6 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_as_restored(self) -> bool:
         return 0 < self.restored_in == self.version
-
-    @property
-    def may_lack_erasures(self) -> bool:
-        """Whether it has been restored, with no erasure and no word of the operator's since."""
-        return self.restored_in >= max(1, self.erased_in, self.reopened_in)
 
     @property
     def is_unconfirmed(self) -> bool:

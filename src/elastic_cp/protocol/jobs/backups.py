@@ -15,9 +15,8 @@ from collections.abc import Callable, Container
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import witnesses
 from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core.backup_folders import KEPT, NEW_DISK, RECEIPTS
+from elastic_cp.protocol.core.backup_folders import KEPT
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.peers import Caller, ask
@@ -83,13 +82,6 @@ class Backups:
         else:
             await self._remove_marks(dataset_id, listings, KEPT)
 
-    async def mark_new_disks(self, record: DatasetRecord, listings: Listings) -> None:
-        """Those that the script has not seen, so that they do not pass for old at another restore."""
-        if self._are_all(listings) and witnesses.are_too_few(record, listings, self._members):
-            silent = witnesses.unheard(record)
-            disks = {node: each for node, each in listings.items() if node.machine in silent}
-            await self._put_marks(record.id, disks, RECEIPTS, NEW_DISK)
-
     async def _put_marks(self, dataset_id: str, listings: Listings, kind: str, token: str) -> None:
         folder, data = f"{dataset_id}/{kind}", packing.as_array(token.encode())
         await every(
@@ -113,17 +105,13 @@ class Backups:
             is_news and not _is_vouched_for(record, listings, marked, keeps_files=catalog.keeps_files)
         ) or self._is_nowhere(listed, listings):
             known = tuple(sorted(self._members.nodes))
-            unheard = dict.fromkeys(sorted(node.machine for node in self._members.known()), False)
             await catalog.update_files_kept(FilesKept.restored)
             for each in sorted(catalog.datasets, key=name.__eq__):  # Its own last, in case the leader ends.
-                await catalog.update_dataset(
-                    each, lambda old: replace(old.restored(), marked=known, witnesses=unheard)
-                )
+                await catalog.update_dataset(each, lambda old: replace(old.restored(), marked=known))
         clean = {node.id for node in listings.keys() - marked}
 
         def seen(old: DatasetRecord) -> DatasetRecord:
-            left = tuple(sorted({*old.marked} - clean))
-            return replace(old, marked=left, witnesses=witnesses.heard(old, listings))
+            return replace(old, marked=tuple(sorted({*old.marked} - clean)))
 
         if seen(catalog.datasets[name]) != catalog.datasets[name]:
             await catalog.update_dataset(name, seen)

@@ -33,8 +33,5 @@ def of(
         )
     if record.is_as_restored and not record.exists:
         yield f"the restored backup has no dataset {record.name}; if it should exist, add its files again"
-    if record.exists and (record.is_as_restored or (record.erased_in and record.may_lack_erasures)):
-        yield (
-            f"dataset {record.name} has gone back to version {record.restored_in}. Later erasures cannot be "
-            "applied unless the machines have kept their disks: repeat them, and any later adds and drops"
-        )
+    if record.exists and record.is_unconfirmed:
+        yield f"dataset {record.name} has gone back to version {record.restored_in}; repeat any later changes"

@@ -1,6 +1,6 @@
 """The leader repeats the erasures that a restore has undone. Until then, nobody begins to read that dataset.
 
-Where the disks cannot tell which those are, it waits for the operator instead.
+No disk can prove that it knows of them all, so after every restore readers also wait for `dataset reopen`.
 Nor does a job read or change a dataset whose disks show a restore, until the sweep has chosen its version.
 See journal/bugs/a-restore-brings-back-erased-riders.md.
 """
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.changes import receipts, undone
 from elastic_cp.protocol.core.backup_folders import RECEIPTS
 from elastic_cp.protocol.core.dataset_states import Pending
-from elastic_cp.protocol.core.datasets import PREFIX, Change, DatasetRecord
+from elastic_cp.protocol.core.datasets import PREFIX, Change, DatasetRecord, awaiting_reopen
 from elastic_cp.protocol.core.peers import Caller
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import Scope, every, first
@@ -42,19 +42,11 @@ class ErasingAgain:
         """With the generation of the membership."""
 
     def why_unready(self, name: str) -> str | None:
-        salt, found = self._lacks.get(name, (None, undone.Undone()))
-        if salt != self._catalog.datasets[name].salt:
-            return None
-        if not found.erased:
-            return (
-                f"dataset {name} is not read, since it may have riders who were erased after its backup: "
-                f"{found.doubt}. Repeat any such erasures with `elastic-cp dataset erase {name} --labels "
-                f"MODE=FILE`, and then run `elastic-cp dataset reopen {name}`"
-                if self._catalog.datasets[name].is_unconfirmed
-                else None
-            )
+        record, (salt, found) = self._catalog.datasets[name], self._lacks.get(name, (None, undone.Undone()))
+        if not (found.erased and salt == record.salt):
+            return awaiting_reopen(name) if record.exists and record.is_unconfirmed else None
         state = "that begins once its files and machines are back"
-        if jobs := self._jobs(self._catalog.datasets[name]):
+        if jobs := self._jobs(record):
             state = f"see `elastic-cp status {jobs[-1].id}`"
         return f"dataset {name} is not read until the erasures that it has lost are repeated; {state}"
 
@@ -141,7 +133,7 @@ class ErasingAgain:
         found = await undone.find(self._cluster, record, listings)
         if are_all := saved_records.are_all(listings, self._members):
             self._seen_on_all.add(record.name)
-        if found.erased or found.doubt:
+        if found.erased:
             self._lacks[record.name] = record.salt, found
         elif are_all or self._are_settled(record.name, found):
             self._lacks.pop(record.name, None)

@@ -191,8 +191,6 @@ class Purging:
         """Returns the files to spare. An erasure would sweep a later version that may yet be taken up."""
         found = await self._erasing.look(record, listings)
         self._erasing.note_sweep(record.name)
-        if found.doubt:
-            await self._backups.mark_new_disks(record, listings)
         if (
             found.erased
             and self._is_decided(record, listings)

@@ -131,7 +131,7 @@ def taken_up(saved: DatasetRecord, version: int, record: DatasetRecord) -> Datas
     if record.version != version:
         return record
     restored = replace(saved.restored(), restored_in=saved.version)  # Even if nothing is left of it.
-    restored = replace(restored, era=max(saved.era, record.era), witnesses=record.witnesses)
+    restored = replace(restored, era=max(saved.era, record.era))
     return replace(restored, claim=max(saved.claim, record.claim), claimed_by=None, marked=record.marked)
 
 

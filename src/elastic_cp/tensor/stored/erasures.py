@@ -11,6 +11,7 @@ import hashlib
 import itertools
 import re
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -42,7 +43,7 @@ class _Kind(enum.IntEnum):
     SAME = 2
     """They are erased too: a UUID is one id in any."""
     APART = 3
-    """They are other people's, as the user has said."""
+    """They are other people's, as the user has said. It takes the `NEAR` digest of the same form away."""
 
 
 class Fate(NamedTuple):
@@ -104,7 +105,13 @@ def digests(
     texts = Labels.from_strings(labels)
     written = text_array([(as_listed or {}).get(label, label) for label in labels])
     loose = _loosest(texts)
-    forms = texts, texts, *map(Labels.from_arrow, marks.sought(written, loose.to_arrow().cast("string")))
+    sought = partial(marks.sought, written, loose.to_arrow().cast("string"))
+    # An exact list also lifts the guards that an earlier release has set for its labels.
+    forms = (
+        texts,
+        texts,
+        *map(Labels.from_arrow, (*sought(), *(sought(with_zeros=True) if are_exact else ()))),
+    )
     table, is_due = np.empty((len(labels), len(forms)), DIGEST), np.ones((len(labels), len(forms)), np.bool_)
     for at, own in enumerate(forms):
         table["sieve"][:, at] = _sieves(own, salt)
@@ -117,7 +124,8 @@ def digests(
     if not are_exact:
         kinds[[at for at, own in enumerate(loose.to_list()) if _UUID.fullmatch(own)], 0] = _Kind.SAME
     table["sieve"][:, 2:] |= kinds << _SIEVE_BITS
-    is_due[:, 1::2] = table[:, 1::2] != table[:, ::2]
+    for one, other in itertools.combinations(range(len(forms)), 2):
+        is_due[:, other] &= table[:, other] != table[:, one]
     return table[is_due].tobytes()
 
 
@@ -137,8 +145,8 @@ def joined(earlier: bytes, listed: bytes, *, keeps_apart: bool = False) -> bytes
     if keeps_apart:
         kinds[kinds == _Kind.SAME] = _Kind.NEAR
         table["sieve"] = table["sieve"] & _SIEVE_MASK | kinds << _SIEVE_BITS
-    if (kinds == _Kind.APART).any():
-        table = table[np.isin(kinds, (_Kind.EXACT, _Kind.SAME))]
+    is_lifted = (kinds == _Kind.NEAR) & np.isin(table["hash"], table["hash"][kinds == _Kind.APART])
+    table = table[~is_lifted & (kinds != _Kind.APART)]
     return np.unique(table.view(f"V{DIGEST.itemsize}")).tobytes()
 
 
