@@ -9,7 +9,7 @@
 | **One digest of the loosest form beside the exact ones** | Chosen. It takes 60 bytes a label, whatever its type. |
 
 A stored label that matches only loosely refuses the whole erasure, before anything is written. It does so even beside an exact match, since an earlier release may have let a second spelling in; a dataset with `--exact-labels` is spared that. The same digest refuses a later add, for the rider may have had no row on the day of the erasure.
-`erase --exact-labels` is the way out of both. It forgets the column's loose digests, because the user may no longer have the earlier lists.
+`erase --exact-labels` is the way out of both. It forgets the column's loose digests, because the user may no longer have the earlier lists. That let riders back, so it [now forgets only its own](erring-toward-erasing.md).
 
 The refusal is stored in the ledger. So it has the label's number in the list, which the client replaces, and only the form of the stored one, as `00999999`.
 

@@ -1,6 +1,6 @@
 # A file that is cut within a busy minute is refused
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** independent testing of the fix (model-run).
@@ -16,3 +16,5 @@ Cases: none
 Narrowing the excuse to the last minute would not do. The rest of a minute, and its rows sent again under new ids, both differ from the stored rows only in a column that is not kept.
 
 **Tests.** `test_a_file_that_is_cut_within_a_busy_minute_passes_if_its_cards_differ`, a strict expected failure. A fix must keep the two after it passing.
+
+**Ended by a declaration.** Nothing in the rows tells the two cases apart, so the user [says once](../what-a-row-is.md) that equal rows are usual, and the refusal names that word. The test now says it, and the two after it still pass without it.

@@ -1,6 +1,6 @@
 # An add refuses cash taps that share no row with the stored ones
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** independent testing of figures and adds (model-run).
@@ -12,3 +12,5 @@ Cases: none
 **Tried.** Nothing for this case. The attempt in that entry took new ids for proof, and so counted an export twice that repeated taps with coarse times under new ids.
 
 **Test.** `test_cash_taps_with_whole_hours_pass_if_their_ids_differ` in `tests/cli/test_crowded_minutes.py`, a strict expected failure. A fix must keep `test_taps_with_coarse_times_do_not_count_twice_under_new_ids` passing.
+
+**Ended by a declaration.** The first add of such files is [asked for a key](../what-a-row-is.md). `--key card,tx` counts each tap once, and so does `--no-key --equal-rows-are-usual`, which the test now says.

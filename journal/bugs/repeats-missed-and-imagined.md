@@ -1,6 +1,6 @@
 # Without a key, some repeats were missed and others imagined
 
-Status: open for what the last section lists.
+Status: fixed.
 
 **Found by** independent testing of [the rule for repeats](../counting-once.md) (model-run), before its release.
 
@@ -40,3 +40,7 @@ and the share is reckoned from the distinct rows, so a table with no other colum
 The expected failure still failed after that: its sample of 33 rows cannot hold the 26 shared ones that proof takes. The second sample of a pair is now four times the first, and the test passes unchanged.
 
 **Second reading,** by a model that did not write the change. The former expected failure in `test_repeat_bound.py` still demands the refusal, with the sample of three billion rows: not weakened.
+
+## How it ended
+
+A dataset's first add is [asked what a row is](../what-a-row-is.md), so what `--no-key` leaves is the user's declaration. A fit of files counts rows, and keeps this check, whose bounds `docs/repeats.md` states. The expected failure is now a test of that bound.

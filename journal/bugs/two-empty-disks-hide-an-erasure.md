@@ -1,6 +1,6 @@
 # Two empty disks can hide an erasure from a restore
 
-Status: open.
+Status: fixed.
 
 **Found by** a reading of [the fix for restores](a-restore-brings-back-erased-riders.md) (model-run), and shown in the simulator.
 
@@ -11,3 +11,5 @@ Status: open.
 **Attempt.** Doubting whenever two machines show nothing of the dataset was built. It mends this case. But an ordinary restore of 11 machines on their own disks, of which 8 had joined after the add, then refused fits, and would after each restore. A machine would have to show that its disk is old whatever datasets it has, which was not built.
 
 **Test.** `test_two_empty_disks_beside_two_old_ones_raise_a_doubt` in `tests/simulation/test_undone_erasures.py`, an expected failure.
+
+**Fix.** [Every restore waits for `dataset reopen`](../erring-toward-erasing.md), so no disk has to vouch for anything. The test is a plain one now.

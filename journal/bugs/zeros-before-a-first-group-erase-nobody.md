@@ -1,6 +1,6 @@
 # An id that differs in the zeros before its first group erases nobody
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** reading [the fix for ids with marks](an-id-with-marks-erases-nobody.md) (model-run).
@@ -12,3 +12,5 @@ Cases: none
 **Tried.** Nothing.
 
 **Test.** `test_zeros_before_the_first_group_make_no_id_absent` in `tests/cli/test_erased_marks.py`, a strict expected failure.
+
+**Fix.** Every label with the same letters and digits [is doubted](../erring-toward-erasing.md), whatever its marks, case and leading zeros. The test is a plain one now.

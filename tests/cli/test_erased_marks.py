@@ -169,4 +169,6 @@ def test_the_digests_of_an_earlier_release_still_guard_and_can_be_lifted():
     others = ["0070/0021", "700021", "70-0021", "c-007", "ab0012", "AB 0012"]
     assert doubted(OLD_DIGESTS, others) == list(range(len(others)))
     assert erasures.Erased(OLD_DIGESTS, SALT).among(Labels.from_strings(OLD_LABELS)).all()
-    assert not doubted(erasures.joined(OLD_DIGESTS, erasures.digests(OLD_LABELS, SALT, are_exact=True)), others)
+    assert not doubted(
+        erasures.joined(OLD_DIGESTS, erasures.digests(OLD_LABELS, SALT, are_exact=True)), others
+    )

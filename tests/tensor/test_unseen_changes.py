@@ -13,13 +13,12 @@ from elastic_cp.tensor.source import InputFile
 from tests.cli.dataset_support import FITTED, STORED, day, taps, write
 
 
-@pytest.mark.xfail(strict=True, reason="companions who are dealt to two files give the same bytes")
-def test_repeats_between_files_are_refused_though_each_has_more_of_its_own(tmp_path):
+def test_without_an_id_rows_count_if_each_files_own_repeats_explain_those_between(tmp_path):
+    """Companions who are dealt to two files give the same bytes."""
     rows = [{name: row[name] for name in STORED} for row in taps(0, 10_000)]
     write(tmp_path / "a.csv", rows[:5000] + rows[:100])
     write(tmp_path / "b.csv", rows[4950:] + rows[-100:])
-    with pytest.raises(InputError, match="count twice"):
-        inspect(tmp_path, modes=FITTED)
+    assert inspect(tmp_path, modes=FITTED).rows == 10_250
 
 
 HOLIDAY = pytest.mark.xfail(
