@@ -19,7 +19,11 @@ MONDAY, WEEKS, RUNS = date(2025, 3, 3), 2, 4
 def daily_files():
     """Rows by the day on which they are sent. Some corrections move a tap to the day before."""
     draw, files = random.Random(0), defaultdict(list)
-    rows = (row for week in range(RUNS) for row in taps(week, 300).rename_columns({"tapped_at": "time"}).to_pylist())
+    rows = (
+        row
+        for week in range(RUNS)
+        for row in taps(week, 300).rename_columns({"tapped_at": "time"}).to_pylist()
+    )
     for number, row in enumerate(rows):
         row, luck = row | {"transaction": 1000 + 7 * number}, draw.random()
         files[sent := row["time"].date() + timedelta(luck < 0.03)].append(row)
@@ -45,7 +49,9 @@ def test_each_week_has_exactly_the_last_row_of_each_tap(desk):  # noqa: F811
             rows_sent += len(rows)
         stand_ins = f'date() {{ command date "${{@/last Sunday/{sunday}}}"; }}\n'
         stand_ins += f'elastic-cp() {{ {shlex.join(COMMAND)} "$@"; }}\n'
-        subprocess.run(["bash", "-c", stand_ins + script], cwd="results", env=os.environ | settings, check=True)
+        subprocess.run(
+            ["bash", "-c", stand_ins + script], cwd="results", env=os.environ | settings, check=True
+        )
 
         kept = [row for row in latest.values() if row["time"].date() > sunday - timedelta(7 * WEEKS)]
         cells = {(row["card"], row["station"], f"{row['time']:%a %H}", row["fare"]) for row in kept}
