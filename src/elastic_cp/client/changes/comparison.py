@@ -65,7 +65,9 @@ def compare(
     together, which share the chance of a false alarm. Raises `CannotTell`.
     """
     labels, weeks, after_dates, before_dates = by_week(counts, earlier, since, until)
-    if not labels or not (found := judge(weeks := with_true_worth(weeks))).pair.weeks.any():
+    if labels and not isinstance(counts.squares, np.ndarray):
+        weeks = with_true_worth(weeks)
+    if not labels or not (found := judge(weeks)).pair.weeks.any():
         raise CannotTell("outages leave no day that both periods observed; compare with another week")
     whole = judge_totals(weeks, found)
     is_moved = bool(whole.listed(FALSE_ALARMS / 4).item())

@@ -44,6 +44,6 @@ class Counts:
     sums: Array
     """As (labels, dates), or (labels, 1) without dates."""
     squares: Array | float | None = None
-    """Of amounts: the sums of the rows' squares, or else what one event is worth, which is Σv² / Σv."""
+    """Unless they are plain counts: each sum's variance, or else at most what an event is worth, Σv² / Σv."""
     observed: Array | None = None
     """False where an outage touched that label on that date. It is broadcast to the sums."""
