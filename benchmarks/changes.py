@@ -114,12 +114,18 @@ def drawn(feed: Feed, weeks: int, random: np.random.Generator, axis: int, change
     if feed.cents:  # Each fare has two prices.
         dear, price = random.binomial(taps, 0.2), np.array([275, 150, 100, 900])[:, None]
         taps, squares = (taps + 2 * dear) * price, (taps + 8 * dear) * price**2
-    return [
-        compare(
-            counts_of(taps.sum(other), squares=None if squares is None else squares.sum(other)), tables=TABLES
-        )
-        for other in (1, 0)
-    ]
+    return both_tables(taps, squares)
+
+
+def both_tables(
+    cells: np.ndarray, squares: np.ndarray | None = None, **period: datetime.date
+) -> list[Comparison]:
+    """By the first axis and by the second, which has fewer labels."""
+    first, second = (
+        counts_of(cells.sum(own), squares=None if squares is None else squares.sum(own)) for own in (1, 0)
+    )
+    finer = compare(first, tables=TABLES, **period)
+    return [finer, compare(second, tables=TABLES, finer=finer, **period)]
 
 
 def generated(feed: Feed, earlier: int, seed: int, trials: int) -> Tally:
@@ -154,7 +160,7 @@ def halves(cells: np.ndarray, weeks: int, seed: int, trials: int) -> Tally:
         first = random.integers(cells.shape[-1] - 7 * weeks + 1)
         one = random.binomial(both := cells[..., first : first + 7 * weeks], 0.5)
         since, sides = MONDAY + datetime.timedelta(weeks=weeks), np.concatenate([one, both - one], axis=-1)
-        tally.unchanged(*(compare(counts_of(sides.sum(axis)), since=since, tables=TABLES) for axis in (1, 0)))
+        tally.unchanged(*both_tables(sides, since=since))
     return tally
 
 
@@ -178,7 +184,7 @@ def cases(kind: str, folder: Path) -> Iterator[tuple[str, Callable[[int, int], T
         return
     for name, cells, earlier, changes in (
         ("bikes", bikes(folder), (7, 1), [0.9]),
-        ("Hangzhou", hangzhou(folder), (2, 1), [0.18, 0.36]),
+        ("Hangzhou", hangzhou(folder), (2, 1), [0.18, 0.27, 0.36]),
     ):
         yield from ((f"{name}, halves of {weeks} weeks", partial(halves, cells, weeks)) for weeks in (1, 2))
         for weeks in earlier:

@@ -9,7 +9,7 @@ import numpy as np
 
 from elastic_cp.client.changes.period import CannotTell, Counts
 from elastic_cp.client.changes.variation import TINY, Variation, least_score
-from elastic_cp.client.changes.verdict import Verdict, judge, judge_totals, with_true_worth
+from elastic_cp.client.changes.verdict import ENOUGH_WEEKS, Verdict, judge, judge_totals, with_true_worth
 from elastic_cp.client.changes.weeks import Weeks, by_week
 from elastic_cp.model.block import Array
 
@@ -49,6 +49,8 @@ class Comparison:
     """The total, if it is listed and most labels have moved with it."""
     after_dates: tuple[date, ...]
     before_dates: tuple[date, ...]
+    noise: tuple[float, float]
+    """The variance that its labels give their total, for each unit of that, and its degrees of freedom."""
 
 
 def compare(
@@ -58,16 +60,24 @@ def compare(
     since: date | None = None,
     until: date | None = None,
     tables: int = 1,
+    finer: Comparison | None = None,
 ) -> Comparison:
     """The newest week of `counts`, or `since` to `until`, against the weeks before it.
 
     The `earlier` counts give the dates that it lacks. `tables` is how many such comparisons are shown
     together, which share the chance of a false alarm. Raises `CannotTell`.
+
+    `finer` compares the same rows by a mode with more labels. Few labels and few weeks cannot show how much
+    counts vary, as they do when busy riders come and go, so they are taken to vary at least as those do.
     """
     labels, weeks, after_dates, before_dates = by_week(counts, earlier, since, until)
     if labels and not isinstance(counts.squares, np.ndarray):
         weeks = with_true_worth(weeks)
-    if not labels or not (found := judge(weeks)).pair.weeks.any():
+    least = None
+    if finer and len(weeks.sums) <= ENOUGH_WEEKS:
+        dispersion = finer.noise[0] / (np.ones((1, 1)) if weeks.worth is None else weeks.worth)
+        least = Variation(dispersion, dispersion**2 / finer.noise[1])
+    if not labels or not (found := judge(weeks, least=least)).pair.weeks.any():
         raise CannotTell("outages leave no day that both periods observed; compare with another week")
     whole = judge_totals(weeks, found)
     is_moved = bool(whole.listed(FALSE_ALARMS / 4).item())
@@ -95,6 +105,7 @@ def compare(
         total if is_shared else None,
         after_dates,
         before_dates,
+        ((found.of_totals().dispersion * whole.worth).item(), found.of_totals().freedom.item()),
     )
 
 
