@@ -153,11 +153,14 @@ def test_a_fall_must_exceed_the_rise_in_incomplete_rows_and_the_erased_ones():
 
 def test_few_labels_vary_as_a_finer_modes_do_while_there_is_one_earlier_week():
     """Each station's riders at each fare differ by 4% between the weeks, on all days alike."""
-    random = np.random.default_rng(1)
-    rates = np.outer(STATIONS, [6, 3, 1])[..., None] * random.lognormal(0, 0.04, (40, 3, 2))
-    cells = random.poisson(rates[..., None] * SHAPE).reshape(40, 3, 14).astype(float)
-    stations, total = compare(counts_of(cells.sum(axis=1))), counts_of(cells.sum(axis=(0, 1))[None])
-    assert compare(total).total.listed and not compare(total, finer=stations).total.listed
+    random, alone, beside = np.random.default_rng(1), 0, 0
+    for _ in range(20):
+        rates = np.outer(STATIONS, [6, 3, 1])[..., None] * random.lognormal(0, 0.04, (40, 3, 2))
+        cells = random.poisson(rates[..., None] * SHAPE).reshape(40, 3, 14).astype(float)
+        stations, total = compare(counts_of(cells.sum(axis=1))), counts_of(cells.sum(axis=(0, 1))[None])
+        alone += compare(total).total.listed
+        beside += compare(total, finer=stations).total.listed
+    assert alone >= 10 and beside <= 1
     cells[:, 2, 7:] *= 0.7
     assert listed(compare(counts_of(cells.sum(axis=0)), finer=stations)) == {2}
 
