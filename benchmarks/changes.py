@@ -7,6 +7,7 @@ benchmarks/changes_in_fits.py measures the same through fits. FOLDER has `baybik
 
 import argparse
 import datetime
+import itertools
 import multiprocessing
 import os
 from collections.abc import Callable, Iterator
@@ -19,6 +20,10 @@ import pandas as pd
 
 from elastic_cp.client.changes.comparison import Comparison, compare
 from elastic_cp.client.changes.period import Counts, Period
+from elastic_cp.synthetic.lines import Lines
+from elastic_cp.synthetic.neighbourhoods import Neighbourhoods
+from elastic_cp.synthetic.standin import StandIn
+from elastic_cp.synthetic.weeks import Week
 
 MONDAY = datetime.date(2025, 3, 3)
 WEEKDAYS = np.array([1, 1, 1, 1, 1, 0.6, 0.4]) / 6
@@ -137,6 +142,20 @@ def generated(feed: Feed, earlier: int, seed: int, trials: int) -> Tally:
     return tally
 
 
+def riders(kind: type[Week], earlier: int, seed: int, trials: int) -> Tally:
+    """Weeks of `generate`, in which a tenth of the riders is replaced. They are slow, so fewer are tried."""
+    tally = Tally()
+    for trial in range(trials // 10):
+        cells = np.zeros((60, 10, 7 * earlier + 7))
+        for number in range(earlier + 1):
+            week = kind(2000, 60, seed + trial, number)
+            for day, cohort in itertools.product(range(7), range(week.cohorts)):
+                taps = week.draw(day, cohort)
+                np.add.at(cells, (taps["station"], taps["fare"], 7 * number + day), taps["count"])
+        tally.unchanged(*both_tables(cells))
+    return tally
+
+
 def bikes(folder: Path) -> np.ndarray:
     """(stations, kinds of rider, days), from the first Monday of 2014."""
     trips = pd.read_csv(folder / "baybikes-2014-trips.csv.gz", parse_dates=["start_time"])
@@ -181,6 +200,8 @@ def cases(kind: str, folder: Path) -> Iterator[tuple[str, Callable[[int, int], T
     if kind == "generated":
         for name, feed in FEEDS.items():
             yield from ((f"{name}, {weeks} earlier", partial(generated, feed, weeks)) for weeks in (7, 1))
+        for own in (StandIn, Neighbourhoods, Lines):
+            yield from ((f"{own.__name__}, {weeks} earlier", partial(riders, own, weeks)) for weeks in (7, 1))
         return
     for name, cells, earlier, changes in (
         ("bikes", bikes(folder), (7, 1), [0.9]),

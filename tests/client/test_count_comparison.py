@@ -165,6 +165,11 @@ def test_few_labels_vary_as_a_finer_modes_do_while_there_is_one_earlier_week():
     assert listed(compare(counts_of(cells.sum(axis=0)), finer=stations)) == {2}
 
 
+def test_beside_a_steady_finer_mode_most_of_a_few_labels_may_have_changed():
+    stations, fares = compare(counts_of(sums_of(STATIONS, 2))), sums_of([13_000] * 3, 2, [1.8, 1, 1.2])
+    assert 0 in listed(compare(counts_of(fares), finer=stations))
+
+
 def test_amounts_are_judged_in_events():
     sums = sums_of(STATIONS, 2, changed(40, {4: 0.8}))
     plain, cents = compare(counts_of(sums)), compare(counts_of(275 * sums, squares=275**2 * sums))

@@ -34,7 +34,7 @@ CLOSED = 1 / 8
 LEAST_VOTERS, MANY_LABELS, ENOUGH_WEEKS = 3, 10, 4
 _FAR, _EVENT = 3.0, 6.0
 """In standard deviations."""
-_MEDIAN_SQUARE = 0.455
+_MEDIAN_SQUARE, _MOST_OF_KNOWN = 0.455, 4
 _MOST_OF_COMMON, _LEAST_WORTH = 30, 1e-4
 """Bounds of a label's worth. The second is of a row's, for an input that repeats the earlier one exactly."""
 
@@ -109,8 +109,9 @@ class Verdict:
         """As (groups, 1): what each group's total has from those of its labels that have not moved."""
         sizes = self.pair.sizes() * self.worth**2 * (np.abs(self.score) < _FAR) + TINY
         parts = sizes / sizes.sum(axis=0)
-        dispersion, doubt = self.variation.dispersion * parts, self.variation.doubt * parts**2
-        return Variation(dispersion.sum(axis=0)[:, None], doubt.sum(axis=0)[:, None])
+        # Their dispersions come from one pool, and so err together.
+        dispersion, error = self.variation.dispersion * parts, self.variation.doubt**0.5 * parts
+        return Variation(dispersion.sum(axis=0)[:, None], error.sum(axis=0)[:, None] ** 2)
 
     def are_shared(self, after: Array, before: Array) -> Array:
         """By group, whether the shift makes half of this change in the total, whichever label is left out."""
@@ -126,7 +127,7 @@ class Verdict:
 
 
 def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = None) -> Verdict:
-    """`least` is what is known of the variation beforehand."""
+    """`least` is what is known of the variation beforehand. Labels that differ far more have changed."""
     worth = np.ones((1, 1)) if weeks.worth is None else weeks.worth
     events = weeks if weeks.worth is None else replace(weeks, sums=weeks.sums / worth[..., None])
     sums, exposure, sides = events.sums, events.exposure, events.sides()
@@ -142,7 +143,11 @@ def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = Non
         variation = variation.at_least(*moderated(squares, freedom, usual, sizes))
     if least:
         variation = variation.at_least(least.dispersion, least.freedom)
-    variation = variation.at_least(*_of_labels(pair, shift, variation.dispersion, has_weeks))
+    dispersion, freedom = _of_labels(pair, shift, variation.dispersion, has_weeks)
+    if least and has_shift:
+        dispersion = np.minimum(dispersion, _MOST_OF_KNOWN * variation.dispersion)
+        freedom = np.array(PRIOR_FREEDOM[1])
+    variation = variation.at_least(dispersion, freedom)
 
     def score(level: Array | float, blur: Array | float) -> Array:
         gap = pair.after - pair.before * level
