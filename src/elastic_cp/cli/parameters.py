@@ -114,6 +114,12 @@ class ReadingFlags:
         str | None,
         _input(metavar="A,B", help="The columns that identify a row. Of rows with one key, the last counts."),
     ] = None
+    order: Annotated[
+        str | None,
+        _input(
+            metavar="name|added|COLUMN", help="Which row of a key is the last. By default, files go by name."
+        ),
+    ] = None
     allow_overlap: Annotated[
         bool, _input("--allow-overlap", help="Add up rows even if they repeat in every column.")
     ] = False

@@ -43,6 +43,7 @@ class Options(TypedDict, total=False):
     exact_labels: bool
     strip_zeros: bool
     key: Sequence[str] | None
+    order: str | None
     allow_overlap: bool
     multiline: bool
     trust_quotes: bool

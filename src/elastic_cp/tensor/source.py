@@ -41,6 +41,9 @@ NO_MODE = ""
 INSTANT = "instant"
 """The `time_part` of a key's column of timestamps, which count in full."""
 
+BY_NAME, BY_ADD = "name", "added"
+"""The values of `--order` that are no columns."""
+
 RANGES_KEY = b"elastic_cp.ranges"
 """Parquet schema metadata that keeps unused indices: JSON of `{column: [first label, count]}`."""
 VALUE_KEY = b"elastic_cp.value"
@@ -118,6 +121,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     strip_zeros: bool = False
     key: tuple[str, ...] | None = None
     """The columns that identify a row."""
+    order: str | None = None
+    """Which row of a key counts: `BY_NAME`, which is the default, `BY_ADD`, or a column."""
     allow_overlap: bool = False
     multiline: bool = True
     """Quoted cells may hold line breaks. The default is for what earlier releases stored."""
@@ -188,6 +193,10 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
             "reader_edition": READER_EDITION,
         }
         return msgspec.convert({**values, **own}, InputOptions)
+
+    @property
+    def order_column(self) -> str | None:
+        return None if self.order in (BY_NAME, BY_ADD) else self.order
 
     @property
     def spelling_edition(self) -> int:
@@ -365,6 +374,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The column of values. Without one, each row counts 1."""
     key: tuple[Mode, ...] = ()
     """The columns of `--key`, each described as if it were a mode."""
+    order: Mode | None = None
+    """Likewise that of `--order`."""
     filters: tuple[Mode, ...] = ()
     """Likewise what each `--where` is of, in their order."""
     doubt: str | None = None
@@ -533,6 +544,8 @@ class Batch:
     """Columns that were asked for besides, as the file has them."""
     keyed_seconds: Mapping[str, np.ndarray] = field(default_factory=dict)
     """In an add that may leave rows out: like `seconds`, for the rows that have a key. 0 if one has none."""
+    order: np.ndarray | None = None
+    """With a column of `--order`: an int64 for each row that has a key."""
 
     @property
     def rows_read(self) -> int:

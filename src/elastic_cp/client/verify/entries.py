@@ -128,7 +128,7 @@ class Input(Rows):
         """The digests and the positions of the rows that have a key, whether a filter drops them or not."""
         for batch, positions in self._all_rows(piece):
             keyed = positions if batch.keyed_at is None else positions[batch.keyed_at]
-            yield keys.digests(batch.keys, self._job), keyed
+            yield keys.with_order(keys.digests(batch.keys, self._job), batch.order), keyed
 
     def batches(self, piece: int) -> Iterator[Batch]:
         if not len(self.superseded):

@@ -42,16 +42,24 @@ class KeyFile:
             pq.ParquetFile(self._path, metadata=self._footer, page_checksum_verification=True) as file,
         ):
             for batch in file.iter_batches(1 << 20, [number], use_threads=False):
-                high, low, files = map(as_numpy, batch.columns)
-                yield np.column_stack([high, low]), files
+                *digests, files = map(as_numpy, batch.columns)
+                yield np.column_stack(digests), files
 
     def _damage_reported(self) -> AbstractContextManager[None]:
         return damage.reported(str(self._path), lambda: "cut off, or not written by `verify --save-keys`")
 
 
-def write_keys(path: Path, job: str, files: Sequence[int], batches: Iterable[tuple[Array, int]]) -> None:
+def write_keys(
+    path: Path,
+    job: str,
+    files: Sequence[int],
+    batches: Iterable[tuple[Array, int]],
+    *,
+    has_order: bool = False,
+) -> None:
     check_file(path, _is_key_file, "file of keys")
-    schema = _SCHEMA.with_metadata({_MARK: json.dumps({"format": FORMAT, "job": job, "files": files})})
+    schema = _SCHEMA.insert(2, pa.field("order", pa.uint64())) if has_order else _SCHEMA
+    schema = schema.with_metadata({_MARK: json.dumps({"format": FORMAT, "job": job, "files": files})})
     with suppress(OSError):  # `replacing` says what is wrong.
         path.parent.mkdir(parents=True, exist_ok=True)
     with replacing(path) as draft:

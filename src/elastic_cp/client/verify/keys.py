@@ -1,7 +1,8 @@
 """Finds the rows that a later row with their key supersedes. It shares nothing with the loader's settling.
 
-A row is known by a record: 128 bits that stand for its key, and its position in the input. Records are sorted
-a bucket at a time, and if they do not fit in memory, the input is read once for each range of buckets.
+A row is known by a record: 128 bits that stand for its key, any cell of `--order`, and its position in the
+input. Records are sorted a bucket at a time. If they do not fit in memory, the input is read once for each
+range of buckets.
 """
 
 import math
@@ -21,7 +22,7 @@ Records = Callable[[], Iterable[tuple[Array, Array]]]
 
 _BUCKETS = 1 << 10
 _RECORDS_A_SORT = 1 << 20
-_RECORD_BYTES = 24
+_RECORD_BYTES = 32
 _LOW_BYTES = np.array([2 ** (8 * count) - 1 for count in range(9)], np.uint64)
 
 
@@ -42,6 +43,11 @@ def digests(columns: Sequence[pa.Array], salt: str) -> Array:
             word = words[starts[rows] + done] & _LOW_BYTES[np.minimum(lengths[rows] - done, 8)]
             state[:, rows] = _absorbed(state[:, rows], word)
     return state.T
+
+
+def with_order(keys: Array, order: Array | None) -> Array:
+    """The digests with a third column, which sorts as the signed `order` does."""
+    return keys if order is None else np.column_stack([keys, order.view(np.uint64) ^ np.uint64(1 << 63)])
 
 
 def _absorbed(state: Array, word: Array) -> Array:
@@ -88,11 +94,11 @@ def _cut_at(edges: Array, source: Records) -> list[list[Array]]:
 
 
 def _all_but_the_last(batches: list[Array]) -> Array:
-    records = np.concatenate([np.empty((0, 3), np.uint64), *batches])
-    # Sorting by one word is quick, and leaves the few records that must be sorted by all three.
+    records = np.concatenate(batches or [np.empty((0, 3), np.uint64)])
+    # Sorting by one word is quick, and leaves the few records that must be sorted by all.
     order = np.argsort(records[:, 0])
     is_repeat = np.diff(records[order, 0]) == 0
     records = records[np.union1d(order[:-1][is_repeat], order[1:][is_repeat])]
     records = records[np.lexsort(records.T[::-1])]
     has_later = (records[:-1, :2] == records[1:, :2]).all(axis=1)
-    return np.asarray(records[:-1, 2][has_later], np.int64)
+    return np.asarray(records[:-1, -1][has_later], np.int64)

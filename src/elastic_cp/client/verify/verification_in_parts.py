@@ -55,7 +55,8 @@ def save_keys(result: ResultFolder | Location, data: Any, out: Location) -> None
         files = files_of(result, paths)
         numbers = _numbers_of_all(result.summary, files)
         batches = _keys_of(Input(result, files, pool, apart=True)) if any(file.rows for file in files) else ()
-        write_keys(Path(out), result.summary.job, sorted(numbers.values()), batches)
+        has_order = bool(result.summary.reading().order_column)
+        write_keys(Path(out), result.summary.job, sorted(numbers.values()), batches, has_order=has_order)
 
 
 def save_part(

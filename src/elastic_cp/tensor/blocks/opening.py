@@ -34,9 +34,9 @@ from elastic_cp.tensor.tiles.waiting import Bucket, most_opened_rows
 
 GIANT = 2
 """A bucket or a cell is opened in parts only if it makes more than so many."""
-_CARRIED, _COMPARED = 1, 2
+_CARRIED, _COMPARED, _ORDERING = 1, 2, 3
 _BINARY, _WITH_ZEROS = 1, 2
-_KEYED_USES = {"void": _CARRIED, "piece": _CARRIED, "row": _CARRIED, "key": _COMPARED}
+_KEYED_USES = {"void": _CARRIED, "piece": _CARRIED, "row": _CARRIED, "key": _COMPARED, "order": _ORDERING}
 _USES = {
     Settling.ADD_EQUALS: {},
     Settling.COUNT_EQUALS: {"piece": _CARRIED, "quarter": _COMPARED, "second": _COMPARED},

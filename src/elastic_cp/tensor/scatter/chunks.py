@@ -71,7 +71,7 @@ def _rows_to_send(placed: Placed, form: RowFormat) -> Iterator[_Rows]:
         files = _at(placed.file, batch.kept_at) if form.settling == Settling.COUNT_EQUALS else 0
         yield _Rows(batch, files)
         return
-    rows, keys = placed.rows(), batch.keys
+    rows, keys, order = placed.rows(), batch.keys, batch.order
     if batch.kept_at is not None and len(keys[0]) > len(batch.values):
         keyed_at = np.arange(batch.rows_read) if batch.keyed_at is None else batch.keyed_at
         is_kept = np.zeros(batch.rows_read, np.bool_)
@@ -80,7 +80,8 @@ def _rows_to_send(placed: Placed, form: RowFormat) -> Iterator[_Rows]:
         void, at = _void(batch, ~is_kept, form), keyed_at[~is_kept]
         yield _Rows(void, _at(placed.piece, at), rows[at], is_void=True)
         keys = [key.filter(as_arrow(is_kept)) for key in keys]
-    kept = Batch(batch.labels, batch.values, seconds=batch.seconds, keys=keys)
+        order = None if order is None else order[is_kept]
+    kept = Batch(batch.labels, batch.values, seconds=batch.seconds, order=order, keys=keys)
     yield _Rows(kept, _at(placed.piece, batch.kept_at), _at(rows, batch.kept_at))
 
 
@@ -101,7 +102,11 @@ def _void(batch: Batch, is_void: Array, form: RowFormat) -> Batch:
     assert form.slice_key is not None
     labels[form.grid.slice_mode] = keys[form.slice_key]
     return Batch(
-        labels, np.ones(len(zeros), np.uint8), seconds={mode.name: zeros for mode in modes} | times, keys=keys
+        labels,
+        np.ones(len(zeros), np.uint8),
+        seconds={mode.name: zeros for mode in modes} | times,
+        keys=keys,
+        order=None if batch.order is None else batch.order[is_void],
     )
 
 
@@ -203,6 +208,8 @@ def _body(rows: _Rows, form: RowFormat) -> Iterator[Column]:
         yield Column(_numbered(batch.keys[at])[0])
     if columns := [decoded(batch.keys[at]) for at in form.key_columns("text")]:
         yield from text_ids(plain_text(_joined(columns)), digests=form.long_key_field is None).fields
+    if form.has_keys and batch.order is not None:
+        yield Column(batch.order)
 
 
 def _label_column(column: pa.Array, field: Field, form: RowFormat) -> Column:

@@ -44,6 +44,7 @@ class Placed(NamedTuple):
             seconds={name: seconds[kept] for name, seconds in batch.seconds.items()},
             keys=[keys.filter(as_arrow(keyed)) for keys in batch.keys],
             keyed_seconds={name: seconds[keyed] for name, seconds in batch.keyed_seconds.items()},
+            order=None if batch.order is None else batch.order[keyed],
             keyed_at=None if batch.keyed_at is None else renumbered[batch.keyed_at[keyed]],
         )
         piece, file = (each if isinstance(each, int) else each[wanted] for each in (self.piece, self.file))

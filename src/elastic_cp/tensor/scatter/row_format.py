@@ -45,7 +45,7 @@ class Coding(enum.IntEnum):
 
 
 class Field(NamedTuple):
-    role: Literal["head", "value", "void", "piece", "row", "label", "quarter", "second", "key"]
+    role: Literal["head", "value", "void", "piece", "row", "label", "quarter", "second", "key", "order"]
     coding: Coding = Coding.PLAIN
     mode: int | None = None
     """The first that is made from it."""
@@ -78,7 +78,7 @@ class RowFormat(msgspec.Struct, frozen=True, eq=False, dict=True):
 
     @staticmethod
     def for_keys(schema: Schema, blocks: int, pieces: int, rows: int) -> "RowFormat":
-        keys = Schema(modes=(), value=None, key=schema.key)
+        keys = Schema(modes=(), value=None, key=schema.key, order=schema.order)
         return RowFormat(keys, Grid((blocks,), 0), Settling.LIST_SUPERSEDED, pieces, rows)
 
     @property
@@ -126,6 +126,7 @@ class RowFormat(msgspec.Struct, frozen=True, eq=False, dict=True):
                     fields.append(Field("second", mode=at))
         fields += [Field("key")] * len(self.key_columns("integer"))
         fields += [Field("key", coding) for coding in _ID if self.key_columns("text")]
+        fields += [Field("order")] * bool(self.has_keys and self.schema.order)
         return tuple(fields)
 
     @property

@@ -23,7 +23,7 @@ _MOST_PACKED_BITS = 56
 
 
 class Column(msgspec.Struct, frozen=True, array_like=True):
-    role: Literal["value", "void", "file", "label", "quarter", "second", "key"]
+    role: Literal["value", "void", "file", "label", "quarter", "second", "key", "order"]
     coding: Coding = Coding.PLAIN
     """If it `has_list`, the numbers are places in a list of such labels."""
     name: str = ""

@@ -41,4 +41,4 @@ def _as_described(columns: Schema, new: Schema) -> Schema:
             return replace(theirs, name=own.name, column=own.column)
         return replace(own, date_order=theirs.date_order, by_minute=theirs.by_minute, evidence=None)
 
-    return replace(new, modes=tuple(map(stored, new.modes)), key=columns.key)
+    return replace(new, modes=tuple(map(stored, new.modes)), key=columns.key, order=columns.order)

@@ -22,7 +22,7 @@ from elastic_cp.tensor.days.calendar import PARTS_OF_A_DAY, TIME_PARTS, day_of
 from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.input.unknown import gathering
 from elastic_cp.tensor.input.unknown.matching import matched
-from elastic_cp.tensor.source import INSTANT, Filter, InputOptions, Schema, header_digest
+from elastic_cp.tensor.source import BY_ADD, BY_NAME, INSTANT, Filter, InputOptions, Schema, header_digest
 from elastic_cp.tensor.stored import unlisting
 from elastic_cp.tensor.stored.schemas import usual_mode
 
@@ -36,13 +36,13 @@ _OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "ke
 _OF_THE_FILES = (*_SAID_WHEN_NEEDED, "columns", *_LENIENT, *CONSENT)
 _EDITIONS = ("reader_edition", "dataset_edition")
 _OF_ONE_JOB = ("leave_out", "keeps_times", "unlisted")
-_BORROWED = ("dated_by", "day_starts", "key", "timezone")
+_BORROWED = ("dated_by", "day_starts", "key", "order", "timezone")
 _OF_THE_CELLS = (*_SAID_WHEN_NEEDED, "columns")
 _GATHERED = ("closed", "unknown", "dated_by", "emptied", "unlisted")
 HANDED_ON = (
     *_SAID_WHEN_NEEDED,
-    *("timezone", "drop_incomplete", "exact_labels", "strip_zeros", "key", "multiline", "trust_quotes"),
-    *("trust_lone_quotes", "where", "day_starts", "unknown"),
+    *("timezone", "drop_incomplete", "exact_labels", "strip_zeros", "key", "order", "multiline"),
+    *("trust_quotes", "trust_lone_quotes", "where", "day_starts", "unknown"),
 )
 """What a warm start takes from a result, unless its command says otherwise."""
 HANDED_ON_WITH_THE_MODES = ("modes", "columns", "first_index", "shape", "dated_by")
@@ -66,8 +66,10 @@ def options_of_add(
     if list(map(_meaning, given.where)) == list(map(_meaning, stored.where)):
         given = replace(given, where=stored.where)
     sayable = {*_SAID_WHEN_NEEDED}
-    if all(column.time_part != INSTANT for column in columns.key):  # A zone would move those.
-        sayable.add("timezone")
+    if all(own.time_part != INSTANT for own in (*columns.key, *filter(None, [columns.order]))):
+        sayable.add("timezone")  # A zone would move those.
+    if columns.key and stored.order in (None, BY_NAME) and given.order in (BY_NAME, BY_ADD):
+        stored = replace(stored, order=given.order)  # That moves no stored file.
     free = {*CONSENT, *_LENIENT, *_GATHERED, *_EDITIONS, *(sayable - _stated(stored).keys())}
     in_effect = replace(stored, value=columns.value, count_rows=columns.value is None)
     _refuse_differences(name, given, in_effect, set(given.__struct_fields__) - free)
@@ -90,7 +92,7 @@ def options_to_keep(options: InputOptions, stored: InputOptions, columns: Schema
 
 def adds_facts(options: InputOptions, stored: InputOptions) -> bool:
     """Whether they make a change even without a new file."""
-    return any(getattr(options, field) != getattr(stored, field) for field in _GATHERED)
+    return any(getattr(options, field) != getattr(stored, field) for field in (*_GATHERED, "order"))
 
 
 def options_of_job(
@@ -103,7 +105,8 @@ def options_of_job(
 ) -> InputOptions:
     """The dataset's days `before` that date are dropped."""
     given = _borrowing(given, stored, columns)
-    _refuse_differences(name, given, replace(stored, value=columns.value), _OF_THE_ROWS)
+    in_effect = replace(stored, value=columns.value, order=stored.order or BY_NAME)
+    _refuse_differences(name, given, in_effect, (*_OF_THE_ROWS, "order"))
     own = {field: getattr(given, field) for field in _OF_ONE_JOB}
     theirs = {field: getattr(stored, field) for field in (*_OF_THE_FILES, "emptied")}
     options, applied = replace(_completed(given, stored), **own, **theirs), _filters_of(stored, columns)
@@ -125,6 +128,7 @@ def options_of_job(
         options,
         modes=given.modes or tuple(map(usual_mode, columns.modes)),
         value=None if options.count_rows else columns.value,
+        order=stored.order_column,  # Files have no adds, so the result's later input goes by name.
         found_date_order=False,
         where=tuple(where),
         leave_out=tuple(each for each in given.leave_out if not repeats(lists[each])),

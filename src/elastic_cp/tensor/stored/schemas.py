@@ -68,6 +68,7 @@ def as_stored(schema: Schema, earlier: Schema | None = None, listed: Unknown | N
         modes=tuple(map(column, schema.modes)),
         value=schema.value,
         key=schema.key,
+        order=schema.order,
         unstored=unstored,
         headers=() if earlier and earlier.modes and not earlier.headers else latest_headers(earlier, schema),
     )

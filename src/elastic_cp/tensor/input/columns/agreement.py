@@ -8,7 +8,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input.columns import counts, dating
+from elastic_cp.tensor.input.columns import counts, dating, order
 from elastic_cp.tensor.input.columns.doubts import advice, of_price
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
@@ -104,6 +104,7 @@ def merge_schemas(
         filters=on_one_calendar(filters),
         value=first.value,
         key=tuple(key),
+        order=order.merged([(file.path, own.order) for file, own in found]),
         others=tuple(sorted(others)),
         headers=latest_headers(*(own for _, own in found)),
         numbering=tuple(sorted(numbering)),

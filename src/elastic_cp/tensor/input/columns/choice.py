@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_bytes, is_text
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, TIME_PARTS
-from elastic_cp.tensor.input.columns import counts, doubts, samples
+from elastic_cp.tensor.input.columns import counts, doubts, order, samples
 from elastic_cp.tensor.input.columns.cells import BadCell, unusable
 from elastic_cp.tensor.input.columns.meanings import meanings_of
 from elastic_cp.tensor.input.columns.timestamps import (
@@ -62,6 +62,7 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     value, key = _value_column(table, options, named), _key_columns(table, options)
     if not asked:  # A key of one column is unique by row, and so is no mode.
         named = [name for name in table.types if not _is_value(table, name, value, options) and [name] != key]
+        named = [name for name in named if name.lower() != (options.order_column or "").lower()]
     if not named:
         raise InputError(f"{table.path}: a tensor needs 2 to 8 modes, but the file has only a value")
     unsure_value = value is not None and not options.value and value.lower() == "value"
@@ -103,6 +104,7 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
             raise InputError(doubt) from None
         raise
     schema = replace(schema, key=tuple(_key_mode(table, name, sample, options) for name in options.key or ()))
+    schema = replace(schema, order=order.described(table, options))
     schema = replace(schema, filters=tuple(_filter_mode(table, own, options) for own in options.where))
     schema = replace(schema, flaw=table.stored.lake() or _utc_clock(table.stored, [*named, *key], options))
     if (options.since or options.until) and not schema.dated_mode:
@@ -382,8 +384,8 @@ def _holds_hashes(cells: pa.Array) -> bool:
 def _time_mode(
     table: Table, name: str, column: str, part: str, cells: pa.Array, options: InputOptions
 ) -> Mode:
-    order = options.date_order or shown_date_order(cells, samples.spread_rows(table, column), options)
-    mode = Mode(name=name, kind="text", label_type="date32", time_part=part, date_order=order)
+    shown = options.date_order or shown_date_order(cells, samples.spread_rows(table, column), options)
+    mode = Mode(name=name, kind="text", label_type="date32", time_part=part, date_order=shown)
     mode = replace(mode, undated=lacks_dates(cells, options))
     count = TIME_PARTS[part]
     return mode if count is None else replace(mode, kind="integer", label_type="int64", declared=(0, count))

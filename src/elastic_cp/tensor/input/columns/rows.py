@@ -15,7 +15,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.days import incomplete, two_columns
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
-from elastic_cp.tensor.input.columns import cells, dating, samples, selection
+from elastic_cp.tensor.input.columns import cells, dating, order, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
     are_few_with_seconds,
@@ -60,6 +60,7 @@ def batches(
     """`also` names the columns for `Batch.others`, which has the dropped rows too."""
     names = [name for mode in (*schema.modes, *schema.key, *schema.filters) for name in mode.sources]
     names += [schema.value] if schema.value else []
+    ordering = table.find(schema.order.source) if schema.order else None
     names += schema.dating_column.sources if schema.dating_column else ()
     unfitted = {mode.source: table.find(mode.source) for mode in schema.unfitted_dates}
     own = {name: table.find(name) for name in names}
@@ -73,7 +74,8 @@ def batches(
         table.stored.untrimmed = {own[name] for name in _only_labels(schema)}
     others = {name: table.find(name) for name in also}
     for chunk in table.chunks(
-        piece, list(dict.fromkeys([*own.values(), *others.values(), *unfitted.values()]))
+        piece,
+        list(dict.fromkeys([*own.values(), *others.values(), *unfitted.values(), *filter(None, [ordering])])),
     ):
         named = Chunk({name: chunk.columns[own[name]] for name in names}, chunk.place)
         for start in range(0, len(named.columns[names[0]]), BATCH_ROWS):
@@ -82,6 +84,10 @@ def batches(
                 name: chunk.columns[at][start : start + BATCH_ROWS] for name, at in unfitted.items()
             }
             batch = some.batch(schema, first_bad)
+            if ordering and schema.order:
+                cells_of_order = Chunk({schema.order.source: chunk.columns[ordering]}, chunk.place)
+                found = _Rows(table, cells_of_order, start, options).order(schema.order, batch.keyed_at)
+                batch = dataclasses.replace(batch, order=found)
             yield dataclasses.replace(
                 batch, others={name: chunk.columns[others[name]][start : start + BATCH_ROWS] for name in also}
             )
@@ -219,6 +225,10 @@ class _Rows:
             dated_by,
             keyed_seconds=keyed_seconds,
         )
+
+    def order(self, mode: Mode, keyed_at: np.ndarray | None) -> np.ndarray:
+        with self._column(mode.source) as column:
+            return order.numbers(column, mode, self._options)[slice(None) if keyed_at is None else keyed_at]
 
     def _signs(self, mode: Mode, name: str) -> Seen:
         if mode.time_part == INSTANT:

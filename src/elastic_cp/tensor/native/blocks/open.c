@@ -43,6 +43,7 @@ static Layout lay_out(const Opening *opening, const Ranges *ranges, int slice_bi
         int bits = bits_for((uint64_t)range.greatest - range.least);
         Place place = layout.fields[f] = append_field(&layout, bits, is_float ? 0 : range.least, is_float);
         if (opening->uses[f] == COMPARED) layout.compared_masks[place.word] |= place.mask << place.shift;
+        if (opening->uses[f] == ORDERING) layout.order = place;
     }
     return layout;
 }

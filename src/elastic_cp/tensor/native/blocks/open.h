@@ -5,7 +5,7 @@
 #include "rows.h"
 
 /* What opening does with a field of the bodies, besides making modes of it. */
-typedef enum { UNUSED, CARRIED, COMPARED } Use;
+typedef enum { UNUSED, CARRIED, COMPARED, ORDERING } Use;
 
 /* What becomes of rows that are equal. They are so in the COMPARED fields, and for counting also in their cell. */
 typedef enum { ADD_EQUALS, COUNT_EQUALS, KEEP_LAST, LIST_SUPERSEDED } Settling;
@@ -38,6 +38,7 @@ typedef struct {
 typedef struct {
     KeyShape shape;
     Place modes[MAX_MODES], fields[MAX_FIELDS];
+    Place order; /* Of equal rows, the one with the greatest is the last. It may have no bits. */
     uint64_t cell_masks[MAX_WORDS], compared_masks[MAX_WORDS];
     int value_type, free_bits /* in the last word */;
 } Layout;

@@ -28,6 +28,8 @@ INLINE uint32_t *mark_of(const Layout *layout, const uint64_t *rows, const uint6
 }
 
 INLINE bool is_later(const Layout *layout, const uint64_t *row, const uint64_t *other) {
+    int64_t order = field_in(row, layout->order), other_order = field_in(other, layout->order);
+    if (order != other_order) return order > other_order;
     uint64_t piece = field_in(row, layout->fields[PIECE]), other_piece = field_in(other, layout->fields[PIECE]);
     if (piece != other_piece) return piece > other_piece;
     return field_in(row, layout->fields[ROW]) > field_in(other, layout->fields[ROW]);

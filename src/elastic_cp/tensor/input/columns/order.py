@@ -1,0 +1,96 @@
+"""The column of `--order`. Of the rows with one key, the one with its greatest cell counts.
+
+It has whole numbers, or else dates or timestamps. An empty cell is less than any other, since feeds often
+fill such a column only in their corrections. Ties go by the files' names, and then by line.
+"""
+
+from collections.abc import Sequence
+from itertools import chain
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text
+from elastic_cp.tensor.input.columns import cells, samples
+from elastic_cp.tensor.input.columns.timestamps import read_instants, shown_date_order
+from elastic_cp.tensor.input.formats.table import Table
+from elastic_cp.tensor.source import BY_ADD, INSTANT, InputOptions, Mode
+
+LEAST = np.iinfo(np.int64).min
+_NUMBER = r"\s*[-+]?[0-9]+(\.[0-9]*)?\s*"
+_NEITHER = "is neither a whole number nor a time, so it cannot be an --order"
+
+
+def described(table: Table, options: InputOptions) -> Mode | None:
+    """The column as one file shows it. Its type is `auto` if the sampled cells are all empty."""
+    if options.order and not options.key:
+        raise InputError("--order says which row of a key counts, so it needs --key")
+    if options.order == BY_ADD and not options.keeps_times:
+        raise InputError("--order added is for datasets; for files say --order name, or name a column")
+    if not (name := options.order_column):
+        return None
+    try:
+        own = table.find(name)
+    except InputError as error:
+        raise InputError(f"--order takes name, added or a column: {error}") from None
+    runs = chain((samples.first_rows(table, [own]) or {}).values(), samples.spread_rows(table, own))
+    mode = Mode(name=name, kind="integer", label_type="auto")
+    if (sample := next(filter(len, (samples.filled(run, options) for run in runs)), None)) is None:
+        return mode
+    if not _has_times(sample):
+        return replace(mode, label_type="int64")
+    date_order = options.date_order or shown_date_order(sample, samples.spread_rows(table, own), options)
+    return replace(mode, label_type="int64", time_part=INSTANT, date_order=date_order)
+
+
+def merged(views: Sequence[tuple[str, Mode | None]]) -> Mode | None:
+    """The one description of the column. Each view comes with the path of its file."""
+    known = [(path, own) for path, own in views if own and own.label_type != "auto"]
+    if not known:
+        return next((own for _, own in views if own), None)
+    first_path, first = max(known, key=lambda view: view[1].date_order is not None)
+    for path, own in known:
+        if own.time_part != first.time_part or own.date_order not in (None, first.date_order):
+            fact = "type" if own.time_part != first.time_part else "order of day and month"
+            raise InputError(f"--order {own.name}: {first_path} and {path} disagree on that column's {fact}")
+    return first
+
+
+def numbers(column: pa.Array, mode: Mode, options: InputOptions) -> Array:
+    """An int64 for each cell, in their order."""
+    empty = cells.missing_cells(column, options, nan_is_empty=True)
+    found, rows = (
+        np.full(len(column), LEAST),
+        np.arange(len(column)) if empty is None else np.flatnonzero(~empty),
+    )
+    if not len(rows):
+        return found
+    filled = decoded(column if empty is None else column.take(as_arrow(rows)))
+    has_times = _has_times(filled) if mode.label_type == "auto" else mode.time_part
+    try:
+        found[rows] = _instants(filled, mode, options) if has_times else _whole_numbers(filled)
+    except cells.BadCell as bad:
+        raise cells.BadCell(int(rows[bad.row]), str(bad)) from None
+    return found
+
+
+def _has_times(filled: pa.Array) -> bool:
+    return (
+        not samples.all_match(filled, _NUMBER) if is_text(filled.type) else pa.types.is_temporal(filled.type)
+    )
+
+
+def _whole_numbers(filled: pa.Array) -> Array:
+    try:
+        return as_numpy(cells.integer_labels(filled))
+    except cells.BadCell as bad:
+        raise cells.bad_cell(filled, bad.row, _NEITHER) from None
+
+
+def _instants(filled: pa.Array, mode: Mode, options: InputOptions) -> Array:
+    """A time that the clocks skipped comes with its sign bit turned, which would put it first."""
+    nanoseconds = read_instants(filled, mode.date_order, options).nanoseconds
+    return np.where(nanoseconds < LEAST // 2, nanoseconds ^ LEAST, nanoseconds)

@@ -1,0 +1,93 @@
+"""`--order` in a fit of files, and in the commands that read its input again."""
+
+import random
+from collections import Counter
+from datetime import datetime, timedelta
+
+import pytest
+
+from elastic_cp import InputError, fit, inspect, save_keys, save_part, verify, verify_parts
+from tests.cli.dataset_support import FITTED, KEY, taps, voided, write
+
+NOON = datetime(2025, 4, 13, 12)
+SPELLINGS = {
+    "numbers": lambda step: step - 2,
+    "long numbers": lambda step: 2**62 + step,
+    "times": lambda step: NOON + timedelta(milliseconds=step),
+    "day first": lambda step: f"{NOON + timedelta(days=9 * step):%d/%m/%Y %H:%M}",
+    "dates": lambda step: (NOON + timedelta(days=step)).date(),
+}
+
+
+def updates(folder, spelling, seed=0):
+    """Writes three files whose rows update each other in any order. Returns the rows that count."""
+    rng, last = random.Random(seed), {}
+    for number, suffix in enumerate(["csv", "parquet", "csv"]):
+        rows = []
+        for row in rng.choices(taps(0), k=300):
+            step = rng.randrange(-1, 5)
+            rows.append(
+                row | {"fare": f"fare {rng.randrange(9)}", "updated": None if step < 0 else spelling(step)}
+            )
+            if step >= last.get(row["transaction"], (-1,))[0]:
+                last[row["transaction"]] = step, rows[-1]
+        write(folder / f"{number}.{suffix}", rows)
+    return [row for _, row in last.values()]
+
+
+def taps_by_fare(result):
+    """At rank 1 the model has the tensor's margins."""
+    sums = result.matrix("fare")[:, 0] * result.weights[0]
+    return {
+        fare: round(float(own)) for fare, own in zip(result.labels("fare").to_pylist(), sums, strict=True)
+    }
+
+
+@pytest.mark.parametrize("key", [KEY, ["transaction"]], ids=["with the card", "without"])
+@pytest.mark.parametrize("spelling", SPELLINGS)
+def test_the_row_with_the_greatest_cell_counts_and_ties_go_by_name(cluster, tmp_path, spelling, key):
+    rows = [row for row in updates(tmp_path, SPELLINGS[spelling]) if row["fare"] != "fare 0"]
+    options = {"modes": FITTED, "key": key, "order": "updated", "where": "fare!=fare 0"}
+    result = fit(tmp_path, 1, cluster=cluster, **options)
+    assert taps_by_fare(result) == Counter(row["fare"] for row in rows)
+    assert verify(result, tmp_path).agrees
+    assert inspect(tmp_path, **options).rows == len(rows)
+    assert taps_by_fare(fit(tmp_path, cluster=cluster, warm_start=result)) == taps_by_fare(result)
+
+
+def test_parts_of_a_verification_know_the_order(cluster, tmp_path):
+    updates(feed := tmp_path / "feed", SPELLINGS["numbers"])
+    result, paths = (
+        fit(feed, 1, cluster=cluster, modes=FITTED, key=KEY, order="updated"),
+        sorted(feed.iterdir()),
+    )
+    for path in paths:
+        save_keys(result, path, tmp_path / f"keys/{path.stem}.parquet")
+    (tmp_path / "parts").mkdir()
+    for path in paths:
+        save_part(result, path, tmp_path / f"parts/{path.stem}.parquet", keys=tmp_path / "keys")
+    assert verify_parts(result, tmp_path / "parts").agrees
+
+
+def test_an_earlier_file_wins_over_one_whose_column_is_all_empty(tmp_path):
+    write(tmp_path / "a.csv", [row | {"updated": NOON} for row in voided(taps(0)[:50])])
+    write(tmp_path / "b.csv", [row | {"updated": None} for row in taps(0)])
+    options = {"modes": FITTED, "key": KEY, "where": "fare=adult,child,pass"}
+    assert [inspect(tmp_path, order=own, **options).rows for own in ("updated", "name")] == [150, 200]
+
+
+@pytest.mark.parametrize(
+    ("options", "second", "words"),
+    [
+        ({"order": "updated"}, 2, "needs --key"),
+        ({"order": "added", "key": KEY}, 2, "is for datasets"),
+        ({"order": "changed", "key": KEY}, 2, "takes name, added or a column"),
+        ({"order": "updated", "key": KEY}, NOON, "disagree on that column's type"),
+        ({"order": "updated", "key": KEY}, 2.5, r"b\.csv, line 2, column 'updated'.*neither a whole number"),
+    ],
+)
+def test_an_order_that_cannot_be_followed_is_refused(tmp_path, options, second, words):
+    for name, cell in (("a", 1), ("b", second)):
+        write(tmp_path / f"{name}.csv", [row | {"updated": cell} for row in taps(0)])
+    with pytest.raises(InputError, match=words):
+        inspect(tmp_path, modes=FITTED, **options)
