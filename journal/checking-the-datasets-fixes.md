@@ -189,7 +189,7 @@ None of these has a script that repeats.
 - Outages are spread over a column that is always one day later, such as a day of settlement.
 - The comparison among several ledger hosts may swell etcd as [a lone host's check did](bugs/a-lone-hosts-check-of-keys-swelled-etcd.md).
 - Nobody tried the syncing of fresh input that is read-only or another user's, or erasures beside a warm start that sends private rows from another dataset.
-- By the code: a superseded coordinator may fix an old version's inputs after its successor has written new options.
+- By the code: a superseded coordinator may fix an old version's inputs after its successor has written new options. It [was real](bugs/a-superseded-coordinator-fixed-an-old-version.md).
 - An add took 10 s for 0.4 beside one slow disk, although its zone had another.
 - Fsyncs of 9 s get a warning that blames the network. Once no pause came in 70 s of lost large packets.
 - Beside a job with priority, a `poisson-log` fit made 11% of its exchanges, once. The promised sixth is of the nodes' time, which nobody measured.

@@ -1,6 +1,6 @@
 # A late file in a feed's second dated folder needs a word
 
-Status: open.
+Status: fixed, by [a declared order](../the-order-of-a-datasets-files.md#a-declared-order). A file's place is its path at its add, so neither case is asked about. The expected failures are plain tests now. The rest of this page is about `fe49e0b7`.
 Cases: none
 
 **Found by** independent testing of the fix (model-run).

@@ -1,6 +1,6 @@
 # A purged archive holds up files whose names do not sort by time
 
-Status: open.
+Status: fixed, by [a declared order](../the-order-of-a-datasets-files.md#a-declared-order). Such a feed says `--order added` once, which the refusal offers. No file then comes before a dropped one, and none is read again. The expected failures are plain tests now. The rest of this page is about `fe49e0b7`.
 Cases: none
 
 **Found by** independent testing of [the fix for moves](some-moves-still-take-back-corrections.md) (model-run).

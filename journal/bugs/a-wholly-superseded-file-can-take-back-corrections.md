@@ -1,6 +1,6 @@
 # A wholly superseded file can take back corrections when it is rewritten
 
-Status: open.
+Status: fixed, by [a declared order](../the-order-of-a-datasets-files.md#a-declared-order). The dataset keeps a hash of each row that lost to a different one, and asks before one counts again. The expected failures are plain tests now. The rest of this page is about `fe49e0b7`.
 Cases: none
 
 **Found by** independent testing of [the fix for moves](some-moves-still-take-back-corrections.md) (model-run), in random histories.

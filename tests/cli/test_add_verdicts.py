@@ -88,12 +88,19 @@ def test_rows_without_dates_are_compared_across_adds(add, tmp_path, is_deleted):
     assert add_undated("regulars.csv", days[1][:150] + days[3], equal_rows_are_usual=True) == 950
 
 
-def test_a_copy_beside_its_original_is_refused(add, dataset, tmp_path):
+def test_a_copy_beside_its_original_is_skipped_unless_overlap_is_allowed(add, dataset, tmp_path):
     add("a.csv", taps(0))
     for named in (shutil.copy(tmp_path / "a.csv", tmp_path / "b.csv"), tmp_path):
-        with pytest.raises(InputError, match="the same file under two names"):
-            dataset.add(named)
+        assert dataset.add(named).rows == 200
     assert dataset.add(tmp_path, allow_overlap=True).rows == dataset.add(tmp_path).rows == 400
+
+
+def test_without_dates_such_a_copy_may_be_another_days_table_and_is_refused(dataset, tmp_path):
+    rows = [{name: row[name] for name in ("card", "station")} for row in taps(0)]
+    dataset.add(first := write(tmp_path / "a.csv", rows), modes=["card", "station"])
+    shutil.copy(first, tmp_path / "b.csv")
+    with pytest.raises(InputError, match="the same file under two names"):
+        dataset.add(tmp_path)
 
 
 def test_a_keys_times_may_not_lose_their_seconds(add):

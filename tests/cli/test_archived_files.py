@@ -10,7 +10,7 @@ import pytest
 
 from elastic_cp import InputError
 from tests.cli.dataset_support import day, taps, voided, write
-from tests.cli.test_dataset_order import CORRECTIONS, add, dataset  # noqa: F401
+from tests.cli.test_dataset_order import CORRECTIONS, REVERTS, WHICH_ORDER, add, dataset  # noqa: F401
 from tests.cli.test_ordinary_adds import compressed
 
 # ruff: noqa: F811
@@ -19,23 +19,42 @@ from tests.cli.test_ordinary_adds import compressed
 @pytest.mark.parametrize(
     ("name", "archive"), [("taps-{}.csv", "archive/"), ("taps-{}.csv", "done-"), ("d{}/taps.csv", "0-done/")]
 )
-def test_a_late_file_beats_no_archived_correction_unasked(add, tmp_path, name, archive):
+def test_a_late_file_beats_no_archived_correction(add, tmp_path, name, archive):
     add(first := write(tmp_path / name.format(5), CORRECTIONS + taps(1)))
     os.renames(first, tmp_path / (archive + name.format(5)))
     late = write(tmp_path / name.format(3), taps(0))
-    with pytest.raises(InputError, match=f"that has moved from {first}"):
-        add(tmp_path)
+    assert add(tmp_path) == 50
     os.renames(late, tmp_path / (archive + name.format(3)))
     assert add(tmp_path) == 50
     assert add(write(tmp_path / name.format(6), voided(taps(0)[:70]))) == 70
 
 
-def test_files_that_arrive_under_one_name_correct_their_archived_forerunners(add, tmp_path):
+@pytest.mark.parametrize("is_corrected_first", [False, True])
+@pytest.mark.parametrize("to", ["taps-1.csv", "incoming/was-taps-1.csv", "processed/taps-1.csv"])
+def test_a_file_that_moves_takes_back_no_correction(add, tmp_path, to, is_corrected_first):
+    add(first := write(tmp_path / "incoming/taps-1.csv", taps(0)))
+    write(tmp_path / "incoming/taps-2.csv", CORRECTIONS)
+    assert not is_corrected_first or add(tmp_path) == 50
+    os.renames(first, tmp_path / to)
+    assert add(tmp_path) == 50
+
+
+def test_nor_does_one_whose_corrections_were_dropped(add, dataset, tmp_path):
+    first = write(tmp_path / "1.csv", taps(7))
+    write(tmp_path / "2.csv", [row | {"time": taps(0)[0]["time"]} for row in taps(7)[:50]])
+    add(tmp_path, drop_before=day(7))
+    first.rename(tmp_path / "3.csv")
+    assert dataset.add(tmp_path).rows == 150
+
+
+@pytest.mark.parametrize("is_noted", [False, True])
+def test_files_that_arrive_under_one_name_correct_their_archived_forerunners(add, tmp_path, is_noted):
     voids = []
     for number, rows in enumerate([taps(0), CORRECTIONS, voided(taps(0)[:70])]):
-        voids.append(add(latest := write(tmp_path / "latest.csv", rows)))
+        latest = write(tmp_path / "latest.csv", rows)
+        voids.append(add(tmp_path))
         os.renames(latest, tmp_path / f"archive/{number}.csv")
-        add(tmp_path)
+        assert not is_noted or add(tmp_path) == voids[-1]
     assert voids == [0, 50, 70]
 
 
@@ -46,9 +65,6 @@ def test_a_file_that_came_compressed_is_known_in_another_packing(add, dataset, t
     os.renames(plain, moved := tmp_path / "processed" / name)
     moved.write_bytes(pack(gzip.decompress(first.read_bytes())))
     first.unlink()
-    with pytest.raises(InputError, match=f"has moved from {first}"):
-        add(tmp_path)
-    moved.parent.rename(tmp_path / "0-processed")
     assert dataset.add(tmp_path).files_passed_over == 2
     assert add(tmp_path) == 50
 
@@ -60,22 +76,31 @@ def test_a_file_that_is_rewritten_as_it_moves_takes_back_no_correction_unasked(
 ):
     add(first := write(tmp_path / "1.csv", taps(0)))
     assert not is_corrected_first or add(write(tmp_path / "2.csv", CORRECTIONS)) == 50
-    moved = write(tmp_path / "processed" / name, taps(0)[:-1])
+    write(tmp_path / "processed" / name, taps(0)[:-1])
     first.unlink()
     if not is_corrected_first:
         add(tmp_path)
         write(tmp_path / "2.csv", CORRECTIONS)
-    with pytest.raises(InputError, match=f"has moved from {first}"):
+    with pytest.raises(InputError, match=REVERTS if is_corrected_first else WHICH_ORDER):
         add(tmp_path)
-    moved.parent.rename(tmp_path / "0-processed")
-    with pytest.raises(InputError, match="--allow-overlap"):  # Now it loses to its former self.
-        add(tmp_path)
-    assert add(tmp_path, allow_overlap=True) == 50
+    assert add(tmp_path, **({"reverts": False} if is_corrected_first else {"order": "added"})) == 50
 
 
-def test_a_new_export_beside_its_namesake_needs_no_word(add, tmp_path):
+def test_nor_does_one_that_comes_in_one_add_with_those_corrections(add, tmp_path):
+    add(first := write(tmp_path / "1.csv", taps(0)))
+    first.unlink()
+    write(tmp_path / "2.csv", CORRECTIONS)
+    write(tmp_path / "processed/1.parquet", taps(0))
+    with pytest.raises(InputError, match=f"1.parquet has 50 rows .*{REVERTS}"):
+        add(tmp_path)
+    assert add(tmp_path, reverts=False) == 50
+
+
+def test_allow_overlap_lets_corrected_rows_count_again_in_its_own_add(add, tmp_path):
     add([write(tmp_path / "1.csv", taps(0)), write(tmp_path / "2.csv", CORRECTIONS)])
-    assert add(write(tmp_path / "again/1.csv", taps(0)[:-1])) == 0
+    assert add(write(tmp_path / "again/1.csv", taps(0)[:-1]), allow_overlap=True) == 0
+    with pytest.raises(InputError, match=REVERTS):
+        add(write(tmp_path / "again/2.csv", CORRECTIONS[::-1]))
 
 
 @pytest.mark.parametrize("others", [0, 1])
@@ -112,9 +137,9 @@ def test_a_file_that_is_rewritten_and_renamed_takes_back_no_correction_unasked(
     first.unlink()
     other.unlink()
     write(tmp_path / name, rows)
-    with pytest.raises(InputError, match=f"has moved from {tmp_path}/[01].csv"):
+    with pytest.raises(InputError, match=REVERTS):
         add(tmp_path)
-    assert add(tmp_path, allow_overlap=True) == add(tmp_path) == 0
+    assert add(tmp_path, reverts=False) == add(tmp_path) == corrected
 
 
 @pytest.mark.parametrize("name", ["processed/all.parquet", "all.parquet"])
@@ -126,11 +151,11 @@ def test_files_that_are_merged_with_their_corrections_need_no_word_until_another
         path.unlink()
     assert add(tmp_path) == 50
     write(tmp_path / "2.csv", voided(taps(1)))
-    with pytest.raises(InputError, match=f"has moved from {paths[0]}"):
+    with pytest.raises(InputError, match=WHICH_ORDER):
         add(tmp_path)
 
 
-def test_corrections_and_new_exports_of_deleted_files_need_no_word(add, tmp_path):
+def test_corrections_and_new_exports_of_a_feed_that_reverts_need_no_further_word(add, tmp_path):
     rolling = CORRECTIONS + taps(0)[50:]
     for name, rows, voids in [
         ("1.csv", taps(0), 0),
@@ -143,7 +168,7 @@ def test_corrections_and_new_exports_of_deleted_files_need_no_word(add, tmp_path
         ("fixes/b.csv", taps(0)[:20], 30),
     ]:
         path = write(tmp_path / name, rows)
-        assert add(tmp_path) == voids
+        assert add(tmp_path, reverts=True if name == "6.csv" else None) == voids
         path.unlink()
 
 
@@ -175,20 +200,29 @@ def test_a_late_file_beats_no_archived_correction_that_was_dropped(add, dataset,
         with pytest.raises(InputError, match="Name those files in this add too"):
             add(write(tmp_path / "taps-3.csv", taps(7)))
     late = write(tmp_path / "taps-3.csv", taps(7))
-    with pytest.raises(InputError, match=f"that has moved from {first}"):
-        add(tmp_path)
+    add(tmp_path)
     os.renames(late, tmp_path / "archive/taps-3.csv")
     write(tmp_path / "taps-4.csv", taps(9))
     assert dataset.add(tmp_path).rows == len(taps(7) + taps(8) + taps(9)) - 50
 
 
-@pytest.mark.parametrize("name", ["part-{1}.csv", "{0}-{1}.csv"])
-def test_archived_files_of_dropped_days_hold_up_no_nightly_add(add, dataset, tmp_path, name):
+def test_an_inbox_with_fixed_names_loses_no_correction_unasked(add, tmp_path):
+    inbox = tmp_path / "in"
+    add([write(inbox / "bus.csv", taps(1)), write(inbox / "rail.csv", taps(0))])
+    inbox.rename(tmp_path / "done")
+    write(inbox / "bus.csv", CORRECTIONS)
+    with pytest.raises(InputError, match=f"has been the name of another file.*{WHICH_ORDER}"):
+        add(tmp_path)
+    assert add(tmp_path, order="added") == 50
+
+
+@pytest.mark.parametrize(("name", "order"), [("part-{1}.csv", "added"), ("{0}-{1}.csv", None)])
+def test_archived_files_of_dropped_days_hold_up_no_nightly_add(add, dataset, tmp_path, name, order):
     for number, parts in [(0, "abc"), (7, "ab"), (14, "ab")]:
         paths = [
             write(tmp_path / "in" / name.format(day(number), own), taps(number, part=own)) for own in parts
         ]
-        add(tmp_path / "in", drop_before=day(number))
+        add(tmp_path / "in", drop_before=day(number), order=order)
         for path in paths:
             os.renames(path, tmp_path / f"done/{day(number)}/{path.name}")
         add(tmp_path / f"done/{day(number)}")
@@ -196,33 +230,19 @@ def test_archived_files_of_dropped_days_hold_up_no_nightly_add(add, dataset, tmp
 
 
 @pytest.mark.parametrize("files", [2, 1])
-@pytest.mark.parametrize("is_corrected_first", [False, True])
-def test_a_copy_of_a_file_that_stays_in_another_folder_needs_no_word(
-    add, tmp_path, files, is_corrected_first
-):
-    early = [write(tmp_path / f"early/{number}.csv", taps(number)) for number in range(files)]
-    add([*early, write(tmp_path / "fixes/0.csv", CORRECTIONS if is_corrected_first else taps(5))])
+def test_a_copy_of_a_file_that_was_never_corrected_is_skipped_and_takes_no_place(add, tmp_path, files):
+    add([write(tmp_path / f"early/{number}.csv", taps(number)) for number in range(files)])
     assert add(write(tmp_path / "late/0.csv", taps(0))) == 0
-    write(tmp_path / "fixes/1.csv", CORRECTIONS)
-    assert add(tmp_path) == 0
+    assert add(write(tmp_path / "fixes/1.csv", CORRECTIONS)) == 50
 
 
-@pytest.mark.parametrize("files", [2, 1])
-def test_a_feed_that_is_copied_whole_has_moved(add, tmp_path, files):
-    add([write(tmp_path / f"old/{number}.csv", taps(number)) for number in range(files)])
-    shutil.copytree(tmp_path / "old", tmp_path / "new")
-    write(tmp_path / "new/5.csv", CORRECTIONS)
-    assert add(tmp_path / "new") == 50
-
-
-def test_a_folders_only_file_moves_with_the_folders_that_are_copied_beside_it(add, tmp_path):
-    old, new = tmp_path / "srv", tmp_path / "data"
-    add(
-        [
-            write(old / "taps_fixes/0.csv", CORRECTIONS),
-            *(write(old / f"taps/{at}.csv", taps(at)) for at in (0, 1)),
-        ]
-    )
-    shutil.copytree(old / "taps", new / "taps")
-    shutil.copytree(old / "taps_fixes", new / "taps/fixes")
-    assert add(new) == 50
+@pytest.mark.parametrize("put", [shutil.copytree, os.rename])
+def test_corrections_in_a_feeds_new_folder_need_a_word_once_if_that_sorts_first(add, tmp_path, put):
+    old, new = tmp_path / "old", tmp_path / "new"
+    add([write(old / f"{number}.csv", taps(number)) for number in range(2)])
+    put(old, new)
+    write(new / "5.csv", CORRECTIONS)
+    with pytest.raises(InputError, match=f"--moved {old}/0.csv={new}/0.csv"):
+        add(new)
+    assert add(new, moved={str(old): new}) == 50
+    assert add(write(new / "6.csv", voided(taps(1)))) == 250

@@ -1,12 +1,12 @@
 """After any history of untidy files, a dataset has the tensor of a fit of its files, and DuckDB's.
 
-Or else the add and the fit both refuse, and the step is taken back. The cluster has more nodes than an add
-takes. Set DATASET_HISTORIES for more seeds.
+The files have the names under which they were added. Or else the add and the fit both refuse, and the
+step is taken back. The cluster has more nodes than an add takes.
+Set DATASET_HISTORIES for more seeds.
 """
 
 import os
 import random
-import re
 import shutil
 from datetime import datetime, time
 
@@ -50,7 +50,9 @@ class History:
         self.form, self.is_numbered = [ISO, DAY_FIRST][seed // 2 % 2], seed // 4 % 2
         self.options = {"key": KEY if seed % 2 else None, "where": self.rng.choice([None, "fare!=child"])}
         self.rows, self.tables, self.days, self.outages = {}, {}, 0, []
-        self.former_names = {}
+        self.copies = []
+        self.now, self.moves = {}, {}
+        """The present names of renamed files; and the folder's move since the last add."""
 
     def next_day(self):
         return self._saved(self._new_taps())
@@ -72,7 +74,8 @@ class History:
         return as_columns(rows)
 
     def moved_folder(self):
-        self.folder = self.folder.rename(self.root / self.rng.choice("abyz"))
+        old, self.folder = self.folder, self.folder.rename(self.root / self.rng.choice("abyz"))
+        self.moves = {str(old): self.folder}
         return self.folder
 
     def outage(self):
@@ -91,17 +94,19 @@ class History:
         name = self.rng.choice(self._files())
         self.rows[copy := f"{self._name()}.{name.rpartition('.')[2]}"] = self.rows[name]
         (self.folder / copy).parent.mkdir(exist_ok=True)
-        shutil.copy(self.folder / name, self.folder / copy)
-        return self.folder / copy if self.options["key"] else self.folder
+        shutil.copy(self.folder / self.now.get(name, name), self.folder / copy)
+        if not self.options["key"]:  # Known bytes are skipped.
+            self.copies.append(copy)
+            del self.rows[copy]
+        return self.folder
 
     def renamed_file(self):
         old = self.rng.choice(self._files())
         new = (
             old.replace("taps", "taps-new") if self.tables else self.rng.choice("0z") + old.replace("/", "-")
         )
-        self.rows[new] = self.rows.pop(old)
-        self.former_names[new] = [*self.former_names.pop(old, ()), old]
-        (self.folder / old).rename(self.folder / new)
+        (self.folder / self.now.get(old, old)).rename(self.folder / new)
+        self.now[old] = new
         return self.folder
 
     def again_without_seconds(self):
@@ -124,16 +129,13 @@ class History:
         """A copy of the folder, with each table as the file that was last when it was added."""
         shutil.rmtree(copy := self.root / "all", ignore_errors=True)
         shutil.copytree(self.folder, copy)
+        for name in self.copies:
+            (copy / name).unlink()
+        for name, now in self.now.items():
+            (copy / now).rename(copy / name)
         for name, rows in self.tables.items():
             write(copy / name, rows)
         return copy
-
-    def are_reversed(self, won, lost):
-        """Whether two files share a key, and sorted the other way round before one was renamed."""
-        ours, theirs = ({row["transaction"] for row in self.rows[name]} for name in (won, lost))
-        has_risen = any(name < lost for name in self.former_names.get(won, ()))
-        has_sunk = any(name > won for name in self.former_names.get(lost, ()))
-        return won > lost and (has_risen or has_sunk) and not ours.isdisjoint(theirs)
 
     def true_rows(self):
         rows = [
@@ -193,11 +195,9 @@ def test_a_dataset_has_the_tensor_of_its_files_or_both_refuse(cluster, tmp_path,
         earlier, new = set(history.rows), getattr(history, step)()
         options = history.options | {"unknown": history.outages or None}
         data = new if step == "table" else rng.choice([new, history.folder])
-        added = outcome(dataset.add, data, modes=STORED, upload=rng.random() < 0.2, **options)
-        if asked := re.match(r"(\S+) would supersede rows of (\S+), only because", str(added)):
-            won, lost = (os.path.relpath(path, history.folder) for path in asked.groups())
-            assert history.are_reversed(won, lost) and not {won, lost} <= earlier, (steps[:number], added)
-            added = outcome(dataset.add, data, allow_overlap=True, **options)
+        words = {"order": "name", "reverts": True, "moved": history.moves} if options["key"] else {}
+        added = outcome(dataset.add, data, modes=STORED, upload=rng.random() < 0.2, **options, **words)
+        history.moves = {}
         of_files = outcome(fit, history.all_files(), 1, cluster=cluster, modes=FITTED, **options)
         story = steps[:number], added, of_files
         assert isinstance(added, InputError) == isinstance(of_files, InputError), story

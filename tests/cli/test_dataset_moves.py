@@ -1,22 +1,19 @@
-"""Files of a dataset with a key correct each other by name, wherever their folder moves."""
+"""Files of a dataset with a key keep their places, wherever they move, until a move is declared."""
 
-import itertools
 import os
 import random
-import re
 import shutil
 from collections import Counter
 
 import pytest
 
-from elastic_cp import InputError
 from tests.cli.test_dataset_rereading import MODES, taps_on
 
-KEYED = {"modes": MODES, "key": ["card", "id"]}
+KEYED = {"modes": MODES, "key": ["card", "id"], "reverts": True}
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_any_history_of_moves_is_exact_or_refused_until_they_are_declared(cluster, tmp_path, seed):
+def test_any_history_of_moves_is_exact_if_they_are_declared(cluster, tmp_path, seed):
     rng, dataset, files = random.Random(seed), cluster.dataset(f"moves-{seed}"), {}
     layout, folder = ["{}.parquet", "{}/taps.parquet"][seed % 2], tmp_path / "m"
     deletes, uploads, earlier = seed % 3 == 1, seed % 3 == 2, []
@@ -24,12 +21,8 @@ def test_any_history_of_moves_is_exact_or_refused_until_they_are_declared(cluste
         (path := folder / layout.format(name)).parent.mkdir(parents=True, exist_ok=True)
         files[name] = {tap: rng.randrange(8, 20) for tap in rng.sample(range(60), 30)}
         taps_on(path, files[name])
-        try:
-            dataset.add(rng.choice([path, path, folder]), upload=uploads, **KEYED)
-        except InputError as error:
-            if "--moved" not in str(error):
-                raise
-            dataset.add(path, upload=uploads, moved=dict.fromkeys(earlier, folder))
+        moved = dict.fromkeys(earlier[-1:], folder)
+        dataset.add(rng.choice([path, path, folder]), upload=uploads, moved=moved, **KEYED)
         earlier.append(str(folder))
         days = {tap: day for own in sorted(files) for tap, day in files[own].items()}.values()
         assert dataset.show().rows_by_day == Counter(f"2025-03-{day:02}" for day in days)
@@ -41,7 +34,7 @@ def test_any_history_of_moves_is_exact_or_refused_until_they_are_declared(cluste
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("DATASET_MOVES", 3))))
-def test_no_move_of_stored_files_changes_a_row_unasked(cluster, tmp_path, seed):
+def test_no_move_of_stored_files_changes_a_row(cluster, tmp_path, seed):
     rng, dataset = random.Random(seed), cluster.dataset(f"any-move-{seed}")
     folders = ["", "in", "in/done", "0", "out", "2025-03-01", "2025-03-02"]
     free = [tmp_path / folder / f"{name}.parquet" for folder in folders for name in ("1", "2", "j", "z")]
@@ -50,33 +43,14 @@ def test_no_move_of_stored_files_changes_a_row_unasked(cluster, tmp_path, seed):
     rng.shuffle(free)
     files = {free.pop(): dict.fromkeys(rng.sample(range(16), 4), 10 + number) for number in range(4)}
 
-    def winners():
-        return {tap: day for path in sorted(files, key=str) for tap, day in files[path].items()}
-
-    def rivals():
-        pairs = itertools.combinations((files[path] for path in sorted(files, key=str)), 2)
-        return {(one[tap], other[tap]) for one, other in pairs for tap in one.keys() & other}
-
-    def move(pairs):
-        for old, new in pairs:
-            files[old.rename(new)] = files.pop(old)
-            free[free.index(new)] = old
-
-    dataset.add([taps_on(*own) for own in files.items()], **KEYED)
+    winners = {tap: day for path in sorted(files, key=str) for tap, day in files[path].items()}
+    dataset.add(paths := [taps_on(*own) for own in files.items()], **KEYED)
     for _ in range(6):
-        count, stored, order = rng.choice([1, 1, 2, 4]), winners(), rivals()
-        move(pairs := list(zip(rng.sample(list(files), count), rng.sample(free, count), strict=True)))
-        try:
-            dataset.add(tmp_path, upload=seed % 3 == 2)
-            assert winners() == stored
-        except InputError:
-            assert rivals() != order
-            if rng.random() < 0.5:
-                move((new, old) for old, new in pairs)
-            else:
-                dataset.add(tmp_path, allow_overlap=True)
-            dataset.add(tmp_path)
-        assert dataset.show().rows_by_day == Counter(f"2025-03-{day}" for day in winners().values())
+        for at in rng.sample(range(4), rng.choice([1, 1, 2, 4])):  # It may take a name that another has left.
+            free.append(old := paths[at])
+            paths[at] = old.rename(free.pop(rng.choice([0, -2])))
+        assert dataset.add(tmp_path, upload=seed % 3 == 2).files_added == 0
+        assert dataset.show().rows_by_day == Counter(f"2025-03-{day}" for day in winners.values())
     dataset.delete()
 
 
@@ -85,9 +59,7 @@ def test_a_move_is_declared_once(cluster, tmp_path):
     old.mkdir()
     dataset.add(taps_on(old / "1.parquet", {1: 10, 2: 10}), **KEYED)
     old.rename(new)
-    with pytest.raises(InputError, match=re.escape(f"--moved {old}/={new}/ once")):
-        dataset.add(taps_on(new / "2.parquet", {1: 11}))
-    dataset.add(new / "2.parquet", moved={str(old): new})
+    dataset.add(taps_on(new / "2.parquet", {1: 11}), moved={str(old): new})
     dataset.add(taps_on(new / "3.parquet", {2: 12}))
     assert dataset.show().rows_by_day == {"2025-03-11": 1, "2025-03-12": 1}
     dataset.delete()

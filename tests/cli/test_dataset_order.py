@@ -5,11 +5,12 @@ import shutil
 
 import pytest
 
-from elastic_cp import InputError, inspect
+from elastic_cp import InputError, fit, inspect, verify
 from elastic_cp.client import tables
-from tests.cli.dataset_support import KEY, STORED, as_columns, day, taps, voided, write
+from tests.cli.dataset_support import KEY, STORED, as_columns, changed, day, taps, voided, write
 
 CORRECTIONS = voided(taps(0)[:50])
+REVERTS, WHICH_ORDER = "--reverts if .* --no-reverts if", "--order added if .* --order name if"
 
 
 @pytest.fixture
@@ -28,70 +29,122 @@ def add(dataset, cluster):
     return add
 
 
-@pytest.mark.parametrize("way", ["whole folder", "alone", "deleted"])
-def test_a_file_that_is_sent_again_on_a_later_day_takes_back_a_correction(add, tmp_path, way):
+@pytest.mark.parametrize("reverts", [True, False])
+@pytest.mark.parametrize("way", ["whole folder", "alone"])
+def test_a_file_that_is_sent_again_after_its_correction_needs_one_word(add, dataset, tmp_path, way, reverts):
     voids = []
-    for number, rows in enumerate([taps(0), CORRECTIONS, taps(0), CORRECTIONS]):
+    for number, rows in enumerate([taps(0), CORRECTIONS, taps(0), CORRECTIONS, taps(0)]):
         path = write(tmp_path / str(day(number)) / "taps.csv", rows)
         write(path.with_name("other.csv"), taps(number + 1))
-        if way == "deleted" and number > 1:  # The first copy may have been moved there.
-            with pytest.raises(InputError, match="has moved from"):
-                add(path.parent)
-            add(path.parent, allow_overlap=True)
-        voids += (add(tmp_path if way == "whole folder" else path.parent) for _ in range(2))
-        if way == "deleted":
-            shutil.rmtree(path.parent)
-    assert voids == [0, 0, 50, 50, 0, 0, 50, 50]
+        given = tmp_path if way == "whole folder" else path.parent
+        if number == 2:
+            with pytest.raises(InputError, match=f"is a second copy of .*{REVERTS}"):
+                add(given)
+            add(given, reverts=reverts)
+        voids += (add(given) for _ in range(2))
+    assert voids == ([0, 0, 50, 50, 0, 0, 50, 50, 0, 0] if reverts else [0, 0, *[50] * 8])
+    assert (dataset.show().order, dataset.show().reverts) == ("name", reverts)
 
 
-def test_a_file_that_may_have_moved_or_been_sent_again_needs_a_word(add, tmp_path):
+@pytest.mark.parametrize("reverts", [None, True])
+def test_known_bytes_whose_first_copy_is_gone_are_skipped(add, tmp_path, reverts):
     old, new = tmp_path / "in", tmp_path / "out"
-    add([write(old / "a.csv", taps(0)), write(old / "b.csv", CORRECTIONS)])
+    add([write(old / "a.csv", taps(0)), write(old / "b.csv", CORRECTIONS)], reverts=reverts)
     shutil.rmtree(old)
-    with pytest.raises(InputError, match=r"has the bytes of.*--moved.*--allow-overlap"):
-        add(write(new / "a.csv", taps(0)))
-    assert add(new, allow_overlap=True) == 0
+    assert add(write(new / "a.csv", taps(0))) == 50
 
 
-def test_renamed_files_sort_by_their_new_names(add, tmp_path):
+def test_a_copy_of_a_feed_beside_it_is_skipped(dataset, tmp_path):
+    write(tmp_path / "in/a.csv", taps(0))
+    write(tmp_path / "in/b.csv", taps(1) + CORRECTIONS)
+    dataset.add(tmp_path, modes=STORED, key=KEY)
+    shutil.copytree(tmp_path / "in", tmp_path / "kept")
+    done = dataset.add(tmp_path)
+    assert (done.files_passed_over, done.rows, done.version) == (4, 400, 1)
+
+
+@pytest.mark.parametrize(("order", "voids"), [("name", 0), ("added", 70)])
+def test_renamed_files_keep_their_places(add, tmp_path, order, voids):
     ninth, tenth = write(tmp_path / "day-9.csv", taps(0)), write(tmp_path / "day-10.csv", CORRECTIONS)
     assert add(tmp_path) == 0
     ninth.rename(tmp_path / "09.csv")
     tenth.rename(tmp_path / "10.csv")
-    with pytest.raises(InputError, match=r"--allow-overlap once if the rows of \S+/10.csv count"):
+    assert add(tmp_path) == 0
+    write(tmp_path / "11.csv", voided(taps(0)[50:120]))
+    with pytest.raises(InputError, match=WHICH_ORDER):
         add(tmp_path)
-    assert add(tmp_path, allow_overlap=True) == add(tmp_path) == 50
-    assert add(write(tmp_path / "11.csv", voided(taps(0)[:70]))) == 70
+    assert add(tmp_path, order=order) == voids
+    assert add(write(tmp_path / "12.csv", voided(taps(0)[120:]))) == voids + 80 * (order == "added")
 
 
-def test_a_file_that_has_vanished_supersedes_no_new_one_unasked(add, tmp_path):
+def test_a_name_that_sorts_first_only_by_its_suffix_needs_a_word(add, tmp_path):
     add(first := write(tmp_path / "a.csv", taps(0)))
     first.unlink()
-    with pytest.raises(InputError, match="give the new file a name that sorts after"):
+    with pytest.raises(InputError, match=WHICH_ORDER):
         add(second := write(tmp_path / "a-corrected.csv", CORRECTIONS))
     assert add(second.rename(tmp_path / "a_corrected.csv")) == 50
 
 
+def test_by_the_order_of_adds_names_count_only_within_one(add, dataset, tmp_path):
+    assert (
+        add([write(tmp_path / "y.csv", taps(0)), write(tmp_path / "z.csv", CORRECTIONS)], order="added") == 50
+    )
+    assert add(write(tmp_path / "a.csv", voided(taps(0)[:70]))) == 70
+    assert dataset.show().order == "added"
+    with pytest.raises(InputError, match="was begun with --order added"):
+        add(tmp_path, order="name")
+
+
+def test_a_result_by_the_order_of_adds_starts_fits_of_the_dataset_and_of_files(
+    add, dataset, cluster, tmp_path
+):
+    add(write(tmp_path / "a.csv", taps(0)), order="added")
+    result = fit(dataset, 1, cluster=cluster, order="added")
+    for data in (dataset, tmp_path):
+        assert fit(data, cluster=cluster, warm_start=result).summary.total == 200
+    assert verify(result, tmp_path).agrees
+
+
+def test_by_a_column_names_and_adds_count_for_nothing(add, dataset, cluster, tmp_path):
+    def updated(rows, hour):
+        return [row | {"updated": hour and f"2025-04-01 {hour}:00:00"} for row in rows]
+
+    assert add(write(tmp_path / "m.csv", updated(CORRECTIONS + taps(3), 11)), order="updated") == 50
+    assert add(write(tmp_path / "z.csv", updated(taps(0), None) + updated(taps(1), 10))) == 50
+    assert add(write(tmp_path / "z.parquet", updated(taps(0), None))) == 50
+    assert (
+        add(write(tmp_path / "a.csv", updated(taps(0)[:20], 12) + updated(voided(taps(0)[40:60]), 10))) == 40
+    )
+    assert verify(fit(dataset, 1, cluster=cluster), tmp_path).agrees
+    whole = dataset.show().rows_by_day
+    dataset.unload(day(0))
+    assert (add(tmp_path), dataset.show().rows_by_day) == (40, whole)
+    with pytest.raises(InputError, match="disagree on that column's type"):
+        add(write(tmp_path / "b.csv", [row | {"updated": 3} for row in taps(2)]))
+    with pytest.raises(InputError, match="was begun with --order updated"):
+        add(tmp_path / "a.csv", order="added")
+
+
 @pytest.mark.parametrize("new", ["v2", "w/deep"])
-def test_an_unseen_move_of_deleted_files_must_be_declared(add, tmp_path, new):
+def test_a_move_of_deleted_files_can_be_declared(add, tmp_path, new):
     add(write(tmp_path / "v1/5.csv", CORRECTIONS + taps(1)))
     shutil.rmtree(tmp_path / "v1")
-    with pytest.raises(InputError, match="may have moved"):
-        add(late := write(tmp_path / new / "3.csv", taps(0)))
-    assert add(late, moved={str(tmp_path / "v1"): tmp_path / new}) == 50
+    assert add(write(tmp_path / new / "3.csv", taps(0)), moved={str(tmp_path / "v1"): tmp_path / new}) == 50
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="next month's corrections look the same")
-
-
-@pytest.mark.parametrize("name", ["2025-03-0{}.csv", pytest.param("part-{}.csv", marks=UNSEEN)])
-def test_an_unseen_move_between_dated_folders_must_be_declared(add, tmp_path, name):
-    old, new = tmp_path / "export-2025-03", tmp_path / "export-2025-04"
-    add(write(old / name.format(5), CORRECTIONS + taps(1)))
-    shutil.rmtree(old)
-    with pytest.raises(InputError, match="may have moved"):
-        add(late := write(new / name.format(3), taps(0)))
-    assert add(late, moved={str(old): new}) == 50
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_a_file_that_loses_to_one_of_another_folder_needs_a_word_only_if_that_is_gone(
+    add, tmp_path, has_moved
+):
+    old, new = tmp_path / "old", tmp_path / "new"
+    add(write(old / "1.csv", taps(0)))
+    if has_moved:
+        old.rename(new)
+        with pytest.raises(InputError, match=r"its folder may have moved.*--moved OLD/=NEW/"):
+            add(write(new / "2.csv", CORRECTIONS))
+    assert (
+        add(write(new / "2.csv", CORRECTIONS), moved={str(old): new} if has_moved else {}) == 50 * has_moved
+    )
 
 
 def test_dated_files_in_dated_folders_need_no_word(add, tmp_path):
@@ -113,10 +166,8 @@ def test_a_move_can_be_declared_after_files_were_added_at_the_new_place(add, tmp
 def test_a_table_corrects_all_before_it_and_is_corrected_by_all_after_it(add, tmp_path):
     add([write(tmp_path / "bus/1.csv", taps(0)), write(tmp_path / "rail/1.csv", voided(taps(1)))])
     assert add(as_columns(taps(1))) == 0
-    write(tmp_path / "bus/3.csv", voided(taps(1)[:30]))
+    write(tmp_path / "bus/3.csv", changed(voided(taps(1)[:30]), station=str.upper))
     assert add(tmp_path) == 30
-    with pytest.raises(InputError, match=r"0\.csv shares keys with input 3 \(a table\)"):
-        add(write(tmp_path / "bus/0.csv", voided(taps(1)[30:])))
 
 
 def test_a_table_is_one_input_however_it_is_cut(add, monkeypatch):
@@ -129,7 +180,7 @@ def test_a_corrected_table_is_added_again_only_on_request(add, dataset):
     add(as_columns(taps(0)))
     assert dataset.add(as_columns(taps(0))).version == 1
     assert add(as_columns(CORRECTIONS)) == 50
-    with pytest.raises(InputError, match="has this table already"):
+    with pytest.raises(InputError, match=f"the table was added before input 2 .*{REVERTS}"):
         add(as_columns(taps(0)))
     assert add(as_columns(taps(0)), allow_overlap=True) == add(as_columns(taps(0))) == 0
 

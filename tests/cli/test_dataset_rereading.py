@@ -92,12 +92,15 @@ def test_an_unloaded_week_comes_back_from_tables_with_a_key(cluster, tmp_path):
 def test_files_correct_each_other_by_name_wherever_their_folder_moves(cluster, tmp_path, seed):
     rng, dataset, files = random.Random(seed), cluster.dataset(f"moved-{seed}"), {}
     (folder := tmp_path / "m").mkdir()
+    moved = {}
     for name in rng.sample(range(6), 6):
         (folder / str(name)).mkdir()
         files[name] = {tap: rng.randrange(8, 20) for tap in rng.sample(range(60), 30)}
         taps_on(folder / str(name) / "taps.parquet", files[name])
-        dataset.add(folder, modes=MODES, key=["card", "id"], drop_before="2025-03-10")
+        dataset.add(
+            folder, modes=MODES, key=["card", "id"], drop_before="2025-03-10", moved=moved, reverts=True
+        )
         days = {tap: day for own in sorted(files) for tap, day in files[own].items()}.values()
         assert dataset.show().rows_by_day == Counter(f"2025-03-{day}" for day in days if day >= 10)
-        folder = folder.rename(tmp_path / rng.choice("abmyz"))
+        moved = {str(folder): (folder := folder.rename(tmp_path / rng.choice("abmyz")))}
     dataset.delete()

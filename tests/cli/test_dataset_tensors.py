@@ -29,7 +29,7 @@ def test_adds_in_any_order_give_duckdbs_tensor(cluster, tmp_path, seed):
     )
     files = sorted(tmp_path.iterdir())
     rng.shuffle(files)
-    dataset.add(files[0], modes=COLUMNS, key=key, value="riders", drop_incomplete=True)
+    dataset.add(files[0], modes=COLUMNS, key=key, value="riders", drop_incomplete=True, reverts=True)
     for end in sorted(rng.choices(range(1, len(files) + 1), k=3)):
         dataset.add(files[:end], upload=seed % 4 == 0)
     dataset.add(tmp_path)

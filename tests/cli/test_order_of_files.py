@@ -66,7 +66,7 @@ def test_parts_of_a_verification_know_the_order(cluster, tmp_path):
     (tmp_path / "parts").mkdir()
     for path in paths:
         save_part(result, path, tmp_path / f"parts/{path.stem}.parquet", keys=tmp_path / "keys")
-    assert verify_parts(result, tmp_path / "parts").agrees
+    assert verify_parts(result, sorted((tmp_path / "parts").iterdir())).agrees
 
 
 def test_an_earlier_file_wins_over_one_whose_column_is_all_empty(tmp_path):

@@ -18,11 +18,12 @@ def compressed(path):
     return packed
 
 
-def test_a_file_beside_its_compressed_self_is_refused_even_if_overlap_is_allowed(add, dataset, tmp_path):
+def test_a_file_beside_its_compressed_self_never_counts_twice(add, dataset, tmp_path):
     add("a.csv", taps(0))
-    for named in (compressed(tmp_path / "a.csv"), tmp_path):
-        with pytest.raises(InputError, match=r"a\.csv\.gz looks like .*a\.csv in another form"):
-            dataset.add(named, allow_overlap=True)
+    compressed(tmp_path / "a.csv")
+    assert dataset.add(tmp_path).files_passed_over == 2
+    with pytest.raises(InputError, match=r"a\.csv\.gz looks like .*a\.csv in another form"):
+        dataset.add(tmp_path, allow_overlap=True)
     (tmp_path / "a.csv.gz").rename(tmp_path / "b.csv.gz")
     assert dataset.add(tmp_path, allow_overlap=True).rows == 400
 

@@ -2,14 +2,11 @@
 
 import os
 
-import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import InputError
-from tests.cli.dataset_support import day, taps, voided, write
-from tests.cli.test_dataset_order import add, dataset  # noqa: F401
+from tests.cli.dataset_support import changed, day, taps, voided, write
+from tests.cli.test_dataset_order import REVERTS, add, dataset  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -27,16 +24,16 @@ def test_a_file_that_is_rewritten_after_a_drop_takes_back_no_correction_unasked(
     first.unlink()
     for number, rows in enumerate(parts):
         write(tmp_path / f"processed/part-{number}.csv", rows)
-    with pytest.raises(InputError, match=f"has moved from {first}"):
+    with pytest.raises(InputError, match=REVERTS):
         add(tmp_path)
-    assert add(tmp_path, allow_overlap=True) == 0
+    assert add(tmp_path, reverts=False) == 50
 
 
 def test_corrections_to_a_deleted_file_need_no_word_after_a_drop(add, tmp_path):
     add(first := write(tmp_path / "0.csv", WEEK), drop_before=day(5))
     first.unlink()
     assert add(write(tmp_path / "fixes/a.csv", voided(WEEK[:900] + taps(6)[:50]))) == 50
-    assert add(write(tmp_path / "fixes/b.csv", taps(6)[:20])) == 30
+    assert add(write(tmp_path / "fixes/b.csv", changed(taps(6)[:20], station=str.upper))) == 30
 
 
 @pytest.mark.parametrize(
@@ -55,10 +52,11 @@ def test_a_rewritten_file_beats_no_correction_that_was_dropped(add, dataset, tmp
     add(tmp_path, drop_before=day(7))
     first.unlink()
     write(tmp_path / name, rows)
-    with pytest.raises(InputError, match=f"has moved from {first}"):
+    with pytest.raises(InputError, match=REVERTS):
         add(tmp_path)
     assert dataset.show().rows == 350
-    assert dataset.add(tmp_path, allow_overlap=True).rows == 400
+    assert dataset.add(tmp_path, reverts=False).rows == 350
+    assert dataset.add(write(tmp_path / "z.csv", taps(7)[:40]), reverts=True).rows == 390
 
 
 @pytest.mark.parametrize("name", ["incoming/1.parquet", "archive/1.parquet"])
@@ -68,7 +66,12 @@ def test_one_that_still_sorts_before_that_correction_needs_no_word(add, dataset,
     add(tmp_path, drop_before=day(7))
     first.unlink()
     write(tmp_path / name, taps(7))
-    assert dataset.add(tmp_path, allow_overlap=name.startswith("archive")).rows == 350
+    assert (
+        dataset.add(
+            tmp_path,
+        ).rows
+        == 350
+    )
 
 
 def test_a_growing_export_needs_no_word_after_a_drop(add, dataset, tmp_path):
@@ -85,41 +88,25 @@ def test_a_late_file_beats_no_dropped_correction_of_a_purged_archive(add, tmp_pa
     add(tmp_path)
     archived.unlink()
     write(tmp_path / "incoming/taps-3.csv", taps(7))
-    with pytest.raises(InputError, match="comes before"):
+    with pytest.raises(InputError, match=r"comes before.*--order added"):
         add(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="it looks like the late file of the last test")
 def test_a_purged_archive_holds_up_no_file_whose_name_begins_with_its_day(add, dataset, tmp_path):
     for number in range(5, 10):
         path = write(tmp_path / f"incoming/taps-{day(number):%d-%m-%Y}.csv", taps(number))
-        add(tmp_path, drop_before=day(number - 1))
+        add(tmp_path, drop_before=day(number - 1), order="added")
         for old in tmp_path.glob("archive/*"):
             old.unlink()
         os.renames(path, tmp_path / "archive" / path.name)
     assert dataset.show().rows == 400
 
 
-def test_a_late_file_beats_no_dropped_correction_of_another_archived_feed(add, tmp_path):
+def test_a_late_file_beats_no_dropped_correction_of_another_archived_feed(add, dataset, tmp_path):
     add(first := write(tmp_path / f"incoming/voids-{day(0)}.csv", BACKDATED + taps(8)), drop_before=day(7))
     os.renames(first, tmp_path / "archive" / first.name)
     write(tmp_path / f"incoming/taps-{day(7)}.csv", taps(7))
-    with pytest.raises(InputError, match=f"that has moved from {first}"):
-        add(tmp_path)
-
-
-def test_a_converted_file_with_many_dropped_rows_is_known_by_a_sample(dataset, tmp_path):
-    ids = np.arange(300_000)
-    times = np.datetime64(day(0), "s") + ids
-    table = pa.table({"card": ids % 5000, "id": ids, "station": ids % 7, "time": times})
-    pq.write_table(table, first := tmp_path / "1.parquet")
-    dataset.add(tmp_path, modes=["card", "station", "time"], key=["card", "id"], drop_before=day(3))
-    first.unlink()
-    pq.write_table(table, tmp_path / "one.parquet", compression="zstd")
-    assert dataset.add(tmp_path).rows == 300_000 - 3 * 86_400
-    pq.write_table(table.slice(299_000), tmp_path / "2.parquet")
-    with pytest.raises(InputError, match=f"has moved from {first}"):
-        dataset.add(tmp_path)
+    assert dataset.add(tmp_path).rows == 350
 
 
 def rolling(first):
@@ -132,15 +119,15 @@ def test_a_mostly_superseded_file_that_is_converted_after_a_drop_takes_back_no_c
     assert add(tmp_path, drop_before=day(7)) == 120
     first.unlink()
     write(tmp_path / "incoming/one.parquet", taps(7))
-    with pytest.raises(InputError, match=f"has moved from {first}"):
+    with pytest.raises(InputError, match=REVERTS):
         add(tmp_path)
 
 
 @pytest.mark.parametrize("drop", [{}, {"drop_before": day(0)}], ids=["kept", "dropped"])
 @pytest.mark.parametrize(
     "parts",
-    [[rolling(0)], [rolling(0)[::2], rolling(0)[1::2]], [WEEK[:300], WEEK[300:600]], [rolling(0)[1:]]],
-    ids=["converted", "dealt", "halved", "shortened"],
+    [[rolling(0)[::-1]], [rolling(0)[::2], rolling(0)[1::2]], [WEEK[:300], WEEK[300:600]], [rolling(0)[1:]]],
+    ids=["reordered", "dealt", "halved", "shortened"],
 )
 def test_a_rolling_export_that_is_rewritten_takes_back_no_correction_unasked(add, tmp_path, parts, drop):
     paths = [write(tmp_path / f"incoming/{number}.csv", rolling(number)) for number in range(2)]
@@ -150,7 +137,7 @@ def test_a_rolling_export_that_is_rewritten_takes_back_no_correction_unasked(add
         path.unlink()
     for number, rows in enumerate(parts):
         write(tmp_path / f"processed/part-{number}.csv", rows)
-    with pytest.raises(InputError, match=f"has moved from {paths[0]}"):
+    with pytest.raises(InputError, match=REVERTS):
         add(tmp_path)
     assert add(tmp_path, allow_overlap=True) == 0
 
@@ -160,7 +147,7 @@ def test_days_that_are_merged_take_back_no_correction_of_most_of_one(add, tmp_pa
     add(paths := [write(tmp_path / f"incoming/{number}.csv", rows) for number, rows in enumerate(parts)])
     for path in paths[:2]:
         path.unlink()
-    with pytest.raises(InputError, match=f"has moved from {paths[0]}"):
+    with pytest.raises(InputError, match=REVERTS):
         add(write(tmp_path / "processed/both.parquet", parts[0] + parts[1]))
 
 
@@ -196,29 +183,21 @@ def test_nor_are_several_files_of_them(add, superseded, tmp_path):
 def test_a_wholly_superseded_file_that_is_split_takes_back_no_correction(add, superseded, tmp_path):
     for start in range(0, 200, 50):
         write(tmp_path / f"processed/part-{start}.csv", taps(0)[start : start + 50])
-    with pytest.raises(InputError, match=f"has moved from {superseded}"):
+    with pytest.raises(InputError, match=REVERTS):
         add(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="no stored row ties it to that file")
 def test_a_wholly_superseded_file_that_is_converted_beats_no_dropped_correction(add, tmp_path):
     first = write(tmp_path / "incoming/1.csv", taps(7))
     write(tmp_path / "incoming/2.csv", BACKDATED + taps(7)[50:] + taps(8))
     add(tmp_path, drop_before=day(7))
     first.unlink()
     write(tmp_path / "processed/one.parquet", taps(7))
-    with pytest.raises(InputError, match=f"has moved from {first}"):
+    with pytest.raises(InputError, match=REVERTS):
         add(tmp_path)
 
 
-@pytest.mark.parametrize(
-    "rows",
-    [
-        199,
-        120,
-        pytest.param(90, marks=pytest.mark.xfail(strict=True, reason="no stored row ties it to that file")),
-    ],
-)
+@pytest.mark.parametrize("rows", [199, 120, 90, 1])
 def test_a_wholly_superseded_file_that_is_shortened_takes_back_no_correction(add, superseded, tmp_path, rows):
-    with pytest.raises(InputError, match=f"has moved from {superseded}"):
+    with pytest.raises(InputError, match=REVERTS):
         add(write(tmp_path / "processed/one.csv", taps(0)[:rows]))

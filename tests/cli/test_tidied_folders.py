@@ -10,15 +10,12 @@ from tests.cli.test_dataset_order import CORRECTIONS, add, dataset  # noqa: F401
 
 
 @pytest.mark.parametrize("is_corrected_first", [False, True])
-def test_an_archived_file_takes_back_no_correction_unasked(add, tmp_path, is_corrected_first):
+def test_an_archived_file_takes_back_no_correction(add, tmp_path, is_corrected_first):
     add(first := write(tmp_path / f"{day(0)}.csv", taps(0)))
     write(tmp_path / f"{day(1)}.csv", CORRECTIONS + taps(1))
     assert not is_corrected_first or add(tmp_path) == 50
     (archive := tmp_path / "archive").mkdir()
     first.rename(archive / first.name)
-    with pytest.raises(InputError, match="a folder that sorts before"):
-        add(tmp_path)
-    archive.rename(tmp_path / "0-archive")
     assert add(tmp_path) == 50
 
 

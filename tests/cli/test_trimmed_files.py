@@ -62,7 +62,7 @@ def test_dropped_days_and_other_erased_riders_may_stay_in_the_file(add, dataset,
 def test_a_file_that_has_been_corrected_may_lose_an_erased_rider(add, dataset, options):
     add("a.csv", ROWS, key=KEY, count_rows=True, **options)
     add("b.csv", voided(ROWS[:150]))
-    dataset.add(as_columns(ROWS[100:150]))
+    dataset.add(as_columns(ROWS[100:150]), reverts=True)
     add("0.csv", early := [row | {"km": 1.0} for row in taps(2)])
     rows = dataset.erase({"card": [GONE]}).rows
     *rest, last = sorted(LEFT, key=lambda row: row["fare"])

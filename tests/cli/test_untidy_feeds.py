@@ -16,34 +16,29 @@ GONE = taps(0)[0]["card"]
 
 @pytest.mark.parametrize("is_corrected_first", [False, True])
 @pytest.mark.parametrize("name", ["{}.csv", "{}/taps.csv"])
-def test_a_processed_file_takes_back_no_correction_unasked(add, tmp_path, name, is_corrected_first):
+def test_a_processed_file_takes_back_no_correction(add, tmp_path, name, is_corrected_first):
     add(first := write(tmp_path / "incoming" / name.format(day(0)), taps(0)))
     write(tmp_path / "incoming" / name.format(day(1)), CORRECTIONS + taps(1))
     assert not is_corrected_first or add(tmp_path) == 50
     first.rename(write(tmp_path / "processed" / name.format(day(0)), taps(0)))
-    with pytest.raises(InputError, match=f"such as {tmp_path}/0-processed;"):
-        add(tmp_path)
-    (tmp_path / "processed").rename(tmp_path / "0-processed")
     assert add(tmp_path) == 50
 
 
-def test_a_move_is_remembered_until_a_correction_comes(add, tmp_path):
+def test_a_file_keeps_its_place_until_a_correction_comes(add, tmp_path):
     add(write(tmp_path / "incoming/1.csv", taps(0)))
     (tmp_path / "incoming").rename(tmp_path / "processed")
     add(tmp_path)
     write(tmp_path / "incoming/2.csv", CORRECTIONS)
-    with pytest.raises(InputError, match="a folder that sorts before"):
-        add(tmp_path)
-    assert add(tmp_path, allow_overlap=True) == 0
+    assert add(tmp_path) == 50
 
 
-def test_corrections_in_a_subfolder_need_no_word_even_after_the_whole_feed_has_moved(add, tmp_path):
+def test_corrections_in_a_subfolder_count_also_after_the_whole_feed_has_moved(add, tmp_path):
     folder = tmp_path / "feed"
     for number in range(3):
         folder = folder.rename(tmp_path / "new") if number == 2 else folder
         write(folder / f"{day(number)}.csv", taps(number) + taps(number - 1)[:5])
         write(folder / f"corrections/{day(number)}.csv", voided(taps(number)[:20]))
-        assert add(folder) == 20 * (number + 1)
+        assert add(folder, moved={str(tmp_path / "feed"): folder}) == 20 * (number + 1)
 
 
 def with_double_taps(number, doubles):
@@ -99,14 +94,12 @@ def test_a_trimmed_file_is_remembered_by_an_add_that_brings_nothing(dataset, tmp
     assert (done.files_passed_over, done.rows, done.version) == (1, rows, version)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a renamed folder looks the same")
 def test_a_late_file_in_the_second_days_folder_needs_no_word(add, tmp_path):
     add(first := write(tmp_path / f"{day(5)}/{day(4)}.csv", taps(4) + CORRECTIONS))
     shutil.rmtree(first.parent)
     assert add(write(tmp_path / f"{day(6)}/{day(0)}.csv", taps(0))) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the later file may have moved")
 def test_nor_does_a_late_file_whose_correction_was_deleted(add, tmp_path):
     add(later := write(tmp_path / f"{day(1)}.csv", CORRECTIONS + taps(1)))
     later.unlink()

@@ -2,7 +2,6 @@
 
 import pytest
 
-from elastic_cp import InputError
 from tests.cli.dataset_support import day, taps, write
 from tests.cli.own_disks import Site
 from tests.cli.test_dataset_order import CORRECTIONS, add, dataset  # noqa: F401
@@ -17,14 +16,16 @@ def cluster(tmp_path_factory):
 
 
 @pytest.mark.parametrize("name", ["in/{}.csv", "in[a]/day-{}/taps.csv"])
-def test_a_late_file_needs_no_word_while_the_later_one_is_there(add, tmp_path, name):
+def test_a_late_file_needs_no_word(add, tmp_path, name):
     add(later := write(tmp_path / name.format(day(2)), CORRECTIONS + taps(2)))
     assert add(write(tmp_path / name.format(day(0)), taps(0))) == 50
     later.rename(tmp_path / "0.csv")
-    with pytest.raises(InputError, match="sorts after it"):
-        add(write(tmp_path / name.format(day(1)), taps(0)[:10]))
+    assert add(write(tmp_path / name.format(day(1)), taps(0)[:10])) == 50
 
 
-def test_nor_does_a_file_that_is_sent_again_while_its_first_copy_is_there(add, tmp_path):
-    files = enumerate([taps(0), CORRECTIONS, taps(0), CORRECTIONS])
-    assert [add(write(tmp_path / f"in/{day(at)}/taps.csv", rows)) for at, rows in files] == [0, 50, 0, 50]
+def test_a_file_that_is_sent_again_counts_if_its_first_copy_is_uploaded_beside_it(add, tmp_path):
+    voids = []
+    for at, rows in enumerate([taps(0), CORRECTIONS, taps(0), CORRECTIONS]):
+        write(tmp_path / f"in/{day(at)}/taps.csv", rows)
+        voids.append(add(tmp_path, reverts=True))
+    assert voids == [0, 50, 0, 50]

@@ -11,10 +11,12 @@ from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import Change
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.windows.parts import Cancelled, span_of_index
+from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.input import files, reading
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored import erasures, precedence, schemas
 from elastic_cp.tensor.stored.batches import batches
+from elastic_cp.tensor.stored.lost_rows import LostRows
 from elastic_cp.tensor.stored.window import Holding, Question
 from tests.simulation import counting, inputs, users
 from tests.simulation.checkers import rest
@@ -45,7 +47,7 @@ class Taps:
 
     async def add(self, paths, *, upload=False):
         uploads = files.list_share(tuple(paths), None, str, slice(None))[1] if upload else ()
-        change = Change(dataset=NAME, no_key=not self.feed.has_key)
+        change = Change(dataset=NAME, no_key=not self.feed.has_key, reverts=self.feed.options.get("reverts"))
         return await self._submit(tuple(paths), self.feed.options, uploads, change=change)
 
     async def drop(self, before):
@@ -116,6 +118,15 @@ class Taps:
             for rider, _, day in stored_rows(self._world, record, tiles):
                 if rider in contents.erased or str(day) < str(contents.before):
                     self._world.complain(f"D4: {tiles.file.name} still has a row of {rider} on {day}")
+        riders = (
+            erasures.Erased(erasures.digests(list(map(str, contents.erased)), record.salt), record.salt)
+            if record and record.lost_files
+            else None
+        )
+        for own in record.lost_files if record else ():
+            lost = packing.unpack(packing.as_array(self._world.written[own.file.name][0].data), LostRows)
+            if riders.has_tags(lost.tags["rider"]).any() or lost.days.min() < day_of(contents.before):
+                self._world.complain(f"D4: {own.file.name} still has the hash of an erased or dropped row")
 
 
 def stored_rows(world, record, tiles, *, with_cancelled=True):

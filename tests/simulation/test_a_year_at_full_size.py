@@ -30,7 +30,7 @@ from elastic_cp.protocol.windows import extent, progress, versions
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
 from elastic_cp.tensor.stored import erasures, rewriting, rows
-from elastic_cp.tensor.stored.columns import stored_form
+from elastic_cp.tensor.stored.columns import stored_form, week_of
 
 MACHINES, CORES, NODE_BYTES = 512, 16, 2 * 10**9
 NIGHTS, ROWS_A_NIGHT, ROW_BYTES, ERASED = 364, 3 * 10**9 // 7, 12, 400_000
@@ -165,7 +165,7 @@ def year_on(nodes, dataset_id):
             home, (low, _) = draw.choice(nodes), rows.bounds(block, count)
             holders = (home.id, *(node.id for node in keepers[home.id][:2]))
             folder, size = folders[int(own.file.name)], about(own.file.stored.size)
-            name = f"{folder}/{rewriting.week_of(own.first_day)}-{block}-{number % 4}"
+            name = f"{folder}/{week_of(own.first_day)}-{block}-{number % 4}"
             listed = Named(
                 f"{folder}/cancelled-{len(files)}", Stored(draw.getrandbits(64), about(900), holders)
             )

@@ -12,7 +12,7 @@ from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.listing.reads import fault_text
 from elastic_cp.protocol.load.reader import Reader
-from elastic_cp.tensor.source import InputFile, InputOptions
+from elastic_cp.tensor.source import InputFile
 from tests.simulation import users
 from tests.simulation.scenarios import finished
 from tests.simulation.stored_datasets import NAME
@@ -90,15 +90,14 @@ def calls_after_a_move(count):
         path = f"/{root}/{hour // 24:03}/{hour % 24:02}/taps.csv"
         return InputFile(path=path, size=1, mtime_ns=0, fingerprint=str(hour), pieces=1, rows=1)
 
-    added = [Added(file("old", hour), str(hour)) for hour in range(count)]
-    sources = [Source(file("new", hour)) for hour in range(1, 2 * count)]
+    added = [Added(file("old", hour), str(hour), file("old", hour).path) for hour in range(count)]
+    sources = [Source(file("new", hour)) for hour in range(2 * count)]
     with cProfile.Profile() as profile:
         listing = identity._Listing("taps", added, sources, ())
         digests = {own.file.path: own.file.fingerprint for own in listing.to_hash()[0]}
-        listing.pair_by_bytes(digests, {})
-        listing.settle_moves(lambda *_: False, InputOptions(key=("card",)), set())
+        listing.pair(listing.copies(digests, {}))
         moved = identity.relocated(added, listing.recognized(digests, {}))
-        assert not ordering.risen(added, moved)
+        assert ordering.ranks(moved).tolist() == list(range(count))
     assert [own.file for own in moved] == [file("new", hour) for hour in range(count)]
     return sum(own.callcount for own in profile.getstats())
 

@@ -68,7 +68,7 @@ class HeldDataset:
         known, paths = {own.file.path: at for at, own in enumerate(self.added)}, list(map(str, paths))
         new, given = [own for own in paths if own not in known], [known[own] for own in paths if own in known]
         notes = Notes(tuple(self.added), erased=self.erased)
-        again = rereading.to_read(self.record, notes, new, given, allow_overlap=False)
+        again = rereading.to_read(self.record, notes, new, given, self.record.options)
         paths = new + [self.added[at].file.path for at in again]
         files, options = (
             sorted(local_files(paths), key=lambda file: file.path),
@@ -84,7 +84,11 @@ class HeldDataset:
             read = reading.read_piece(files[at], piece, schema, options, lambda _: None)
             for block, chunk in split(of_piece(read, number, piece), form).items():
                 builders[block].add(chunk)
-        self.added += (Added(file, "") for file in files if file.path not in known)
+        self.added += (
+            Added(file, "", file.path, weeks=None, is_by_add=options.order == "added")
+            for file in files
+            if file.path not in known
+        )
         known = {own.file.path: at for at, own in enumerate(self.added)}
         numbers = [known[files[at].path] for at, _ in pieces]
         self.record = replace(self.record, schema=schemas.as_stored(schema))
@@ -208,18 +212,30 @@ class HeldDataset:
             self.erased,
             SALT,
             rereading.weeks_to_store(record, again),
+            reverts=record.reverts,
         )
         change = Change(dataset="taps", erases=erases, salt=record.salt)
         names, _ = asyncio.run(writing.find_erased(self, record, plan, change))
         names, struck = ((), names) if strikes else (names or cleared, ())
-        files, replies = asyncio.run(
-            writing.write(self, record, plan, with_erased=names, matches=bool(drafts), struck=struck)
+        files, lost, replies = asyncio.run(
+            writing.write(
+                self,
+                record,
+                plan,
+                with_erased=names,
+                matches=bool(drafts),
+                struck=struck,
+                erases=bool(erases),
+            )
         )
         record = rereading.after(
             record, again, self.first_day, max(own.counts.dropped_from for own in replies)
         )
         self.record = replace(
-            record, tile_files=tuple(files), rows_by_day=writing.rows_by_day(record, plan, replies)
+            record,
+            tile_files=tuple(files),
+            lost_files=tuple(lost),
+            rows_by_day=writing.rows_by_day(record, plan, replies),
         )
         self.files = {file.name: self.files[file.name] for file in self.record.current_files()}
         return replies

@@ -1,7 +1,5 @@
 """An add with more copies of one row or key than it unpacks at once."""
 
-from collections import Counter
-
 import numpy as np
 import pytest
 from msgspec.structs import asdict
@@ -54,9 +52,8 @@ def history(folder, kind, seed, rows, kinds):
         told.append(
             asdict(counts) | {"equals": [np.asarray(own).tolist() for own in asdict(counts.equals).values()]}
         )
-        told[-1]["contests"] = Counter(
-            dict(zip(counts.contests, told[-1].pop("keys_contested"), strict=True))
-        )
+        pairs = (*counts.contests.repeated, *counts.contests.corrected)
+        told[-1]["contests"] = {(loser, winner) for loser, winner, _ in pairs}
     return told, dataset.opened_cells(1)
 
 

@@ -146,7 +146,7 @@ def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed):
     while waiting:
         added += (new := [waiting.pop() for _ in range(min(len(waiting), rng.randint(1, 2)))])
         if not is_nightly and rng.random() < 0.4:
-            dataset.unload(rewriting.week_of(day_of(MONDAY.date())) + rng.randrange(4))
+            dataset.unload(columns.week_of(day_of(MONDAY.date())) + rng.randrange(4))
         dataset.add(new if is_nightly else added, rng.randint(1, 4))
         if rng.random() < (0.6 if strikes else 0.3):
             column = rng.choice(["card", "card", "station"])
@@ -187,7 +187,7 @@ def test_nightly_adds_with_late_rows_leave_a_week_few_files(tmp_path):
         rows = [{"card": f"c{rng.randrange(500)}", "station": "S", "time": time, "fare": 1} for time in times]
         pq.write_table(pa.Table.from_pylist(rows), path := tmp_path / f"{night:02}.parquet")
         dataset.add([path], 1)
-        weeks = Counter(rewriting.week_of(file.first_day) for file in dataset.record.tile_files)
+        weeks = Counter(columns.week_of(file.first_day) for file in dataset.record.tile_files)
         most = max(most, *weeks.values())
     assert (dataset.record.rows, most <= 4) == (18_000, True)
 

@@ -83,7 +83,14 @@ def add(
     yes: _Yes = False,
     moved: Annotated[
         list[str] | None,
-        Option(metavar="OLD/=NEW/", help="With a key: a folder from which files were added has moved."),
+        Option(
+            metavar="OLD/=NEW/",
+            help="With a key: sort a moved folder's files by its new path.",
+        ),
+    ] = None,
+    reverts: Annotated[
+        bool | None,
+        Option("--reverts/--no-reverts", help="With a key: whether a corrected row that comes again counts."),
     ] = None,
     upload: p.Upload = None,
     submitter: p.Submitter = None,
@@ -103,6 +110,7 @@ def add(
                 drop_before=drop_before,
                 yes=yes,
                 moved=dict(map(_move, moved or ())),
+                reverts=reverts,
                 upload=upload,
                 stall_timeout=stall_timeout,
                 on_status=on_status,
@@ -146,6 +154,8 @@ def show(name: _Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
         "value": facts.value,
         "key": ", ".join(facts.key) or ("none, so every row counts" if facts.no_key else None),
         "equal rows": "usual" if facts.equal_rows_are_usual else None,
+        "order": facts.order,
+        "reverts corrections": {True: "yes", False: "no", None: None}[facts.reverts],
         "bytes": f"{facts.bytes:,} in one copy",
         "copies": facts.copies.fewest,
     }

@@ -14,7 +14,6 @@ from elastic_cp.protocol.access.rendering import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
 from elastic_cp.protocol.changes import (
     cut_times,
-    held_rows,
     late_options,
     lost_zeros,
     receipts,
@@ -193,10 +192,6 @@ class Roles:
             lost_zeros.ShowZeros: (
                 functools.partial(lost_zeros.show_zeros, session, parts),
                 ("block", "mode"),
-            ),
-            held_rows.CountHeldRows: (
-                functools.partial(held_rows.count, session, parts),
-                ("block", "first", "end"),
             ),
             trimming.SumStoredRows: (
                 functools.partial(trimming.sum_stored_rows, session, parts),

@@ -12,7 +12,11 @@ from tests.simulation.checkers.zones import shared_zone
 
 def version_files(record):
     named = [record.notes, *(file for each in record.tile_files for file in (each.file, each.cancelled))]
-    return {file.name: file.stored for file in (*named, record.sample) if file}
+    return {
+        file.name: file.stored
+        for file in (*named, record.sample, *(each.file for each in record.lost_files))
+        if file
+    }
 
 
 def kept_files(record):

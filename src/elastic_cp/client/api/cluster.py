@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack
 import msgspec
 
 from elastic_cp.client import scratch
-from elastic_cp.client.api import neighbours, public
+from elastic_cp.client.api import public
 from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.datasets import Dataset
@@ -203,7 +203,6 @@ class Cluster:
             rows = rows and (rows[0], sifted)
         if uploads := [] if name else self._uploads(control, list(spec.inputs), upload):
             manifests.check_here(spec.inputs, uploads, spec.options)
-            spec = neighbours.noted_in(spec, uploads)
         spec = msgspec.structs.replace(spec, submitter=spec.submitter or _user())
         return self._job(self._run(control.submit(spec, uploads, rows)))
 

@@ -27,7 +27,7 @@ from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.tensor import veiling
 from elastic_cp.tensor.days.calendar import date_of
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.source import BY_NAME, InputOptions
 from elastic_cp.tensor.stored import erasures, unlisting
 
 _OF_FITS = {"since", "until"}
@@ -44,6 +44,8 @@ class DatasetFacts(DatasetState, frozen=True, kw_only=True):
     key: tuple[str, ...]
     no_key: bool
     equal_rows_are_usual: bool
+    order: str | None
+    reverts: bool | None
     dropped_before: date | None
     unloaded_weeks: tuple[date, ...]
     erased_in: int | None
@@ -80,6 +82,7 @@ class Dataset:
         drop_before: date | str | None = None,
         yes: bool = False,
         moved: Mapping[str, Location] | None = None,
+        reverts: bool | None = None,
         upload: bool | None = None,
         stall_timeout: float = STALL_TIMEOUT_S,
         on_status: OnStatus | None = None,
@@ -90,7 +93,8 @@ class Dataset:
         A first add of files that seem to have an id needs a `key`, or `no_key` for every row to count.
         `equal_rows_are_usual` lifts the guard against overlapping exports, until an add gives False.
         `drop_before` and `yes` are as in `drop`.
-        `moved` has folders from which files were added, each with where it is now.
+        `moved` has added files or their folders, each with the path by which it is to sort from now on.
+        `reverts` says once whether the feed takes corrections back, by sending a corrected row again.
         """
         if options.get("unknown") is not None and (
             record := self._run(self._control.registry.dataset(self.name))
@@ -102,7 +106,7 @@ class Dataset:
             raise InputError(f"--{name.replace('_', '-')} is for a fit of the dataset, and not for an add")
         before = None if drop_before is None else checked_date("--drop-before", drop_before)
         moves = tuple((_folder(old), _folder(new)) for old, new in (moved or {}).items())
-        change = Change(dataset=self.name, before=before, moved=moves)
+        change = Change(dataset=self.name, before=before, moved=moves, reverts=reverts)
         change = replace(change, yes=yes, no_key=no_key, equal_rows_are_usual=equal_rows_are_usual)
         if no_key and values.get("key"):
             raise InputError("--key names what identifies a row, so it cannot go with --no-key")
@@ -212,6 +216,8 @@ class Dataset:
             key=tuple(column.source for column in record.schema.key),
             no_key=record.no_key,
             equal_rows_are_usual=record.equal_rows_are_usual,
+            order=(record.options.order or BY_NAME) if record.schema.key else None,
+            reverts=record.reverts,
             dropped_before=record.before,
             unloaded_weeks=tuple(date_of(7 * week - 3) for week in sorted(record.unloaded)),
             erased_in=record.erased_in or None,

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes import identity, ordering, rereading, row_identity, spellings
+from elastic_cp.protocol.changes import identity, rereading, row_identity, spellings
 from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Inputs, Source
@@ -101,35 +101,20 @@ async def _to_read(
     options, is_table = view.spec.options, "from_memory" in view.spec.notes
     if is_table:
         named, recognized = await identity.of_table(view, dataset, notes.added, sources), Recognized()
+        new = [] if named else list(sources)
     else:
-        named, recognized = await identity.of_files(view, dataset, notes, sources)
+        named, new, recognized = await identity.of_files(view, dataset, notes, sources)
 
     def choose() -> tuple[list[Source], Recognized]:
-        added, known = identity.relocated(notes.added, recognized), {own.file.path for own in named.values()}
-        new = [own for own in sources if own.file.path not in known]
-        passing = ordering.risen(notes.added, added) if options.key else {}
-        # A move that format 3 noted changed no row then, and its file may be gone by now.
-        anew = ordering.risen(identity.relocated(notes.added, Recognized()), added) if passing else {}
-        for at in () if options.allow_overlap else sorted((passing.keys() & anew.keys()) - named.keys()):
-            raise InputError(
-                f"since files have moved, {added[at].path} sorts after {added[passing[at]].path}, which may "
-                "have corrected it. Add --moved OLD/=NEW/ if it has moved as well; or say --allow-overlap to "
-                "keep the corrections; or say that and name it in this add too, so that its rows count again"
-            )
-        risen = sorted(passing.keys() & named.keys())
-        paths = [] if is_table else [own.file.path for own in (*new, *(named[at] for at in risen))]
-        again = rereading.to_read(
-            dataset,
-            replace(notes, added=added),
-            paths,
-            emptied.union(named),
-            allow_overlap=options.allow_overlap,
-            listed=view.spec.inputs,
+        now, paths = (
+            replace(notes, added=identity.relocated(notes.added, recognized)),
+            [own.file.path for own in new],
         )
-        numbers = {named[at].file.path: at for at in (*again, *risen) if at in named}
-        former = tuple(sorted(numbers.values(), key=lambda at: notes.added[at].sorted_as))
-        plan = replace(recognized.naming(named), again=numbers, risen=tuple(risen), former_order=former)
-        return [*(named[at] for at in numbers.values()), *new], plan
+        again = rereading.to_read(
+            dataset, now, [] if is_table else paths, emptied.union(named), options, view.spec.inputs
+        )
+        numbers = {named[at].file.path: at for at in again if at in named}
+        return [*(named[at] for at in numbers.values()), *new], replace(recognized, again=numbers)
 
     return await view.cluster.host.threads.compute(choose)
 

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import secrets
+from collections import Counter
 from collections.abc import Sequence
 from datetime import date
 
@@ -16,9 +17,7 @@ from elastic_cp.protocol.changes import (
     late_options,
     lists,
     looking,
-    moves,
     ordering,
-    origins,
     overlaps,
     receipts,
     rereading,
@@ -49,10 +48,11 @@ from elastic_cp.tensor.input.formats.lines import codec_of
 from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats.counts import Equals
-from elastic_cp.tensor.source import Numerals, Schema, Seen
+from elastic_cp.tensor.source import BY_ADD, Numerals, Schema, Seen
 from elastic_cp.tensor.stored import erasures, facts, precedence, schemas, unlisting
-from elastic_cp.tensor.stored.columns import stored_form
-from elastic_cp.tensor.stored.rewriting import Plan, week_of
+from elastic_cp.tensor.stored.columns import stored_form, week_of
+from elastic_cp.tensor.stored.contests import Outcome
+from elastic_cp.tensor.stored.rewriting import Plan
 
 SPARE_COPIES_S, LAGGING_COPIES_S = 10.0, 1.0
 """How long a commit waits for third copies: in all, and at least for those that lag behind the others."""
@@ -126,12 +126,15 @@ class Changing:
             dataset = self._dataset = row_identity.as_told(dataset, change, options)
             await complete_options(view, options)
             await late_options.refuse(view, dataset)
+            dataset = self._dataset = ordering.as_told(dataset, change, options)
             self.inputs, self._notes = await adding.planned(view, dataset, notes)
             columns = self.inputs.schema if self.inputs else existing(dataset.name, dataset)[1].schema
         dropping.planned(dataset, change, view.spec.options, schemas.as_stored(columns))  # It may refuse.
         if not (self.inputs or is_reopened or view.spec.options.dated_by):
             dropping.check_before_writing(dataset, change)
         await unloading.refuse_a_loss(view, dataset, self._kept(), self._notes.added)
+        if change.unloads:
+            self._dataset = await unloading.without_missing(view, dataset)
 
     def _kept(self) -> DatasetRecord:
         if (day := self._change.unloads) is None:
@@ -162,7 +165,10 @@ class Changing:
             self._view.spec.options.key,
         )
         return await self._compute(
-            lambda: any(old.digest != new.digest if old.path == new.path else key for old, new in pairs)
+            lambda: any(
+                old.digest != new.digest if (old.path, old.place) == (new.path, new.place) else key
+                for old, new in pairs
+            )
         )
 
     async def _options_after(self, columns: Schema) -> lists.Kept:
@@ -197,8 +203,14 @@ class Changing:
         matches = bool(inputs and (columns.key or self._guards_overlaps()))
         with_erased, absent = await writing.find_erased(view, kept, plan, self._change)
         with_erased, to_strike = await struck.chosen(view, kept, self._change, with_erased)
-        files, replies = await writing.write(
-            view, kept, plan, with_erased=with_erased, matches=matches, struck=to_strike
+        files, lost_files, replies = await writing.write(
+            view,
+            kept,
+            plan,
+            with_erased=with_erased,
+            matches=matches,
+            struck=to_strike,
+            erases=bool(self._change.erases),
         )
         counts, unsent = [reply.counts for reply in replies], replies[0].unsent
         days_dropped = 0
@@ -219,6 +231,7 @@ class Changing:
             options=with_lists.options,
             seen=seen,
             tile_files=tuple(files),
+            lost_files=tuple(lost_files),
             sample=None,
             outages=with_lists.outages,
             salt=plan.salt,
@@ -230,17 +243,15 @@ class Changing:
         if self._repeats_erasures() and dataset.is_unconfirmed:  # That version is still the restore's.
             new = replace(new, restored_in=dataset.version + 1)
         new = lists.with_dates_left_out(new, unsent.seen)
-        contests = await self._compute(lambda: {pair for own in counts for pair in own.contests})
+        outcome = await self._compute(lambda: Outcome.total([own.contests for own in counts]))
         if inputs:
             await self._judge(inputs, new, plan, replies)
-            if columns.key and not view.spec.options.allow_overlap:
-                added, idle = await origins.of_new_files(view, dataset, notes, inputs, added, counts)
-                known = [*notes.added, *added]
-                await moves.refuse_doubts(view, inputs, known, len(notes.added), contests, idle)
+            await ordering.refuse_doubts(view, inputs, [*notes.added, *added], len(notes.added), outcome)
             new, notes = rereading.without_refilled(new), replace(notes, has_all_facts=True)
 
         def noted() -> Notes:
-            whole = ordering.with_contests([*notes.added, *added], recognized.risen, contests)
+            written = sum((Counter(own.rows_written) for own in counts), Counter[int]())
+            whole = ordering.with_outcome([*notes.added, *added], len(notes.added), outcome, written)
             weeks = {pair for own in counts for pair in own.weeks_of_files}
             return replace(notes, added=rereading.with_weeks(whole, weeks))
 
@@ -284,7 +295,8 @@ class Changing:
             day_of(before) if before else None,
             notes.erased,
             self._dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
-            rereading.weeks_to_store(self._dataset, {*known.values()}.difference(recognized.risen)),
+            rereading.weeks_to_store(self._dataset, known.values()),
+            reverts=self._dataset.reverts,
         )
 
     async def _judge(
@@ -319,9 +331,9 @@ class Changing:
             both(looking.digests(view, sources), looking.unpacked_digests(view, packed)),
         )
         await judging.require_one_state(view, inputs, earlier)
-        after = "" if "from_memory" in view.spec.notes else None
+        is_table, is_by_add = "from_memory" in view.spec.notes, view.spec.options.order == BY_ADD
         return grid, [
-            Added(file, digests[file.path], after, lost_to=(), weeks=(), plain_digest=plain.get(file.path))
+            Added(file, digests[file.path], file.path, is_table, is_by_add, plain_digest=plain.get(file.path))
             for file in (own.file for own in sources)
         ]
 

@@ -109,18 +109,13 @@ async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed
             raise Recover
         # Repairs may have given the files other holders meanwhile.
         now = {each.name: each for each in dataset.current_files()}
-        files = (
-            replace(
-                own,
-                file=now.get(own.file.name, own.file),
-                cancelled=own.cancelled and now.get(own.cancelled.name, own.cancelled),
-            )
-            for own in new.tile_files
-        )
+        held = new.with_holders({name: own.stored for name, own in now.items()})
         fields = (name for name in new.__struct_fields__ if getattr(new, name) is not getattr(claimed, name))
         own = replace(dataset, **{name: getattr(new, name) for name in fields})
         changes = (*dataset.changes[-REMEMBERED_CHANGES + 1 :], changed)
-        return dataset.followed_by(replace(own, tile_files=tuple(files), changes=changes))
+        return dataset.followed_by(
+            replace(own, tile_files=held.tile_files, lost_files=held.lost_files, changes=changes)
+        )
 
     # A job that was cancelled or taken over learns it by this write.
     await view.writer.write(replace)

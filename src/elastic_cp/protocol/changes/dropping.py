@@ -55,7 +55,14 @@ def is_reopened(dataset: DatasetRecord, change: Change, today: date) -> bool:
 def without_rows(dataset: DatasetRecord) -> DatasetRecord:
     """What a reopened dataset begins from. It keeps its columns, its options and its erasures."""
     return replace(
-        dataset, before=None, tile_files=(), rows_by_day={}, dropped_from=0, unloaded={}, unloaded_rows={}
+        dataset,
+        before=None,
+        tile_files=(),
+        lost_files=(),
+        rows_by_day={},
+        dropped_from=0,
+        unloaded={},
+        unloaded_rows={},
     )
 
 

@@ -5,18 +5,14 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import TypeVar
 
 from elastic_cp import objects
-from elastic_cp.protocol.changes.paths import mark_of
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.messages import FindFiles, HashInput
 from elastic_cp.protocol.listing.readers import dealt, in_turns, note_blind, readers
 from elastic_cp.protocol.load.messages import HashFiles
-from elastic_cp.tensor.source import InputFile
 
 T = TypeVar("T")
-IsAt = Callable[[InputFile, str], bool]
-"""Whether a stored file lies at a path."""
 
 
 async def digests(view: View, sources: Sequence[Source]) -> dict[str, str]:
@@ -47,18 +43,6 @@ async def by_able_readers(
             if refusal.code != "unseen":
                 raise
             await note_blind(view, sources, refusal)
-
-
-async def whereabouts(view: View, wanted: Iterable[tuple[Source, Iterable[str]]]) -> IsAt:
-    """By what the nodes find. Where the order of files matters, an uploading client's word counts too."""
-    found, change = await find(view, wanted), view.spec.change
-    marks = set(change.beside if change and view.spec.options.key else ())
-
-    def is_at(file: InputFile, path: str) -> bool:
-        there = found.get(path)
-        return there.file.fingerprint == file.fingerprint if there else mark_of(path, file.size) in marks
-
-    return is_at
 
 
 async def find(view: View, wanted: Iterable[tuple[Source, Iterable[str]]]) -> dict[str, Source]:

@@ -35,6 +35,7 @@ class Rewritten(msgspec.Struct, frozen=True):
     rows_read: int
     unsent: Unsent
     """These two are of the whole input."""
+    lost_files: list[TileFile] = []
 
 
 class Rewrite(Request[Rewritten], frozen=True):
@@ -49,6 +50,9 @@ class Rewrite(Request[Rewritten], frozen=True):
     """Against which the new rows are held."""
     struck: tuple[LocatedTiles, ...] = ()
     """In which the rows of erased labels are cancelled."""
+    lost: tuple[LocatedTiles, ...] = ()
+    """The hashes against which the new rows are held."""
+    replaced_lost: tuple[LocatedTiles, ...] = ()
 
 
 class GetCancelled(Request[Cancelled], frozen=True):

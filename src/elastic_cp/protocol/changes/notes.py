@@ -1,10 +1,9 @@
 """What a dataset remembers beside its rows. It holds no label."""
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from elastic_cp.protocol.changes import messages as m
-from elastic_cp.protocol.changes.paths import nearest
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.stored import Named
@@ -16,65 +15,83 @@ from elastic_cp.tensor.stored import erasures
 
 
 class Added(msgspec.Struct, frozen=True, array_like=True):
+    """An input file, or a part of a table from memory."""
+
     file: InputFile
+    """As an add last saw it."""
     digest: str
     """Of all its bytes."""
-    after: str | None = None
-    """Any text marks a part of a table from memory, whose path means nothing."""
-    place: str | None = None
-    moved_to: str | None = None
-    """In format 3, a file kept its place in the order when it moved. The next add clears these two."""
-    lost_to: tuple[int, ...] | None = None
+    place: str
+    """The path by which it sorts: the one under which it was added, unless `--moved` has given another."""
+    is_table: bool = False
+    is_by_add: bool = False
+    """It was added with `--order added`, and so follows all files with lower numbers."""
+    lost_to: tuple[int, ...] | None = ()
     """The files that have superseded some of its rows. None if any may have."""
-    weeks: tuple[int, ...] | None = None
-    """Those in which its rows were stored. None in format 3."""
+    is_corrected: bool = False
+    """Some of those rows may have differed."""
+    weeks: tuple[int, ...] | None = ()
+    """Those in which its rows were stored. None if any may have."""
     plain_digest: str | None = None
     """That of its plain bytes, if it has been compressed since its add, or came so and has a key."""
-    unused: object = None
-    """Format 4 kept a sketch of the unstored columns here."""
-    first_path: str | None = None
-    """Where it was added, if it has moved since; or where the file lay that it was made from."""
-    later_paths: tuple[str, ...] = ()
-    """The last few others that it has left."""
-
-    @property
-    def is_table(self) -> bool:
-        return self.after is not None
+    origin: str | None = None
+    """Its first place if that was another, or that of the file whose rows it only repeats."""
 
     @property
     def path(self) -> str:
-        """Where it was last known to be."""
-        return self.moved_to or self.file.path
+        return self.file.path
 
     @property
-    def origin(self) -> str:
-        """Where it was added."""
-        return self.first_path or self.sorted_as
-
-    @property
-    def former_paths(self) -> tuple[str, ...]:
-        return tuple(own for own in (self.origin, *self.later_paths) if own != self.path)
-
-    @property
-    def sorted_as(self) -> str:
-        """The path by which its rows were last ordered."""
-        return self.place or self.file.path
-
-    def nearest_path(self, to: str) -> str:
-        """Of those that it has had. In a tie, the present one."""
-        return nearest((self.path, *reversed(self.former_paths)), to)
+    def follows_earlier(self) -> bool:
+        """Whether it comes after all that was added before it."""
+        return self.is_table or self.is_by_add
 
     def name(self, number: int) -> str:
         return f"input {number + 1} (a table)" if self.is_table else self.path
 
 
+class _FormerAdded(msgspec.Struct, frozen=True, array_like=True):
+    """An added file in formats 3 and 4, where files sorted by their latest paths."""
+
+    file: InputFile
+    digest: str
+    table_mark: str | None = None
+    place: str | None = None
+    moved_to: str | None = None
+    lost_to: tuple[int, ...] | None = None
+    weeks: tuple[int, ...] | None = None
+    plain_digest: str | None = None
+    sketch: object = None
+    first_path: str | None = None
+
+    def migrated(self) -> Added:
+        """It keeps the place by which its rows were last ordered."""
+        file, place = replace(self.file, path=self.moved_to or self.file.path), self.place or self.file.path
+        own = Added(
+            file,
+            self.digest,
+            place,
+            is_table=self.table_mark is not None,
+            origin=self.first_path,
+        )
+        kept = {name: getattr(self, name) for name in ("lost_to", "weeks", "plain_digest")}
+        return replace(own, is_corrected=self.lost_to != (), **kept)
+
+
 class Notes(msgspec.Struct, frozen=True):
-    added: tuple[Added, ...] = ()
+    added: tuple[Added, ...] = msgspec.field(default=(), name="files")
     """A stored row names its file by its number here."""
     erased: dict[str, bytes] = {}
     """Digests, by column."""
     has_all_facts: bool = False
     """The record's `schema` and `seen` speak for every file. In format 3 they did not."""
+    former: tuple[_FormerAdded, ...] = msgspec.field(default=(), name="added")
+
+    def __post_init__(self) -> None:
+        """Notes of an earlier format are migrated as they are decoded."""
+        if self.former:
+            force_setattr(self, "added", tuple(own.migrated() for own in self.former))
+            force_setattr(self, "former", ())
 
 
 async def load(view: View, dataset: DatasetRecord, *, needs_files: bool) -> Notes:

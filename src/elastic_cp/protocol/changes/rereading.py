@@ -3,8 +3,8 @@
 Rules:
 - A file that had rows in an unloaded week is read again, and only its rows of such weeks are stored.
 - A row that is no longer stored must still supersede its key. So beside a file whose rows are to be stored,
-  each later file that may have such a row is read again. So is one that was later before it moved, to learn
-  whether the move has changed a row. But a name that is used again tells nothing of that.
+  each later file that may have such a row is read again. With `--order COLUMN` no file is later, so only
+  those that are known to have superseded some of its rows are.
 - A week is back once those files are read, or once other files have given each day as many rows as it had.
 """
 
@@ -13,11 +13,13 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.changes import ordering
 from elastic_cp.protocol.changes.notes import Added, Notes
-from elastic_cp.protocol.changes.paths import feed_of, is_named_by
+from elastic_cp.protocol.changes.paths import feed_of, named_by
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import some
-from elastic_cp.tensor.stored.rewriting import week_of
+from elastic_cp.tensor.source import BY_ADD, InputOptions
+from elastic_cp.tensor.stored.columns import week_of
 
 
 def without_week(dataset: DatasetRecord, week: int, added: Sequence[Added]) -> DatasetRecord:
@@ -42,8 +44,7 @@ def to_read(
     notes: Notes,
     new: Sequence[str],
     given: Collection[int],
-    *,
-    allow_overlap: bool,
+    options: InputOptions,
     listed: Collection[str] = (),
 ) -> list[int]:
     """Of the `given` files, which are in already. `new` has the paths of those whose rows all count.
@@ -55,39 +56,37 @@ def to_read(
     restored = lacking.intersection(given)
     if not ((new or restored) and dataset.schema and dataset.schema.key):
         return sorted(restored)
-    paths = sorted([*new, *(added[at].path for at in restored if not added[at].is_table)])
+    paths = [] if options.order == BY_ADD else list(new)
+    paths = sorted([*paths, *(added[at].place for at in restored if not added[at].follows_earlier)])
     first_table = min((at for at in restored if added[at].is_table), default=len(added))
     first_of_feed = {feed_of(path): path for path in reversed(paths)}
-    left = {path for own in added for path in own.former_paths}
-    unused = [path for path in paths if path not in left]
-    first_unused = {feed_of(path): path for path in reversed(unused)}
-    first_restored, folders = min(restored, default=len(added)), {own.rstrip("/") for own in listed}
-    globs = [own for own in folders if "*" in own]
+    first_restored, is_named = min(restored, default=len(added)), named_by(listed)
 
     def preceded_by(at: int) -> str | None:
         """An input that is to be stored, and whose rows this one would supersede."""
         own = added[at]
-        if at > (earlier := first_restored if own.is_table else first_table):
+        if at > (earlier := first_restored if own.follows_earlier else first_table):
             return added[earlier].name(earlier)
-        if own.is_table or not paths:
+        if own.follows_earlier or not paths:
             return None
-        is_deleted = at not in given and is_named_by(own.path, folders, globs)
-        first = first_of_feed.get(feed_of(own.path), own.path) if is_deleted else paths[0]
-        return first if first < own.path else None if allow_overlap else preceded_before_its_move(at)
+        is_deleted = at not in given and is_named(own.path)
+        first = first_of_feed.get(feed_of(own.place), own.place) if is_deleted else paths[0]
+        return first if first < own.place else None
 
-    def preceded_before_its_move(at: int) -> str | None:
-        own = added[at]
-        firsts = [first_unused.get(feed_of(path)) for path in own.former_paths if path > own.path]
-        firsts += unused[: bool(firsts) and at in given]
-        return next((path for path in firsts if path and path < own.nearest_path(path)), None)
-
-    rivals = {at: own for at in incomplete(dataset, notes) if (own := preceded_by(at))}
-    if (absent := sorted(rivals.keys() - given)) and not allow_overlap:
+    gone = incomplete(dataset, notes)
+    if options.order_column:
+        pairs = ((at, rival) for at in restored for rival in ordering.winners(added, at, by_column=True))
+        rivals = {rival: added[at].name(at) for at, rival in pairs if rival in gone}
+    else:
+        rivals = {at: own for at in gone if (own := preceded_by(at))}
+    if (absent := sorted(rivals.keys() - given)) and not options.allow_overlap:
         later = some([added[at].name(at) for at in absent])
         way = (
             "Add a week's tables again from the last back"
             if any(added[at].is_table for at in lacking.intersection(absent))
             else "Name those files in this add too"
+            if restored
+            else "Name those files in this add too; or say --order added once if later adds count"
         )
         raise InputError(
             f"{rivals[absent[0]]} comes before {later}, of which dataset {dataset.name} no longer has every "

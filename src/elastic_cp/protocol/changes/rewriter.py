@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 import numpy as np
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.changes.lost_files import RangeFiles
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.protocol.core.tasks import abandon, both, every
@@ -23,10 +24,10 @@ from elastic_cp.protocol.windows.parts import PORTION_ROWS, Cancelled, LocatedTi
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.scatter.receipts import Receipts
 from elastic_cp.tensor.stored import striking
-from elastic_cp.tensor.stored.columns import columns_of
+from elastic_cp.tensor.stored.columns import columns_of, week_of
 from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.reading import OpenFile, Portion, steps
-from elastic_cp.tensor.stored.rewriting import Ended, NewRows, Plan, Rewriter, week_of
+from elastic_cp.tensor.stored.rewriting import Ended, NewRows, Plan, Rewriter, Rivals
 from elastic_cp.tensor.stored.rows import bounds
 
 NEW_ROW_WEIGHT = 16
@@ -93,7 +94,8 @@ class Rewriting:
         new = await compute(partial(_rows_of, draft)) if draft else None
         days = plan.days_to_match(new) if new else None
         located = [*request.replaced, *(own for own in request.others if _has_any(own.tiles, days))]
-        columns = [list(range(len(columns_of(plan.form))))] * len(request.replaced)
+        all_columns = list(range(len(columns_of(plan.form))))
+        columns = [all_columns] * len(request.replaced)
         columns += [plan.matched_columns] * (len(located) - len(columns))
         files = await every(map(self._parts.open, located, columns))
         held_bytes = min(MOST_HELD_BYTES, int(HELD_SHARE * self._session.host.me.memory_bytes))
@@ -101,6 +103,8 @@ class Rewriting:
         rewriter = await compute(
             lambda: Rewriter(plan, new, files, len(request.replaced), ends[0], held_bytes, self._session.pool)
         )
+        lost = RangeFiles(self._session, request, plan.weeks_of(new) if new else (), self._save)
+        with_lists: dict[int, OpenFile] = {}
         saved: list[TileFile] = []
         saving: asyncio.Task[list[TileFile]]
 
@@ -108,12 +112,26 @@ class Rewriting:
             needed = await compute(lambda: rewriter.files_needed(high))
             wanted = [(located[at], files[at], columns[at]) for at in needed]
             portions = await self._parts.portions(wanted, low, high, self._session.pool)
+            rewriter.remember(await lost.between(low, high))
             pauses = rewriter.advance(dict(zip(needed, portions, strict=True)), low, high)
-            while end := await compute(lambda: next(pauses, None)):
-                await save_all(partial(rewriter.ended, end, goes_on=True))
+            while (pause := await compute(lambda: next(pauses, None))) is not None:
+                if isinstance(pause, Rivals):
+                    await complete(pause.files, low, high)
+                else:
+                    await save_all(partial(rewriter.ended, pause, goes_on=True))
+
+        async def complete(rivals: Sequence[int], low: int, high: int) -> None:
+            unopened = [at for at in rivals if at not in with_lists]
+            opened = await every(self._parts.open(located[at], all_columns) for at in unopened)
+            with_lists.update(zip(unopened, opened, strict=True))
+            wanted = [(located[at], with_lists[at], all_columns) for at in rivals]
+            portions = await self._parts.portions(wanted, low, high, self._session.pool)
+            for at, portion in zip(rivals, portions, strict=True):
+                await compute(partial(rewriter.complete, at, with_lists[at], portion))
 
         async def save_all(some_ended: Callable[[], list[Ended]]) -> None:
             nonlocal saving
+            await lost.add(await compute(rewriter.take_lost_rows))
             while ended := await compute(some_ended):
                 saved.extend(await saving)
                 saving = asyncio.create_task(every(map(save, ended)))
@@ -160,7 +178,8 @@ class Rewriting:
         for name, own in cancelled.items():
             self._cancelled[name].append(own)
         receipts = draft.receipts if draft else Receipts.none(0)
-        return m.Rewritten(saved, list(cancelled), counts, receipts.rows, receipts.unsent)
+        lost_files = await lost.finish(ends, plan, await self._erased(plan) if request.replaced_lost else {})
+        return m.Rewritten(saved, list(cancelled), counts, receipts.rows, receipts.unsent, lost_files)
 
     async def get_cancelled(self, request: m.GetCancelled) -> Cancelled:
         return await self._session.threads.compute(

@@ -6,7 +6,6 @@ dropped or erased ones whose keys no stored row has. Of a key that it has twice,
 Its rows of an unloaded week are not compared, since the add stores them as they are now.
 """
 
-import enum
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from datetime import date
@@ -16,8 +15,8 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes import rereading
-from elastic_cp.protocol.changes.notes import Added, Notes
+from elastic_cp.protocol.changes import ordering, rereading
+from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.changes.stored_ranges import OfRange, ask_ranges, stored_steps
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Member, Request
@@ -40,17 +39,6 @@ from elastic_cp.tensor.stored.sums import Fate
 
 ALL_CELLS, FEWEST_CELLS = 640_000, 1 << 12
 """In the tables that all nodes send for one file, and in each."""
-NEARLY_ALL = 0.9
-
-
-class Likeness(enum.IntEnum):
-    NONE = 0
-    OPPOSED = 1
-    """As `CORRECTED`, but nearly all its rows of the later files' keys differ from theirs."""
-    CORRECTED = 2
-    """It has the stored file's rows, but later files have changed some."""
-    CURRENT = 3
-    """Later files have at most repeated some."""
 
 
 class Summed(msgspec.Struct, frozen=True):
@@ -80,18 +68,10 @@ async def with_their_rows(
     read, stored = await both(comparison.of_files(sources), comparison.of_tiles(Summed(list(changed))))
     same = set()
     for (at, source), ours, theirs in zip(changed.items(), read, stored, strict=True):
-        if ours != theirs and not await comparison.by_key([at], source, named):
+        if ours != theirs and not await comparison.by_key(at, source, named):
             break
         same.add(at)
     return same
-
-
-async def likeness(
-    view: View, dataset: DatasetRecord, notes: Notes, numbers: list[int], source: Source, *, by_sample: bool
-) -> Likeness:
-    """Of a file to the stored ones with those numbers, in a dataset with a key."""
-    comparison = await _comparison(view, dataset, notes, [source])
-    return await comparison.by_key(numbers, source, None, by_sample=by_sample)
 
 
 async def _comparison(
@@ -116,39 +96,28 @@ class _Comparison:
         first_day = day_of(dataset.before or date.min)
         self._absent = sums.Absent(notes.erased, dataset.salt, dated_by, first_day, tuple(dataset.unloaded))
 
-    async def by_key(
-        self,
-        numbers: list[int],
-        source: Source,
-        named: Mapping[int, Source] | None,
-        *,
-        by_sample: bool = False,
-    ) -> Likeness:
-        """If more keys differ than a table gives up, they are compared in shares. A sample is the first.
-
-        Without `named`, a key that is stored nowhere counts as corrected if such a correction may be gone.
-        """
+    async def by_key(self, number: int, source: Source, named: Mapping[int, Source]) -> bool:
+        """Whether it has just that file's rows. More keys than a table gives up go in shares."""
         if not self._columns.key:
-            return Likeness.NONE
+            return False
         cells = min(source.file.rows, key_sums.MOST_CELLS, ALL_CELLS // len(self._view.workers))
-        cells, found = max(cells, FEWEST_CELLS), Likeness.CURRENT
-        surplus = await self._surplus(numbers, source, Wanted(cells))
+        surplus = await self._surplus([number], source, Wanted(cells := max(cells, FEWEST_CELLS)))
         shares = max(1, -(-key_sums.size(surplus) // (2 * cells)))
-        for share in range(1 if by_sample else shares):
+        for share in range(shares):
             if shares > 1:
-                surplus = await self._surplus(numbers, source, Wanted(cells, (share, shares)))
-            if not (found := min(found, await self._judged(numbers, source, surplus, named))):
-                break
-        return found
+                surplus = await self._surplus([number], source, Wanted(cells, (share, shares)))
+            if not await self._is_explained(number, source, surplus, named):
+                return False
+        return True
 
     async def _surplus(self, numbers: list[int], source: Source, wanted: Wanted) -> Array:
         (read,), stored = await both(self.of_files([source], wanted), self.of_tiles(Summed(numbers, wanted)))
         return np.asarray(read - stored)
 
-    async def _judged(
-        self, numbers: list[int], source: Source, surplus: Array, named: Mapping[int, Source] | None
-    ) -> Likeness:
-        """`surplus` has the file's rows, less those that the dataset has of those files."""
+    async def _is_explained(
+        self, number: int, source: Source, surplus: Array, named: Mapping[int, Source]
+    ) -> bool:
+        """`surplus` has the file's rows, less those that the dataset has of that file."""
         cells = surplus.shape[-1]
 
         async def stored_in(files: list[int], keys: Array) -> Array:
@@ -157,42 +126,33 @@ class _Comparison:
             return await self.of_tiles(Summed(files, Wanted(cells, keys=keys)))
 
         if (keys := await self._compute(lambda: key_sums.keys_in(surplus))) is None:
-            return Likeness.NONE
+            return False
         if not len(keys):
-            return Likeness.CURRENT
-        weeks = tuple(week for week, own in self._dataset.unloaded.items() if {*numbers} <= {*own})
-        listed, own = await both(self._listed(source, keys, weeks), stored_in(numbers, keys))
+            return True
+        weeks = tuple(week for week, own in self._dataset.unloaded.items() if number in own)
+        listed, own = await both(self._listed(source, keys, weeks), stored_in([number], keys))
         if not (idle := await self._compute(lambda: _idle_rows(listed, own, surplus))):
-            return Likeness.NONE
+            return False
         is_due = ~np.isin(idle[2], [Fate.UNLOADED, *[Fate.VOID] * bool(weeks)])
-        keys, rows, fates = (own[is_due] for own in idle)
-        has_dropped = max(numbers) < self._dataset.dropped_from
+        keys, _, fates = (own[is_due] for own in idle)
+        has_dropped = number < self._dataset.dropped_from
         may_be_absent = np.isin(fates, [Fate.ABSENT, *[Fate.VOID] * has_dropped])
         # Nothing tells an unloaded week's keys. But a file with dropped rows is read again to meet them.
         may_be_absent &= has_dropped or not self._dataset.unloaded
-        later = await self._compute(lambda: winners(self._added, numbers))
+        later = await self._compute(
+            lambda: ordering.winners(self._added, number, by_column=bool(self._columns.order))
+        )
         others = sorted({*range(len(self._added))} - {*later})
         theirs = await stored_in(later, keys)
         taken = await self._compute(lambda: key_sums.keys_in(theirs))
         if taken is None or (await stored_in(others, keys[may_be_absent])).any():
-            return Likeness.NONE
-        is_taken = key_sums.are_among(keys, taken)
-        unexplained = keys[~(is_taken | may_be_absent)]
-        if named is None:
-            if len(unexplained) and self._incomplete.intersection(later):
-                return Likeness.CORRECTED
-            named = {}
+            return False
+        unexplained = keys[~(key_sums.are_among(keys, taken) | may_be_absent)]
         # The rows that superseded them may be gone too, and are then sought in the later files.
         for at in sorted(self._incomplete.intersection(named, later)):
             if len(unexplained):
                 unexplained = np.setdiff1d(unexplained, (await self._listed(named[at], unexplained))[1])
-        if len(unexplained):
-            return Likeness.NONE
-        ours = await self._compute(lambda: key_sums.of(keys[is_taken], rows[is_taken], cells))
-        if np.array_equal(ours, theirs):
-            return Likeness.CURRENT
-        is_opposed = (ours != theirs).any(axis=0).sum() > NEARLY_ALL * ours.any(axis=0).sum()
-        return Likeness.OPPOSED if is_opposed else Likeness.CORRECTED
+        return not len(unexplained)
 
     async def _listed(self, source: Source, keys: Array, unloaded_weeks: tuple[int, ...] = ()) -> Array:
         """As `sums.listed` has them."""
@@ -236,7 +196,7 @@ def _idle_rows(listed: Array, own: Array, surplus: Array) -> tuple[Array, Array,
     The table `own` has its stored rows of the listed keys. None unless those are their keys' last, and all
     the others make up the `surplus`.
     """
-    _, keys, rows, fates = listed[:, np.lexsort(listed[:2])]
+    _, keys, rows, fates, _ = listed[:, np.lexsort(listed[[0, 4, 1]])]
     if (held := key_sums.keys_in(own)) is None or not len(keys):
         return None
     is_last, is_held = np.append(keys[1:] != keys[:-1], True), key_sums.are_among(keys, held)
@@ -244,20 +204,6 @@ def _idle_rows(listed: Array, own: Array, surplus: Array) -> tuple[Array, Array,
     if not np.array_equal(key_sums.of(keys[others], rows[others], own.shape[-1]), surplus):
         return None
     return keys[idle], rows[idle], fates[idle]
-
-
-def winners(files: Sequence[Added], numbers: Sequence[int]) -> list[int]:
-    """The other files that may have the keys that these have lost."""
-    return sorted({own for at in numbers for own in _winners(files, at)} - {*numbers})
-
-
-def _winners(files: Sequence[Added], number: int) -> list[int]:
-    found, due, place = {number}, [number], files[number].sorted_as
-    while due and len(found) < len(files):
-        rivals = files[due.pop()].lost_to
-        due += (new := set(range(len(files)) if rivals is None else rivals) - found)
-        found |= new
-    return sorted(at for at in found if (at > number if files[at].is_table else files[at].sorted_as > place))
 
 
 async def sum_stored_rows(session: Session, parts: Parts, request: SumStoredRows) -> np.ndarray:
@@ -269,7 +215,7 @@ async def sum_stored_rows(session: Session, parts: Parts, request: SumStoredRows
     def add(portions: Sequence[Portion], low: int, high: int) -> None:
         for file, portion in zip(files, portions, strict=True):
             for cut in portion.cuts(low, high):
-                (rows, keys), numbers = sums.of_cut(request.form, file, cut)
+                (rows, keys, _), numbers = sums.of_cut(request.form, file, cut)
                 np.add.at(totals, numbers, rows)
                 if wanted:
                     taken = np.flatnonzero(np.isin(numbers, summed.numbers))

@@ -3,6 +3,8 @@
 from collections import defaultdict
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.core import placement
@@ -14,7 +16,8 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.messages import FindFiles
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Scrub
-from elastic_cp.tensor.stored.rewriting import week_of
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.tensor.stored.columns import week_of
 
 LONGEST_SCRUB_S = 3600.0
 
@@ -31,11 +34,19 @@ async def refuse_a_loss(
     replies = await view.each((nodes[0] for nodes in placement.by_machine(view.members)), lambda _: finding)
     found = {(file.path, file.fingerprint) for files in replies.values() for file in files}
     absent = [own.name(at) for at, own in needed.items() if (own.path, own.file.fingerprint) not in found]
-    if absent and await _are_sound(view, gone):
+    lost = [own for own in dataset.lost_files if own.monday == gone[0].monday]
+    if absent and await _are_sound(view, [*gone, *lost]):
         raise InputError(
             f"the week of {gone[0].monday} has lost no file, and could not be added again, since no node "
             f"finds {absent[0]}. `elastic-cp dataset show {dataset.name}` names the weeks to unload"
         )
+
+
+async def without_missing(view: View, dataset: DatasetRecord) -> DatasetRecord:
+    """The same object unless a file of lost rows has no sound copy at hand. Any unload lets go of those."""
+    await ranges.find(view, (own.file for own in dataset.lost_files))
+    kept = tuple(own for own in dataset.lost_files if view.inventory.of(own.file.name))
+    return dataset if kept == dataset.lost_files else replace(dataset, lost_files=kept)
 
 
 async def _are_sound(view: View, tiles: Sequence[TileFile]) -> bool:

@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import compaction, dropping, erasing
+from elastic_cp.protocol.changes import compaction, dropping, erasing, lost_files
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
 from elastic_cp.protocol.core.stored import Named
@@ -40,8 +40,9 @@ async def write(
     with_erased: Collection[str],
     matches: bool,
     struck: Collection[str] = (),
-) -> tuple[list[TileFile], list[m.Rewritten]]:
-    """All files of the next version, and what each of the placed ranges said.
+    erases: bool = False,
+) -> tuple[list[TileFile], list[TileFile], list[m.Rewritten]]:
+    """The next version's files of tiles and of lost rows, and what each of the placed ranges said.
 
     The files `with_erased` are rewritten. In those that are to be `struck`, such rows are only cancelled.
     """
@@ -51,10 +52,13 @@ async def write(
         lambda: _sorted_out(view, dataset, plan, with_erased)
     )
     kept = [replace(own, is_struck=True) if own.file.name in struck else own for own in kept]
+    lost = lost_files.sorted_out(dataset, plan, view.inventory.of, erases=erases, lacks_room=bool(struck))
     sources = (
         await ranges.located_by_range(view, replaced, count),
         await ranges.located_by_range(view, others if matches else (), count),
         await ranges.located_by_range(view, [own for own in kept if own.file.name in struck], count),
+        await ranges.located_by_range(view, [*lost.kept, *lost.replaced] if plan.form.pieces else (), count),
+        await ranges.located_by_range(view, lost.replaced, count),
     )
     handout = await hand_out(view, view.blocks, plan)
     requests = [
@@ -81,7 +85,8 @@ async def write(
 
     changed = await every(with_cancelled(*own) for own in enumerate(kept) if own[1].file.name in cancelling)
     unchanged = (own for own in kept if own.file.name not in cancelling)
-    return [*unchanged, *filter(None, changed), *(own for reply in replies for own in reply.files)], replies
+    files = [*unchanged, *filter(None, changed), *(own for reply in replies for own in reply.files)]
+    return files, [*lost.kept, *(own for reply in replies for own in reply.lost_files)], replies
 
 
 def rows_by_day(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> dict[int, int]:

@@ -10,10 +10,9 @@ Rules:
   a claim's folder also has a random part, and no two files ever have one name.
 """
 
-import itertools
 import re
 import secrets
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from datetime import date, timedelta
 
 import msgspec
@@ -123,9 +122,9 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     reopens: bool = False
     """The operator says that it lacks no erasure since its restore."""
     moved: tuple[tuple[str, str], ...] = ()
-    """Folders from which files were added, each with where it is now."""
-    beside: tuple[int, ...] = ()
-    """Marks of files that the client has beside those that it uploads."""
+    """Files or folders that were added, each with the path by which it is to sort from now on."""
+    reverts: bool | None = None
+    """The user says whether the feed takes corrections back."""
 
 
 class Changed(msgspec.Struct, frozen=True, kw_only=True):
@@ -152,10 +151,8 @@ class Changed(msgspec.Struct, frozen=True, kw_only=True):
 class Recognized(msgspec.Struct, frozen=True, kw_only=True):
     """What an add's listing has decided about the dataset's files, which it knows by their numbers."""
 
-    named: tuple[tuple[int, int], ...] = ()
-    """The ranges of those that the add names."""
     moves: tuple[tuple[str, str], ...] = ()
-    """Folders, each with where it is now."""
+    """Those that the user has declared."""
     paths: dict[int, str] = {}
     """Of the files that are not where `moves` puts them."""
     times: dict[int, int] = {}
@@ -166,19 +163,6 @@ class Recognized(msgspec.Struct, frozen=True, kw_only=True):
     """The digests of their plain bytes."""
     again: dict[str, int] = {}
     """Those among the job's sources, by path."""
-    risen: tuple[int, ...] = ()
-    """Those of them whose rows all count anew, since their place in the order has changed."""
-    former_order: tuple[int, ...] = ()
-    """All that are read again, as they sorted before this add."""
-
-    def naming(self, numbers: Iterable[int]) -> "Recognized":
-        runs = itertools.groupby(enumerate(sorted(numbers)), lambda pair: pair[1] - pair[0])
-        return replace(
-            self, named=tuple((own[0][1], own[-1][1] + 1) for own in (list(run) for _, run in runs))
-        )
-
-    def numbers_named(self) -> set[int]:
-        return {number for run in self.named for number in range(*run)}
 
 
 class Pin(msgspec.Struct, frozen=True):
@@ -223,6 +207,10 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     equal_rows_are_usual: bool = False
     """No add is refused for rows that equal others."""
     tile_files: tuple[TileFile, ...] = ()
+    lost_files: tuple[TileFile, ...] = ()
+    """These have no tiles and no index, but the hashes of `tensor/stored/lost_rows.py`."""
+    reverts: bool | None = None
+    """Whether its feed takes corrections back. None until the user has said."""
     notes: Named | None = None
     """Every input file that was ever added, and the digests of the erased labels."""
     sample: Named | None = None
@@ -335,8 +323,12 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     def note_files(self) -> list[Named]:
         return [*filter(None, [self.notes, self.outages, self.addendum, self.sample])]
 
+    def ranged_files(self) -> list[TileFile]:
+        """Those that belong to one week and one range of hashes."""
+        return [*self.tile_files, *self.lost_files]
+
     def current_files(self) -> list[Named]:
-        return [*self.note_files(), *(named for each in self.tile_files for named in each.named())]
+        return [*self.note_files(), *(named for each in self.ranged_files() for named in each.named())]
 
     def files(self) -> dict[str, Stored]:
         """Every file that the record keeps, by name."""
@@ -367,6 +359,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         new = replace(
             self,
             tile_files=tuple(map(fresh_tiles, self.tile_files)),
+            lost_files=tuple(map(fresh_tiles, self.lost_files)),
             notes=self.notes and fresh(self.notes),
             addendum=self.addendum and fresh(self.addendum),
             sample=self.sample and fresh(self.sample),

@@ -26,7 +26,7 @@ async def homes_by_file(record: DatasetRecord, known: Sequence[Member]) -> dict[
     if not by_range:
         return {}
     found = {file.name: by_range[0] for file in record.note_files()}
-    for number, tiles in enumerate(record.tile_files):
+    for number, tiles in enumerate(record.ranged_files()):
         own = by_range[homes.range_of(tiles.file.name, tiles.low, tiles.high, len(by_range))]
         found |= {file.name: own for file in tiles.named()}
         if number % FILES_AT_A_TIME == 0:

@@ -20,7 +20,7 @@ def counted(record: DatasetRecord, found: Inventory) -> Copies:
 def _lost_weeks(record: DatasetRecord, found: Inventory, *, damaged: bool) -> tuple[date, ...]:
     lost = (
         own
-        for own in record.tile_files
+        for own in record.ranged_files()
         for file in own.named()
         if not found.of(file.name) and bool(found.damaged(file.name)) == damaged
     )

@@ -13,7 +13,8 @@ from datetime import date
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.datasets import Change, TileFile
 from elastic_cp.tensor.days.calendar import day_of
-from elastic_cp.tensor.stored.rewriting import FILE_BYTES, week_of
+from elastic_cp.tensor.stored.columns import week_of
+from elastic_cp.tensor.stored.rewriting import FILE_BYTES
 from elastic_cp.tensor.stored.rows import HASHES
 
 MOST_RANGES = 256

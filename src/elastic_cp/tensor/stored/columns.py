@@ -18,6 +18,7 @@ Numbers: TypeAlias = Array | int
 
 VALUE, VOID, FILE = range(3)
 """The first columns. A void row was left out, and only supersedes others."""
+QUARTERS_A_DAY = 96
 _ROW_FIELD = 3
 _MOST_PACKED_BITS = 56
 
@@ -49,6 +50,10 @@ class Holding(msgspec.Struct, frozen=True):
     schema: Schema
     long_mode: int
     day_starts_s: int
+
+
+def week_of(day: Numbers) -> Numbers:
+    return (day + 3) // 7  # 1970 began on a Thursday.
 
 
 def stored_form(schema: Schema, long_mode: int, ranges: int = 1, pieces: int = 0, rows: int = 0) -> RowFormat:

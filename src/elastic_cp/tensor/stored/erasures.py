@@ -157,6 +157,13 @@ def has_more(one: bytes, other: bytes) -> bool:
     return not np.isin(exact.view(kind), np.frombuffer(other, kind)).all()
 
 
+def tags(labels: Labels, salt: bytes) -> Array:
+    """uint64: the first four bytes of each label's exact digest, and of its loose one."""
+    texts = labels.as_text()
+    pairs = zip(_hashes(texts, salt), _hashes(_loosest(texts), salt, is_loose=True), strict=True)
+    return np.frombuffer(b"".join(exact[:4] + loose[:4] for exact, loose in pairs), np.uint64)
+
+
 class Erased:
     def __init__(self, listed: bytes, salt: bytes) -> None:
         table, self._salt = np.frombuffer(listed, DIGEST), salt
@@ -169,6 +176,11 @@ class Erased:
     def among(self, labels: Labels) -> Array:
         """A truth for each label."""
         return self.judged(labels, Met(), doubts=False)[0]
+
+    def has_tags(self, tags: Array) -> Array:
+        """A truth for each of the `tags`. It errs toward erasing: any digest will do."""
+        known = np.ascontiguousarray(self._table["hash"]).view(np.uint32)[::4]
+        return np.asarray(np.isin(tags.view(np.uint32), known).reshape(-1, 2).any(axis=1))
 
     def judged(self, labels: Labels, met: Met, *, doubts: bool = True) -> tuple[Array, list[int]]:
         """With the positions of the other labels that may be the same as one. `met` notes both."""

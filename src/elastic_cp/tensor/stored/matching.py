@@ -1,13 +1,11 @@
 """Holds an add's rows against each other, and against the rows that a dataset has.
 
-With a key, the last row of each counts: by its file's rank, and then by line. No two live rows of a dataset
-share a key, so a new row meets at most one, and the loser of the two is cancelled or never stored.
+With a key it finds the stored rows that share one with new rows, and `contests.py` settles them.
 Without a key no row is removed, and the equal ones are counted.
 
 Copies of a row or key that are too many for memory are tallied: one then stands for all of its file's.
 """
 
-from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -25,8 +23,6 @@ ORIGIN = -1
 """A last column, which is not stored. It tells a new row's piece and line, or a stored row's file and row."""
 _COPIES = -2
 """Tallied rows have this column too: how many each stands for."""
-TABLE_RANK = -1
-"""Of a table from memory. It supersedes all files with lower numbers, and all others supersede it."""
 UNDATED_ROWS = 100_000
 """Without dates a row can equal any stored one, so a range holds only about so many against them."""
 _STORED = 1 << 62
@@ -46,6 +42,16 @@ def stored_origins(file: int, rows: Array) -> Array:
     return rows | (_STORED | file << _ROW_BITS)
 
 
+def are_stored(origins: Array) -> Array:
+    return np.asarray(origins >= _STORED)
+
+
+def by_file(origins: Array) -> dict[int, Array]:
+    """The rows of each file, from the origins of stored rows."""
+    files, rows = np.divmod(origins - _STORED, 1 << _ROW_BITS)
+    return {file: rows[files == file] for file in np.unique(files).tolist()}
+
+
 class Matcher:
     def __init__(
         self, columns: Sequence[Column], file_of_piece: Array, ranks: Array | None, schema: Schema
@@ -57,21 +63,16 @@ class Matcher:
         """By a new file's first piece and a stored file's number, the new rows that equal a stored one."""
         self.sampled = Counter[int]()
         """Without dates: by each new file's first piece, the rows that were held against the stored ones."""
-        self.contests = Counter[tuple[int, int]]()
-        """By the numbers of two files, the keys that the first has lost to the second."""
         coarse = {mode.name for mode in schema.modes if mode.by_minute}
         self._seconds = [at for at, own in enumerate(columns) if own.role == "second" and own.name in coarse]
         self._is_sample = ranks is None and not schema.dated_mode
         self._columns, self._file_of_piece, self._ranks = columns, file_of_piece, ranks
         self._with_equals = np.zeros(len(file_of_piece), np.int64)
         self._shares = np.zeros(len(file_of_piece), np.bool_)
-        self._cancelled: dict[int, list[Array]] = defaultdict(list)
+        self._ordering = [at for at, own in enumerate(columns) if own.role == "order"]
 
     def equals(self) -> Equals:
         return Equals.by_piece(self.equal_rows, self._with_equals, self._shares)
-
-    def cancelled(self, file: int) -> Array:
-        return np.sort(np.concatenate([NO_ROWS, *self._cancelled[file]]))
 
     def numbered(self, new: Rows) -> Rows:
         """Takes rows as they travel, with their pieces in the column of files, and their lines last."""
@@ -86,8 +87,10 @@ class Matcher:
         for run in runs:
             columns = [*run.columns[:ORIGIN], 1, run.columns[ORIGIN]]
             rows = Rows.union([*kept, run._replace(columns=columns)])
-            groups = _groups(*rows.equals([*self.compared, FILE]), rows.size)
-            order = np.lexsort((each(rows.columns[ORIGIN], rows.size), groups))
+            groups = first_equals(*rows.equals([*self.compared, FILE]), rows.size)
+            order = np.lexsort(
+                (*(each(rows.columns[at], rows.size) for at in (ORIGIN, *self._ordering)), groups)
+            )
             lasts, copies = order[np.diff(groups[order], append=-1) != 0], np.zeros(rows.size, np.int64)
             copies[lasts] = np.bincount(groups, each(rows.columns[_COPIES], rows.size))[groups[lasts]]
             columns = [*rows.columns[:_COPIES], copies, rows.columns[ORIGIN]]
@@ -105,7 +108,7 @@ class Matcher:
         surplus = each(at(copies, folded), len(folded)) - 1
         if self._ranks is not None:
             self.superseded += int(surplus.sum())
-            return self.untallied(new).only(_all_but(self._losers(new), new.size))
+            return self.untallied(new)
         later, firsts = self._by_minute(new).equals(self.compared)
         heads = np.union1d(firsts, folded[~np.isin(folded, later)])
         own, theirs, once, many = (
@@ -126,18 +129,14 @@ class Matcher:
         tried = ((own, rows) for rows in (slice(_TRIAL_ROWS), slice(None)) for own in candidates if own.size)
         return any(np.any(self._are_in_range(own, [file], rows)) for own, rows in tried)
 
-    def meet(self, new: Rows, met: Rows) -> tuple[Rows, Rows]:
-        """`met` has some of the new rows with stored ones. Returns the new that count, and the cancelled."""
-        origins = each(met.columns[ORIGIN], met.size)
-        if self._ranks is None:
-            self._count_equals(met, origins)
-            return new, met.only(False)
-        losers = self._losers(met)
-        is_stored = origins[losers] >= _STORED
-        files, rows = np.divmod(origins[losers[is_stored]] - _STORED, 1 << _ROW_BITS)
-        for file in np.unique(files).tolist():
-            self._cancelled[file].append(rows[files == file])
-        return without(new, origins[losers[~is_stored]]), met.only(~_all_but(losers[is_stored], met.size))
+    def meet(self, met: Rows) -> None:
+        """Without a key. `met` has stored rows, and then some of the new ones."""
+        self._count_equals(met, each(met.columns[ORIGIN], met.size))
+
+    def rivals(self, met: Rows) -> dict[int, Array]:
+        """With a key: by file, those of the stored rows that share it with a new one."""
+        origins = each(met.columns[ORIGIN], met.size)[met.equals(self.compared)[1]]
+        return by_file(np.unique(origins[are_stored(origins)]))
 
     def _copies(self, rows: Rows) -> Numbers:
         return rows.columns[_COPIES] if len(rows.columns) > len(self._columns) + 1 else 1
@@ -160,7 +159,7 @@ class Matcher:
         later, firsts = self._by_minute(met).equals(self.compared)
         if not len(shared := later[~is_stored[later] & is_stored[firsts]]):
             return NO_ROWS, NO_ROWS
-        groups = _groups(later, firsts, met.size)
+        groups = first_equals(later, firsts, met.size)
         if self._seconds:  # Two times of a minute are the same only if one of them may lack its seconds.
             seconds = (each(met.columns[own] % 60, met.size) for own in self._seconds)
             files, copies = 2 * owners + is_stored, each(self._copies(met), met.size)
@@ -182,40 +181,13 @@ class Matcher:
                 are_inside = are_inside & (min(ends) <= own) & (own <= max(ends))
         return are_inside
 
-    def _standing(self, files: Array, groups: Array) -> Array:
-        """The ranks of rival rows, with the lowest for those that a later table has superseded."""
-        assert self._ranks is not None
-        ranks = self._ranks[files]
-        if (is_table := ranks == TABLE_RANK).any():
-            last_table = np.zeros(groups.max() + 1, np.int64)
-            np.maximum.at(last_table, groups[is_table], files[is_table])
-            ranks[files < last_table[groups]] = TABLE_RANK - 1
-        return np.asarray(ranks)
-
-    def _losers(self, rows: Rows) -> Array:
-        later, firsts = rows.equals(self.compared)
-        heads = np.unique(firsts)
-        rivals, groups = np.concatenate([later, heads]), np.concatenate([firsts, heads])
-        files, origins = (each(at(rows.columns[index], rivals), len(rivals)) for index in (FILE, ORIGIN))
-        order = np.lexsort((origins, self._standing(files, groups), groups))
-        self.superseded += len(later)
-        groups, files = groups[order], files[order].astype(np.int64)
-        lost = np.flatnonzero(np.diff(groups) == 0)
-        won = np.searchsorted(groups, groups[lost], side="right") - 1
-        losers, to_other = rivals[order[lost]], files[lost] != files[won]
-        pairs, codes = np.unique((files[lost] << 32 | files[won])[to_other], return_inverse=True)
-        keys = np.bincount(codes, each(at(self._copies(rows), losers[to_other]), len(codes)))
-        for pair, own in zip(pairs.tolist(), keys.tolist(), strict=True):
-            self.contests[divmod(pair, 1 << 32)] += int(own)
-        return np.asarray(losers)
-
 
 def _sums_by(keys: Array, counts: Array) -> dict[int, int]:
     distinct, codes = np.unique(keys, return_inverse=True)
     return dict(zip(distinct.tolist(), map(int, np.bincount(codes, counts)), strict=True))
 
 
-def _groups(later: Array, firsts: Array, size: int) -> Array:
+def first_equals(later: Array, firsts: Array, size: int) -> Array:
     """For each row, the first that equals it."""
     groups = np.arange(size)
     groups[later] = firsts
@@ -236,9 +208,3 @@ def rows_of_labels(labels: Labels, lengths: Array, hashes: Array) -> Array:
     """For each row, whether its label has one of these rising hashes."""
     own = labels.hashes()
     return np.repeat(hashes.take(np.searchsorted(hashes, own), mode="clip") == own, lengths)
-
-
-def _all_but(rows: Array, size: int) -> Array:
-    truths = np.ones(size, np.bool_)
-    truths[rows] = False
-    return truths

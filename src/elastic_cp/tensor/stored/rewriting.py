@@ -24,6 +24,7 @@ from elastic_cp.tensor.scatter.row_format import Coding, RowFormat
 from elastic_cp.tensor.stored import giants, long_keys, matching
 from elastic_cp.tensor.stored.columns import (
     FILE,
+    QUARTERS_A_DAY,
     VOID,
     Column,
     Numbers,
@@ -31,8 +32,11 @@ from elastic_cp.tensor.stored.columns import (
     each,
     fields_of,
     looked_up,
+    week_of,
 )
+from elastic_cp.tensor.stored.contests import Contest, Outcome
 from elastic_cp.tensor.stored.erasures import Erased, Met
+from elastic_cp.tensor.stored.lost_rows import Hasher, LostRows
 from elastic_cp.tensor.stored.matching import ORIGIN, Matcher
 from elastic_cp.tensor.stored.reading import (
     Cut,
@@ -49,17 +53,12 @@ from elastic_cp.tensor.stored.writing import FileWriter, Written
 from elastic_cp.tensor.tiles import dealing
 from elastic_cp.tensor.tiles.waiting import KEY_BYTES_A_ROW, Bucket, fewer_for_keys
 
-QUARTERS_A_DAY = 96
 FILE_BYTES = 24 << 20
 """A file that has grown to this is ended, and saved while the next is made."""
 ROWS_A_FILE_BYTE = 512
 """The files of a dataset of over 13 billion rows are larger if memory allows, so that they stay few."""
 STEP_ROWS = 1 << 17
 """Stored rows that are unpacked at a time."""
-
-
-def week_of(day: Numbers) -> Numbers:
-    return (day + 3) // 7  # 1970 began on a Thursday.
 
 
 def file_bytes(rows: int, held_bytes: int) -> int:
@@ -73,7 +72,7 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     file_of_piece: np.ndarray
     """The dataset's number for the file of each of the add's pieces."""
     ranks: np.ndarray | None
-    """With a key: each of its files' place by name."""
+    """With a key: each of its files' place."""
     first_day: int | None
     """Earlier rows are dropped."""
     erased: dict[str, bytes]
@@ -84,6 +83,8 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     refiles: bool = False
     """The stored rows were filed by another column's dates, so all are counted afresh."""
     stored_rows: int = 0
+    reverts: bool | None = None
+    """What the user has said: whether the feed takes corrections back."""
 
     @property
     def long_column(self) -> Column:
@@ -112,8 +113,14 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
 
     def days_to_match(self, new: "NewRows") -> Array | None:
         """On which stored rows can equal new ones. A key can recur on any."""
-        if self.ranks is not None or self.dated is None:
-            return None
+        return None if self.ranks is not None or self.dated is None else self._days_of(new)
+
+    def weeks_of(self, new: "NewRows") -> set[int]:
+        return {int(week_of(day)) for day in self._days_of(new).tolist()}
+
+    def _days_of(self, new: "NewRows") -> Array:
+        if self.dated is None:
+            return np.zeros(1, np.int64)
         return np.unique(new.labels_of(fields_of(self.form)[self.dated]).values // QUARTERS_A_DAY)
 
 
@@ -134,9 +141,7 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     """Rows of files that were read again."""
     dropped_from: int
     """As in the dataset's record."""
-    contests: list[tuple[int, int]]
-    keys_contested: list[int]
-    """Both as in the matcher."""
+    contests: Outcome
     rows_written: dict[int, int]
     """With a key: by the numbers of their files."""
     doubted: list[tuple[str, str]]
@@ -154,6 +159,12 @@ class Ended(NamedTuple):
     high: int
     first_day: int
     last_day: int
+
+
+class Rivals(NamedTuple):
+    """Files of which only the keys were read, and whose other columns are needed now."""
+
+    files: list[int]
 
 
 class Rewriter:
@@ -189,6 +200,14 @@ class Rewriter:
         )
         self._weeks, by_code = np.unique(week_of(self._days), return_inverse=True)
         self._week_by_code = by_code.astype(np.min_scalar_type(len(self._weeks)))
+        self._contest: Contest | None = None
+        if plan.ranks is not None:
+            hasher = Hasher(plan.form, self._lists, self._dated, plan.salt)
+            self._contest = Contest(self._columns, plan.ranks, hasher, plan.reverts, list(plan.again))
+        self._whole: dict[int, Portion] = {}
+        """By file, those of the present range that have all columns."""
+        self._has_lists = set(range(replaced))
+        self._cancelled: dict[int, list[Array]] = defaultdict(list)
         self._rows_written = Counter[int]()
         self._weeks_of_files: set[tuple[int, int]] = set()
         self._gains = np.zeros(len(self._days), np.int64)
@@ -234,8 +253,9 @@ class Rewriter:
         )
         return [*range(self._replaced), *met]
 
-    def advance(self, portions: Mapping[int, Portion], low: int, high: int) -> Iterator[int]:
-        """Pauses between the parts of a giant, and gives the end of its hash, so that files can end."""
+    def advance(self, portions: Mapping[int, Portion], low: int, high: int) -> Iterator[int | Rivals]:
+        """Pauses for `complete`. Between a giant's parts it gives the end of its hash, so files can end."""
+        self._whole = {at: own for at, own in portions.items() if at < self._replaced}
         rows, most = sum(own.rows for own in portions.values()), rows_like(self._most_rows, portions.values())
         for start, stop in steps(low, high, rows, min(most, rows_like(STEP_ROWS, portions.values()))):
             while start < stop:
@@ -245,6 +265,26 @@ class Rewriter:
                 if new and end == new.end:
                     self._waiting.popleft()
                 start = end
+
+    def complete(self, at: int, file: OpenFile, portion: Portion) -> None:
+        """Takes all columns of one of the `Rivals`. Its labels join the lists, whose codes stay."""
+        for index in () if at in self._has_lists else self._lists.keys() - {self._dated}:
+            self._lists[index], (_, codes) = common_codes([self._lists[index], file.lists[index]])
+            self._codes[at][index] = codes.astype(np.int64)
+        self._whole[at] = portion
+        self._has_lists.add(at)
+
+    def remember(self, lost: list[LostRows]) -> None:
+        """Takes those of the next range."""
+        if self._contest:
+            self._contest.remembered = lost
+
+    def take_lost_rows(self) -> list[LostRows]:
+        """Those that have lost since the last call."""
+        if not self._contest:
+            return []
+        noted, self._contest.noted = self._contest.noted, []
+        return [own.kept(self._plan.first_day, self._erased) for own in noted]
 
     def ended(self, high: int, *, is_last: bool = False, goes_on: bool = False) -> list[Ended]:
         """Some of the files that end here. Ask until there are none. `goes_on` is said within a giant.
@@ -273,8 +313,8 @@ class Rewriter:
 
     def cancelled(self) -> dict[int, Array]:
         """The rows that were superseded, by file, for those that are not replaced."""
-        found = {file: self._matcher.cancelled(file) for file in range(self._replaced, len(self._files))}
-        return {file: rows for file, rows in found.items() if len(rows)}
+        kept = (file for file in self._cancelled if file >= self._replaced)
+        return {file: np.sort(np.concatenate(self._cancelled[file])) for file in sorted(kept)}
 
     def counts(self) -> Counts:
         by_day, matcher = Counter[int](), self._matcher
@@ -295,8 +335,7 @@ class Rewriter:
             sorted(self._weeks_of_files),
             self._passed_over,
             self._dropped_from,
-            list(matcher.contests),
-            list(matcher.contests.values()),
+            self._contest.outcome if self._contest else Outcome(),
             dict(self._rows_written),
             sorted(self._doubted.items()),
         )
@@ -318,14 +357,18 @@ class Rewriter:
         return rows._replace(columns=columns)
 
     def _still_wanted(self, rows: Rows) -> Rows:
+        return rows.only(self._are_wanted(rows))
+
+    def _are_wanted(self, rows: Rows) -> Array | int:
         if not (rows.size and self._plan.again):
-            return rows
-        is_wanted = np.ones((self._plan.file_of_piece.max() + 1, len(self._weeks)), np.bool_)
+            return True
+        files = each(rows.columns[FILE], rows.size)
+        is_wanted = np.ones((max(files.max(), *self._plan.again) + 1, len(self._weeks)), np.bool_)
         for file, weeks in self._plan.again.items():
             is_wanted[file] = [week in weeks for week in self._weeks.tolist()]
         own_weeks = self._week_by_code[rows.columns[self._dated] if self._dated else 0]
         is_void = rows.columns[VOID] != 0  # It may have lain in any week.
-        return rows.only(is_wanted[each(rows.columns[FILE], rows.size), own_weeks] | is_void)
+        return np.asarray(is_wanted[files, own_weeks] | is_void)
 
     def _settled(self, new: Rows) -> Rows:
         return self._with_dates(self._matcher.settled(self._matcher.numbered(new)))
@@ -356,7 +399,7 @@ class Rewriter:
 
     def _step(
         self, new: Rows | None, portions: Mapping[int, Portion], most: int, low: int, high: int
-    ) -> Iterator[int]:
+    ) -> Iterator[int | Rivals]:
         """A label with more than `most` stored rows is a giant."""
         new = new and new.between(low, high)
         coming = cuts_of(portions.items(), low, high)
@@ -375,14 +418,41 @@ class Rewriter:
 
         if not found:
             cuts += coming
-            self._merge(new, rivals if portions else None, self._replaced_rows(cuts))
+            met = self._met(new, rivals if portions else None)
+            wanted = self._matcher.rivals(met) if met and self._contest else {}
+            if lacking := sorted(wanted.keys() - self._whole.keys()):
+                yield Rivals(lacking)
+            stored = self._rows_at(wanted, low, high) if self._contest or not met else [met]
+            self._merge(new, stored, self._replaced_rows(cuts))
         elif high - low == 1:
+            if self._contest and (low in self._giants or (new and new.size)):
+                yield Rivals(sorted(portions.keys() - self._whole.keys()))
+                cuts, coming = [], cuts_of(self._whole.items(), low, high)
             dealt = self._giants.pop(low, self._no_rows())
             yield from (high for _ in self._merge_in_parts(new, dealt, itertools.chain(cuts, coming), most))
         else:
             cuts.clear()
             for own in itertools.pairwise(sorted({low, high, *found, *(giant + 1 for giant in found)})):
                 yield from self._step(new, portions, most, *own)
+
+    def _met(self, new: Rows | None, rivals: Callable[[Array], list[Rows]] | None) -> Rows | None:
+        """Stored rows, and the new ones that may match them. `rivals` gives them by their labels' hashes."""
+        if not (new and new.size and rivals):
+            return None
+        if not (own := self._matcher.candidates(self._still_wanted(new), self._files)).size:
+            return None
+        return Rows.union([*rivals(own.labels.hashes()), _bare(own, self._matched)])
+
+    def _rows_at(self, rows: Mapping[int, Array], low: int, high: int) -> list[Rows]:
+        """With all their columns. Takes rising rows by file."""
+        found = []
+        for file, cut in cuts_of(((at, self._whole[at]) for at in rows), low, high):
+            first, end = rows[file].searchsorted((cut.first_row, cut.first_row + cut.size))
+            if first < end:
+                is_wanted = np.zeros(cut.size, np.bool_)
+                is_wanted[rows[file][first:end] - cut.first_row] = True
+                found.append(self._rows(file, cut, range(len(self._columns)), is_wanted))
+        return found
 
     def _replaced_rows(self, cuts: Iterable[tuple[int, Cut]]) -> Iterator[Rows]:
         columns = range(len(self._columns))
@@ -399,7 +469,9 @@ class Rewriter:
         for file, cut in ((at, piece) for at, whole in cuts for piece in whole.pieces(most)):
             has_stored = True
             if new.sizes.any():
-                stored.add(self._rows(file, cut, self._matched, None))
+                stored.add(
+                    self._rows(file, cut, range(len(self._columns)) if self._contest else self._matched, None)
+                )
             for rows in self._replaced_rows([(file, cut)]):
                 replaced.add(rows)
 
@@ -407,7 +479,11 @@ class Rewriter:
             own = Rows.union(pieces) if (pieces := new.rows(parts)) else None
             pieces.clear()
             own = own if own is None or are_settled else self._settled(own)
-            self._merge(own, (lambda _: stored.rows(parts)) if has_stored else None, replaced.rows(parts))
+            if self._contest:
+                self._merge(own, stored.rows(parts), replaced.rows(parts))
+            else:
+                met = self._met(own, (lambda _: stored.rows(parts)) if has_stored else None)
+                self._merge(own, [met] if met else [], replaced.rows(parts))
 
         for group in giants.groups((new, stored, replaced), self._most_rows):
             if group.is_crowded:
@@ -429,32 +505,35 @@ class Rewriter:
             tally = matcher.settled(tally)
         if self._plan.ranks is not None:
             winners = tally and self._with_dates(matcher.untallied(tally))
-            self._merge(winners, (lambda _: stored.rows(group.parts)) if has_stored else None, runs(replaced))
+            self._merge(winners, stored.rows(group.parts), runs(replaced))
             return
         if tally and has_stored and (own := matcher.candidates(self._still_wanted(tally), self._files)).size:
-            matcher.meet(own, Rows.union([*matcher.tallied(runs(stored)), own]))
+            matcher.meet(Rows.union([*matcher.tallied(runs(stored)), own]))
         for run in runs(new):
-            self._merge(self._with_dates(run), None, ())
+            self._merge(self._with_dates(run), [], ())
             yield
         for run in runs(replaced):
-            self._merge(None, None, [run])
+            self._merge(None, [], [run])
             yield
 
-    def _merge(
-        self, new: Rows | None, rivals: Callable[[Array], list[Rows]] | None, replaced: Iterable[Rows]
-    ) -> None:
-        """`rivals` gives the stored rows of the labels with some hashes."""
+    def _merge(self, new: Rows | None, stored: list[Rows], replaced: Iterable[Rows]) -> None:
+        """With a key, `stored` has the new rows' rivals. Without, it has what `_met` gave."""
         parts, gone = [], np.empty(0, np.int64)
+        if new and new.size and self._contest:
+            new, cancelled, superseded, passed_over = self._contest.settle(new, stored, self._are_wanted)
+            self._matcher.superseded += superseded
+            self._passed_over += passed_over
+            self._count(cancelled, -1)
+            for file, rows in matching.by_file(
+                gone := each(cancelled.columns[ORIGIN], cancelled.size)
+            ).items():
+                self._cancelled[file].append(rows)
+        elif stored and not self._contest:
+            self._matcher.meet(*stored)
         if new:
             given, new = new.size, self._still_wanted(new)
             self._passed_over += given - new.size
         if new and new.size:
-            if rivals and (candidates := self._matcher.candidates(new, self._files)).size:
-                new, cancelled = self._matcher.meet(
-                    new, Rows.union([*rivals(candidates.labels.hashes()), _bare(candidates, self._matched)])
-                )
-                self._count(cancelled, -1)
-                gone = each(cancelled.columns[ORIGIN], cancelled.size)
             self._count(new, 1)
             parts.append(new)
         for whole in replaced:

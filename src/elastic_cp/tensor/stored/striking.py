@@ -8,10 +8,10 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter.row_format import Coding
-from elastic_cp.tensor.stored.columns import VOID, Column, columns_of, each
+from elastic_cp.tensor.stored.columns import QUARTERS_A_DAY, VOID, Column, columns_of, each
 from elastic_cp.tensor.stored.erasures import Erased
 from elastic_cp.tensor.stored.reading import NO_ROWS, Cut, OpenFile
-from elastic_cp.tensor.stored.rewriting import QUARTERS_A_DAY, Plan
+from elastic_cp.tensor.stored.rewriting import Plan
 
 
 def erased_columns(plan: Plan) -> list[int]:

@@ -19,11 +19,19 @@ from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import Batch, Schema
 from elastic_cp.tensor.stored import key_sums
-from elastic_cp.tensor.stored.columns import FILE, VALUE, VOID, as_values, columns_of, each
+from elastic_cp.tensor.stored.columns import (
+    FILE,
+    QUARTERS_A_DAY,
+    VALUE,
+    VOID,
+    as_values,
+    columns_of,
+    each,
+    week_of,
+)
 from elastic_cp.tensor.stored.erasures import Erased
 from elastic_cp.tensor.stored.keys import keys_of
 from elastic_cp.tensor.stored.reading import Cut, OpenFile
-from elastic_cp.tensor.stored.rewriting import QUARTERS_A_DAY, week_of
 
 
 class Absent(msgspec.Struct, frozen=True):
@@ -50,6 +58,7 @@ class Hashed(NamedTuple):
     rows: Array
     keys: Array
     """Without a key, each row is its own."""
+    order: Array | None = None
 
 
 def of_batches(batches: Iterable[Batch], schema: Schema, absent: Absent) -> int:
@@ -67,11 +76,16 @@ def by_key(batches: Iterable[Batch], schema: Schema, absent: Absent, wanted: key
 def listed(
     pieces: Iterable[tuple[int, Iterable[Batch]]], schema: Schema, absent: Absent, wanted: key_sums.Wanted
 ) -> Array:
-    """For each wanted row in turn: its piece, its key's hash, its own, and its fate."""
-    found = [np.empty((4, 0), np.uint64)]
+    """For each wanted row in turn: its piece, its key's hash, its own, its fate, and its `--order`."""
+    found = [np.empty((5, 0), np.uint64)]
     for piece, batches in pieces:
         for own, fates in _hashed(batches, schema, absent):
-            rows = np.stack([np.full_like(own.keys, piece), own.keys, own.rows, fates])
+            order = (
+                np.zeros_like(own.keys)
+                if own.order is None
+                else own.order.view(np.uint64) ^ np.uint64(1 << 63)
+            )
+            rows = np.stack([np.full_like(own.keys, piece), own.keys, own.rows, fates, order])
             found.append(rows[:, wanted.among(own.keys)])
     return np.concatenate(found, axis=1)
 
@@ -106,7 +120,10 @@ def _hashed(batches: Iterable[Batch], schema: Schema, absent: Absent) -> Iterato
             cells += (own.filter(as_arrow(is_kept)) for own in batch.keys)
             rows[is_kept] = _hashes(cells, batch.values)
         keys, counts = (keys, counts) if in_key else (rows, fates == Fate.STORED)
-        yield Hashed(rows[counts], keys[counts]), fates[counts]
+        yield (
+            Hashed(rows[counts], keys[counts], None if batch.order is None else batch.order[counts]),
+            fates[counts],
+        )
 
 
 def of_cut(form: RowFormat, file: OpenFile, cut: Cut) -> tuple[Hashed, Array]:
