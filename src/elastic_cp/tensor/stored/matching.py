@@ -6,6 +6,7 @@ Without a key no row is removed, and the equal ones are counted.
 Copies of a row or key that are too many for memory are tallied: one then stands for all of its file's.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 
 import numpy as np
