@@ -195,7 +195,9 @@ def test_a_dataset_has_the_tensor_of_its_files_or_both_refuse(cluster, tmp_path,
         earlier, new = set(history.rows), getattr(history, step)()
         options = history.options | {"unknown": history.outages or None}
         data = new if step == "table" else rng.choice([new, history.folder])
-        words = {"order": "name", "reverts": True, "moved": history.moves} if options["key"] else {}
+        words = (
+            {"order": "name", "reverts": True, "moved": history.moves} if options["key"] else {"no_key": True}
+        )
         added = outcome(dataset.add, data, modes=STORED, upload=rng.random() < 0.2, **options, **words)
         history.moves = {}
         of_files = outcome(fit, history.all_files(), 1, cluster=cluster, modes=FITTED, **options)
