@@ -1,5 +1,9 @@
 # The order of a dataset's files
 
+The present design is [the declared order](#a-declared-order). The first part tells of the one that it replaced.
+
+## By present paths, until `fe49e0b7`
+
 **Problem.** With a key, corrections were lost when a file was sent again, renamed or moved, or came as a table. Stored files kept the order of their first paths, and each new file was fitted in among them, at a cost of stored files times new ones.
 
 | Option | Outcome |
@@ -24,4 +28,46 @@ A new file that wins by path is not asked about, even if it wins only since the 
 Asking for any names would stop a feed of `DATE/part-N.csv` on its second night, and asking with many stored folders would stop one that exports old days again.
 
 **What nothing can tell.** If the files are `part-5.csv` and `part-3.csv`, the cluster gets the same paths, bytes and order of adds as for next month's correction. The later one counts, and `--moved` says otherwise.
-`test_an_unseen_move_between_dated_folders_must_be_declared` in `tests/cli/test_dataset_order.py` has both cases, the second as an expected failure.
+
+## A declared order
+
+**Problem.** Sorting by present paths made every add work out what had happened to the files. Four passes of fixes each met new cases. One wrong answer and two refusals of ordinary feeds stayed open, and their pages show that the same paths and bytes can need opposite answers. [The inference](../experiments/inferring_moves.md) is deleted.
+
+**Rule.** `--order name`, `added` or a column says which row of a key counts. A file's place is fixed at its add, and known bytes are skipped. So a move can no longer change a row, and no file is read again for one.
+
+That alone lets a file that is rewritten under a later name take back corrections. Nothing about the file tells, but its rows do: they have lost before.
+
+| Guard | Outcome |
+|---|---|
+| Keep the losing rows as cancelled rows of their tiles | Not built. Merges remove those, rows that lose within an add are never stored, and it would tie the guard to the tiles' layout. |
+| A hash of every losing row | Not built. Each row of a rolling export loses to its equal, so it would keep more hashes than rows. |
+| A salted hash of each row that lost to a different one, in files by week and range | Chosen. A row's hash includes its time, so an add reads only the files of its own weeks, and hashes only rows whose card and day have an entry. |
+
+A row that comes back is either a revert or an old copy, so the add asks once, and `--reverts` or `--no-reverts` is remembered. An erasure must find a row's hash by any of its labels, so each entry also has 64 bits of each label's erasure digests. A lost row took 23 bytes on the disk, with three columns of labels.
+
+To tell a correction from a repeat, an add needs all columns of the stored rival. Reading those with the keys would cost every add, and so would joining each file's list of stations. So it compares keys first, and reads the rest only of files in which one has matched.
+
+| Seconds for five nightly adds of 2 million taps, with random keys | `fe49e0b7` | Now |
+|---|---|---|
+| No row loses | 3.3, 3.2, 3.2 | 3.4, 3.5, 4.0 |
+| The same again, nine times each: least, median and greatest | 3.2, 3.6, 4.0 | 3.2, 3.6, 3.9 |
+| 1% correct the day before | 3.7, 3.3, 3.7 | 4.7, 5.3, 6.0 |
+| Each file repeats the day before | 9.0, 9.8, 10.3 | 11.4, 11.5, 12.8 |
+
+These ran in turns, on three nodes and four cores of a busy host. Corrections cost about 0.3 s an add more, which was not profiled.
+
+**Wrong guesses.**
+
+- *A fixed order needs no question about names.* After `day-9.csv` is renamed to an ISO date, the next day's corrections sort before its place, and would lose in silence. So would all corrections after a feed moves to a folder that sorts first. An add therefore asks for `--order` once, if nobody has said it, two files' rows really differ, and the stored file's name is in doubt. Asking whenever a new row loses would refuse every late file.
+- *Known bytes can always be skipped.* A feed may undo a correction by sending the first file again, beside its first copy. Skipping that brings back a mended wrong answer. So such a copy gets the question on reverts, but only if the first was corrected and is still in place.
+- *A winner that equals the stored row, with another row between them, is a revert.* That refused a merged file with both a row and its correction. The row between must be from another file, and must not have lost before.
+- *Any difference makes a correction.* With `--order exported_at`, every repeated row would have left a hash. The column now counts in the hash, but not in that test.
+
+**What is left.**
+
+- Corrections from before this format have no hashes. A rewritten file takes those back unasked, where `fe49e0b7` mostly asked.
+- A hash goes with its row's day. If a correction moved a tap from a dropped day to a kept one, the old row can return unasked and remove it.
+- If a feed's folder moves unseen to one that sorts later, a late file there counts as a correction. `--moved` says otherwise, and `--order COLUMN` is immune.
+- With `--order COLUMN`, a row that first arrives after its correction was dropped counts.
+
+**Tests.** `tests/tensor/test_contests.py` holds seeded histories against a plain account, for each order and each answer, and counts the hashes after drops and erasures. `tests/simulation/test_lost_rows.py` has their files under faults, and `tests/upgrade/test_dataset_order.py` what two releases stored.
