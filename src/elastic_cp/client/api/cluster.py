@@ -25,6 +25,7 @@ from elastic_cp.client.indices import counted_as, renumbered
 from elastic_cp.client.input_names import dataset_in, paths_in
 from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, with_list_read
 from elastic_cp.client.status import Node, Status, too_few_machines
+from elastic_cp.client.results.kept_sums import to_hand_on
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
 from elastic_cp.cluster import local
@@ -50,6 +51,7 @@ from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.files import check_present, local_files
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
+from elastic_cp.tensor.sums.tables import Sums
 
 if TYPE_CHECKING:
     from elastic_cp.client.api.stored_rows import StoredRows
@@ -184,7 +186,8 @@ class Cluster:
                 priority=values.get("priority", False),
                 notes=notes | (warm.notes_on(earlier, values.get("read_alike", False)) if earlier else {}),
             )
-            return self._send(spec, paths_in(data) is None or upload, stall_timeout, rows)
+            sums = to_hand_on(earlier, reading.since, reading.until) if earlier and not assigned else None
+            return self._send(spec, paths_in(data) is None or upload, stall_timeout, rows, sums)
 
     def _send(
         self,
@@ -192,19 +195,22 @@ class Cluster:
         upload: bool | None,
         stall_timeout: float | None,
         rows: tuple[Sequence[str], Mapping[str, EarlierRows]] | None = None,
+        sums: Sums | None = None,
     ) -> Job:
         control = self._control if stall_timeout is None else self._control.with_stall_timeout(stall_timeout)
         if not self.config.is_local:
             self._run(control.until_assembled())
         if name := named_by(spec.inputs):
             dataset = self._run(datasets.dataset_record(control, name))
-            spec, sifted = self._run(without_erased(control, dataset, spec, rows[1] if rows else {}))
+            spec, sifted, sums = self._run(
+                without_erased(control, dataset, spec, rows[1] if rows else {}, sums)
+            )
             spec = warm.with_fewer_rows(spec, rows[1], sifted) if rows else spec
             rows = rows and (rows[0], sifted)
         if uploads := [] if name else self._uploads(control, list(spec.inputs), upload):
             manifests.check_here(spec.inputs, uploads, spec.options)
         spec = msgspec.structs.replace(spec, submitter=spec.submitter or _user())
-        return self._job(self._run(control.submit(spec, uploads, rows)))
+        return self._job(self._run(control.submit(spec, uploads, rows, sums)))
 
     def dataset(self, name: str) -> Dataset:
         """It need not exist before its first `add`."""

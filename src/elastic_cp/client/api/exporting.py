@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from elastic_cp.client.api import public, warm_start
+from elastic_cp.client.api.exported_sums import fetched_sums, keep_sums
 from elastic_cp.client.api.label_facts import with_label_facts
 from elastic_cp.client.api.previous import keep_previous, with_earlier_labels
 from elastic_cp.client.results.changes import with_told_changes
@@ -83,7 +84,9 @@ async def export_into(
         summary = public.recorded(_summary(exported, inputs), record)
         summary, judged = await patience.during(with_label_facts(summary, control, record, patience))
         summary = with_reading_compared(summary)
+        sums = await patience.during(fetched_sums(control, record, summary, patience))
         summary = for_sharing(summary, omit) if omit else summary
+        await asyncio.to_thread(keep_sums, folder, sums, summary, omit)
         if record.warm_start:
             long, size = summary.modes[summary.slice_mode], summary.shape[summary.slice_mode]
             has_long = warm_start.is_compared_though_long(long, size, summary.public)
@@ -239,6 +242,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         on_service_days=[mode.name for mode in layout.schema.modes if mode.has_service_days],
         slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
         has_partial_days=bool(layout.partial_days),
+        partial_dates=[EPOCH + datetime.timedelta(day) for day in layout.partial_days],
         day_shares=[(EPOCH + datetime.timedelta(day), share) for day, share in layout.day_shares],
         weekday_hours=layout.weekday_hours,
         weekday_bounds=weekday_bounds(layout.days, layout.slight_days, layout.partial_days),

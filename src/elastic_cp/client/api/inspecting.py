@@ -19,6 +19,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.input import inspection
 from elastic_cp.tensor.input.inspection import Inspection, ModeFacts
+from elastic_cp.tensor.labelling.shown import is_public_by_name
 from elastic_cp.tensor.labelling.users import HANDFUL
 from elastic_cp.tensor.source import InputOptions
 
@@ -69,7 +70,7 @@ def _without_private_labels(
         part, labels = names.made_from(mode.name)[1], partial(text_array, mode.busiest)
         is_public = privacy.is_public(mode.name, part, mode.size, labels, named)
         common = (
-            _surely_common(mode, longest) if has_riders and privacy.is_public_by_name(mode.name, ()) else ()
+            _surely_common(mode, longest) if has_riders and is_public_by_name(mode.name, ()) else ()
         )
         modes.append(mode if is_public else replace(mode, busiest=common, is_private=not common))
     dates = [datetime.date.fromisoformat(day) for day in found.rows_by_day]

@@ -8,9 +8,7 @@ from msgspec.structs import replace
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Event, Summary
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.records import JobRecord
-
-_NOTE = "public"
+from elastic_cp.protocol.core.records import PUBLIC_NOTE, JobRecord
 
 
 def notes_on(
@@ -25,13 +23,13 @@ def notes_on(
     # With their columns, so that `time:date` does not speak for a later `born:date`.
     inherited = map(earlier.summary.names.asked_as, earlier.summary.public) if earlier else ()
     names = [*inherited, *given]
-    return {_NOTE: msgspec.json.encode(names).decode()} if names else {}
+    return {PUBLIC_NOTE: msgspec.json.encode(names).decode()} if names else {}
 
 
 def recorded(summary: Summary, record: JobRecord) -> Summary:
     """A name that is no mode's shows nothing, so it costs a note and not the fit."""
     assert record.spec
-    names = msgspec.json.decode(record.spec.notes.get(_NOTE, "[]"), type=list[str])
+    names = msgspec.json.decode(record.spec.notes.get(PUBLIC_NOTE, "[]"), type=list[str])
     found = {name: summary.names.called(name) for name in names}
     notes = [
         Event(record.submitted_at, "note", f"--public {name} names no mode")

@@ -14,7 +14,7 @@ from elastic_cp.client.results.first_selves import to_hand_on
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days
 from elastic_cp.client.results.origin import for_fewer_rows, origin_of
-from elastic_cp.client.results.privacy import are_riders, is_kept_though_long
+from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.results.summary import Event, Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
@@ -27,6 +27,7 @@ from elastic_cp.tensor.days.calendar import MOST_DATES
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.shown import is_kept_though_long
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored import precedence
 

@@ -22,6 +22,7 @@ from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.layout import FIRST
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
+from elastic_cp.client.results.sum_files import EARLIER, OWN, write_sums
 from elastic_cp.client.results.summary import Event, Summary, without_paths
 from elastic_cp.client.results.synced import written
 from elastic_cp.client.scratch import DRAFT
@@ -72,10 +73,16 @@ class Erasure:
             if count := sum(len(self._rows[path]) for path in result.files(mode)):
                 self.held[mode] = count
         self._summary = self._erased(result.summary)
+        found = {whose: sums for whose in (OWN, EARLIER) if (sums := result.sums(whose))}
+        self._sums = {
+            whose: own.lacking(lambda mode, labels: self._are_listed(mode, labels.to_arrow()))
+            for whose, own in found.items()
+        }
+        self._is_in_sums = any(self._sums[whose] is not own for whose, own in found.items())
 
     @property
     def is_needed(self) -> bool:
-        return self._summary != self._result.summary or any(map(len, self._rows.values()))
+        return self._summary != self._result.summary or any(map(len, self._rows.values())) or self._is_in_sums
 
     def carry_out(self) -> None:
         """Replaces the result in one step. Its report goes, since that may show any label."""
@@ -97,6 +104,8 @@ class Erasure:
                 list(pool.map(self._copy, paths, copies))
             finally:
                 result.check_unchanged()
+            for whose, sums in self._sums.items():
+                write_sums(staging / DRAFT, whose, sums)
             replace(self._summary, spread=spread, erased_indices=indices, erasure=secrets.token_hex(8)).write(
                 staging / DRAFT
             )

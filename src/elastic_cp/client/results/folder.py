@@ -17,10 +17,11 @@ from elastic_cp import objects
 from elastic_cp.client.results.cells import as_cells
 from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.results.held import HeldFolder
-from elastic_cp.client.results.layout import FIRST, PARTS, PREVIOUS, SUMMARY
+from elastic_cp.client.results.layout import FIRST, PARTS, PREVIOUS, SUMMARY, SUMS
 from elastic_cp.client.results.mirror import Mirror
 from elastic_cp.client.results.old_closed_dates import with_closed_dates_in_doubt
 from elastic_cp.client.results.prediction import RowsByLabel, predict, predict_smoothed
+from elastic_cp.client.results.sum_files import read_sums
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -28,6 +29,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.prediction.smoothing import is_sparse, smoothed_odds
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.factor_files import LABEL, mode_folder
+from elastic_cp.tensor.sums.tables import Sums
 
 if TYPE_CHECKING:
     import pyttb
@@ -134,6 +136,15 @@ class ResultFolder:
             if (kind := self.stored(mode).label_type) in (pa.date32(), pa.bool_(), pa.uint64()):
                 table = table.set_column(0, LABEL, table[LABEL].cast(kind))
         return table.take(pc.sort_indices(table[LABEL]))
+
+    def sums(self, whose: str) -> Sums | None:
+        """Its own sums by day and label, or the earlier ones, as `sum_files.py` names them."""
+        if self._mirror:
+            self._mirror.fetch(SUMS)
+        try:
+            return read_sums(self.path, whose)
+        finally:
+            self.check_unchanged()
 
     def check_unchanged(self) -> None:
         """Raises InputError if `path` holds another result by now. Readers call it after they have read."""

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.privacy import how_to_show, is_public, is_public_by_name
+from elastic_cp.client.results.privacy import how_to_show, is_public
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.labelling.shown import is_public_by_name
 from elastic_cp.tensor.labelling.users import HANDFUL
 
 FORMAT_WITH_COUNTED_RIDERS = 4

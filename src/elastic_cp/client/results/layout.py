@@ -17,11 +17,13 @@ FACTORS = "factors"
 PREVIOUS = "previous"
 FIRST = "%first"
 """After a mode's name in PREVIOUS, which has no bare `%`."""
+SUMS = "sums"
 REPORT = "report.html"
 PARTS = "part-*.parquet"
 WANTED = "wanted"
 """Beside a draft, the JSON list of the files that nodes say they wrote. It is not published without them."""
 
+_TABLE_OF_SUMS = re.compile(r"(own|earlier)-\d+\.parquet")
 _REPORT_ENDING = re.compile(rb"Made by elastic-cp [^<]*</p>\s*</main></body>\s*</html>\s*")
 
 
@@ -50,7 +52,7 @@ class Stamp(msgspec.Struct):
         return mode in self.modes and mode not in self.omitted_modes
 
     def has_previous(self, mode: str) -> bool:
-        from elastic_cp.client.results.privacy import is_kept_though_long
+        from elastic_cp.tensor.labelling.shown import is_kept_though_long
 
         if self.warm_start is None or not self.has_factor(mode):
             return False
@@ -107,7 +109,7 @@ def _is_own(path: Path, names: tuple[str, ...], stamp: Stamp) -> bool:
     if path.is_dir():
         top, *inner = names
         is_factor = top == FACTORS and unquote("/".join(inner)) in stamp.modes
-        return is_factor or names in ((FACTORS,), (PREVIOUS,))
+        return is_factor or names in ((FACTORS,), (PREVIOUS,), (SUMS,))
     return (path.is_file() and is_report(path)) if names == (REPORT,) else is_own_file(names, stamp)
 
 
@@ -118,6 +120,8 @@ def is_own_file(names: tuple[str, ...], stamp: Stamp) -> bool:
         return inner[0].endswith(".parquet") and stamp.has_previous(
             unquote(inner[0].removesuffix(".parquet").removesuffix(FIRST))
         )
+    if top == SUMS and len(inner) == 1:
+        return _TABLE_OF_SUMS.fullmatch(inner[0]) is not None
     if top == FACTORS and len(inner) == 2:
         part = PART.fullmatch(inner[1])
         return bool(part and stamp.has_factor(unquote(inner[0])) and (part["series"] or not stamp.series))

@@ -19,7 +19,6 @@ from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, mode_of_days, time_of
-from elastic_cp.client.results.privacy import is_public_by_name
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import (
@@ -31,6 +30,7 @@ from elastic_cp.tensor.days.calendar import (
     hours_of,
 )
 from elastic_cp.tensor.input.unknown.folding import Folding
+from elastic_cp.tensor.labelling.shown import is_public_by_name
 from elastic_cp.tensor.source import InputOptions
 
 WHOLE, UNOBSERVED = label_tables.WHOLE, 50

@@ -12,9 +12,10 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import why_hidden
 from elastic_cp.client.results.modes import time_of
 from elastic_cp.client.results.names import is_among
-from elastic_cp.client.results.privacy import RIDERS, is_public_by_name
+from elastic_cp.client.results.privacy import RIDERS
 from elastic_cp.client.results.spread import HEAVY_SHARE, spread_of
 from elastic_cp.client.results.summary import Spread
+from elastic_cp.tensor.labelling.shown import is_public_by_name
 from elastic_cp.tensor.labelling.users import HANDFUL
 
 

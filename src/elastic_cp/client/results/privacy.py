@@ -10,27 +10,19 @@ Rules:
 
 import datetime
 import itertools
-import re
 import shlex
 from collections.abc import Callable, Collection, Iterable
 
 import pyarrow as pa
 
 from elastic_cp.client.results.names import ModeNames, is_among
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, TIMES, named_weekdays
-from elastic_cp.tensor.labelling.users import MOST_LABELS, SHOWN_BY_NAME
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, named_weekdays
+from elastic_cp.tensor.labelling.shown import CLOCKS, PUBLIC_TIMES, plain_name
+from elastic_cp.tensor.labelling.users import MOST_LABELS
 
 RIDERS = "card rider"
 MOST_DIGITS = len(str(MOST_LABELS))
 """Enough to number any mode whose riders are counted."""
-_CLOCKS = {"hour": HOURS_A_WEEK, "hour-of-week": HOURS_A_WEEK, "15min": 4 * HOURS_A_WEEK}
-_TIMES = _CLOCKS | {
-    "hour-of-day": 2 * HOURS_A_DAY,
-    "quarter-hour": 4 * HOURS_A_WEEK,
-    "weekday": DAYS_A_WEEK,
-    "day-of-week": DAYS_A_WEEK,
-}
-"""Parts of a time, and the whole names of columns that hold them already, each with its largest label."""
 
 
 def is_public(
@@ -41,30 +33,16 @@ def is_public(
         return True
     if size <= DAYS_A_WEEK and named_weekdays(labels()) is not None:
         return True
-    numbers = set(map(str, range(_TIMES.get(_plain(mode), -1) + 1)))
+    numbers = set(map(str, range(PUBLIC_TIMES.get(plain_name(mode), -1) + 1)))
     return size <= len(numbers) and all(
         (str(each).lstrip("0") or "0") in numbers for each in labels().to_pylist()
     )
-
-
-def is_public_by_name(mode: str, named: Collection[str]) -> bool:
-    """Whether its name may show any of its labels."""
-    return mode in named or mode.lower() in SHOWN_BY_NAME
 
 
 def has_long_number(label: str) -> bool:
     """Only a letter ends a number, so it does not matter how its digits are grouped."""
     runs = (run for _, run in itertools.groupby(label, str.isalpha))
     return any(sum(map(str.isdigit, run)) > MOST_DIGITS for run in runs)
-
-
-def is_kept_though_long(mode: str, named: Collection[str]) -> bool:
-    """Whether a warm start keeps its earlier rows even if it is the longest mode: it is a place or a time."""
-    return is_public_by_name(mode, named) or _plain(mode).rpartition(":")[2] in (*TIMES, *_TIMES)
-
-
-def _plain(mode: str) -> str:
-    return re.sub("[ _]", "-", mode.lower())
 
 
 def are_riders(long_mode: str) -> bool:
@@ -74,7 +52,7 @@ def are_riders(long_mode: str) -> bool:
 
 def is_always_public(column: str, part: str | None, named: Collection[str]) -> bool:
     """Whatever the labels are."""
-    return column in named or part in _TIMES
+    return column in named or part in PUBLIC_TIMES
 
 
 def shows_dates(
@@ -82,7 +60,7 @@ def shows_dates(
 ) -> bool:
     """Whether the dates behind this public mode are public too."""
     column, days = names.made_from(mode)[0], {date.toordinal() for date in dates}
-    has_hours = any(own == column and part in _CLOCKS for own, part in map(names.made_from, names.own))
+    has_hours = any(own == column and part in CLOCKS for own, part in map(names.made_from, names.own))
     is_a_run = 2 * sum(day + 1 in days for day in days) >= len(days) - 1
     return mode in named or (has_hours and is_a_run and not are_personal)
 

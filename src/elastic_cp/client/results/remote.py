@@ -49,7 +49,9 @@ _CLEANUP_S = 3.0
 """Then the janitor goes on with it."""
 _SUCCESS = "_SUCCESS"
 """Hadoop's mark, with which a plain table such as an assignment ends."""
-_PART = re.compile(rf"({layout.FACTORS}/[^/]+/{drafts.PART.pattern}|{layout.PREVIOUS}/[^/]+\.parquet)$")
+_PART = re.compile(
+    rf"({layout.FACTORS}/[^/]+/{drafts.PART.pattern}|({layout.PREVIOUS}|{layout.SUMS})/[^/]+\.parquet)$"
+)
 
 
 def check_destination(url: str, overwrite: bool) -> Contents:
@@ -219,7 +221,7 @@ def _abort_strays(hidden: str, is_stray: Callable[[str], bool]) -> None:
 
 
 def _has_fixed_name(name: str) -> bool:
-    return name.partition("/")[0] in (layout.SUMMARY, layout.PREVIOUS, layout.REPORT)
+    return name.partition("/")[0] in (layout.SUMMARY, layout.PREVIOUS, layout.SUMS, layout.REPORT)
 
 
 def _parts(hidden: str, series: str, wanted: Collection[str]) -> list[drafts.Draft]:

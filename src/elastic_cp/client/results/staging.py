@@ -189,7 +189,10 @@ def check_file(path: Path, replaces: Callable[[Path], bool], kind: str) -> None:
     if path.exists() and path.stat().st_size and not replaces(path):
         raise InputError(f"{path} exists and is not an earlier {kind}; name a new file for the {kind}")
     for folder in Path(os.path.realpath(path)).parents:
-        if folder.name in (layout.FACTORS, layout.PREVIOUS) and layout.stamp_in(folder.parent) is not None:
+        if (
+            folder.name in (layout.FACTORS, layout.PREVIOUS, layout.SUMS)
+            and layout.stamp_in(folder.parent) is not None
+        ):
             raise InputError(f"{path} is among a result's factors; name another place for the {kind}")
 
 

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
-from elastic_cp.client.results import label_tables
+from elastic_cp.client.results import kept_sums, label_tables
 from elastic_cp.client.results.changes import with_own_calendar
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
@@ -23,6 +23,7 @@ from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.readings import for_sharing
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
+from elastic_cp.client.results.sum_files import EARLIER, OWN, write_sums
 from elastic_cp.client.results.summary import Origin, Summary
 from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError
@@ -30,6 +31,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow, text_array
 from elastic_cp.tensor.factor_files import LABEL
+from elastic_cp.tensor.sums.tables import Sums
 
 FORMAT_WITH_JUDGED_ORIGIN = 3
 """An earlier result does not say whether the dates of its warm start were private."""
@@ -54,10 +56,20 @@ def strip(
             earlier = [] if is_withheld else [previous_file(result.path, mode)]
             for path in filter(Path.exists, [*result.files(mode), *earlier]):
                 _copy(result, mode, path, staging / "result" / path.relative_to(result.path), columns)
+        # Beside the other components, sums would show the pattern of one that is left out.
+        for whose in () if few else (OWN, EARLIER) if kept else (OWN,):
+            has_dates = bool(summary.dates and (whose == OWN or (kept and kept.dates)))
+            if sums := kept_sums.without_modes(result.sums(whose), summary.omitted_modes, has_dates):
+                write_sums(staging / "result", whose, _shown_sums(result, whose, sums))
         result.check_unchanged()
         summary.write(staging / "result")
         with_own_calendar(ResultFolder(staging / "result")).write(staging / "result")
         return Summary.read(staging / "result")
+
+
+def _shown_sums(result: ResultFolder, whose: str, sums: Sums) -> Sums:
+    shown = are_shown if whose == OWN else were_shown
+    return kept_sums.for_a_copy(sums).lacking(lambda mode, labels: ~shown(result, mode, labels.to_arrow()))
 
 
 def _shared(

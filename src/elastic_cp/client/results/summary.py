@@ -247,6 +247,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     on_service_days: list[str] = []
     slight_dates: list[datetime.date] = []
     has_partial_days: bool = False
+    partial_dates: list[datetime.date] = []
     weekday_counts: list[int] = []
     weekday_hours: WeekdayHours = ()
     weekday_bounds: WeekdayBounds = ()
@@ -396,7 +397,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             are_named = needed.issubset(map(self.names.asked_as, self.public))
             return self if are_named else replace(self, warm_start=origin)
         declared = dict.fromkeys(self.options.keys() & {"since", "until", "closed"})
-        summary = replace(self, dates=[], slight_dates=[], day_shares=[], options=self.options | declared)
+        summary = replace(self, dates=[], slight_dates=[], partial_dates=[], day_shares=[])
+        summary = replace(summary, options=self.options | declared)
         if is_kept:
             # The mode's rows cannot be compared without the number of each weekday, which names no date.
             return replace(

@@ -42,6 +42,7 @@ from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.protocol.nodes.twins import are_twins
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
+from elastic_cp.tensor.sums.tables import Sums
 
 T = TypeVar("T")
 
@@ -96,6 +97,7 @@ class Control:
         spec: Spec,
         uploads: Sequence[InputFile] = (),
         warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None = None,
+        earlier_sums: Sums | None = None,
     ) -> str:
         """Returns the job's id.
 
@@ -124,7 +126,7 @@ class Control:
             complete = None
             try:
                 watches = self._show_life(job), self._notice_deletion(job)
-                complete = await first(self._send_files(job, uploads, warm_start), *watches)
+                complete = await first(self._send_files(job, uploads, warm_start, earlier_sums), *watches)
                 await self.registry.update_job(job, lambda record: complete(_existing(job, record)))
             except Stalled:
                 if complete is None:  # It can never run. If the ledger is away, the leader deletes it later.
@@ -327,12 +329,13 @@ class Control:
         job: str,
         files: Sequence[InputFile],
         warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
+        earlier_sums: Sums | None,
     ) -> Callable[[JobRecord], JobRecord]:
         """Returns the change that queues the job, unless that has been cancelled meanwhile."""
         await self.ask_leader(Nudge(job))  # A node that starts from now on may have lost some of the files.
         uploader = Uploader(job, self.network, self.nodes, self._stall_timeout_s, self._on_stall)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
-        warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None
+        warm = await uploader.send_warm_start(job, *warm_start, earlier_sums) if warm_start else None
 
         def complete(old: JobRecord) -> JobRecord:
             new = replace(old, uploading=False, uploads=uploads, warm_start=warm)

@@ -17,6 +17,7 @@ from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input.unknown.gathering import beside_dataset, may_have_ended
 from elastic_cp.tensor.stored.pruning import Pruner
+from elastic_cp.tensor.sums.tables import Sums
 
 LET_GO_NOTE = "let_go"
 _LET_GO = (
@@ -26,12 +27,12 @@ _LET_GO = (
 
 
 async def without_erased(
-    control: Control, dataset: DatasetRecord, spec: Spec, rows: Mapping[str, EarlierRows]
-) -> tuple[Spec, Mapping[str, EarlierRows]]:
-    """`rows` are a warm start's. If the erasures are out of reach, `dataset show` will list the job."""
+    control: Control, dataset: DatasetRecord, spec: Spec, rows: Mapping[str, EarlierRows], sums: Sums | None
+) -> tuple[Spec, Mapping[str, EarlierRows], Sums | None]:
+    """Also for a warm start's rows and sums. If the erasures are out of reach, `dataset show` lists the job."""
     assert dataset.schema
     if not (rows or spec.options.unknown or any(own.labels for own in spec.options.where)):
-        return spec, rows
+        return spec, rows, sums
     if spec.options.unknown and dataset.options.unknown:  # The ledger need not hold its outages twice.
         given, first_day = spec.options.unknown, day_of(dataset.before or date.min)
         if may_have_ended(given.rows(), first_day).any():
@@ -47,7 +48,8 @@ async def without_erased(
         pruner = Pruner(dataset.schema, dataset.options, erased, dataset.salt)
         spec = replace(spec, options=pruner.pruned(spec.options))
         rows = {mode: _others(pruner, mode, own) for mode, own in rows.items()}
-    return replace(spec, notes=spec.notes | {SIFTED_NOTE: str(version)}), rows
+        sums = sums and sums.lacking(pruner.are_erased)
+    return replace(spec, notes=spec.notes | {SIFTED_NOTE: str(version)}), rows, sums
 
 
 def _others(pruner: Pruner, mode: str, own: EarlierRows) -> EarlierRows:

@@ -24,6 +24,7 @@ from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, replicate
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input.files import whole_content
 from elastic_cp.tensor.source import InputFile
+from elastic_cp.tensor.sums.tables import Sums
 
 ABSENCE_S = 300.0
 """How long a file waits for two machines that can keep it, unless the caller has a timeout."""
@@ -78,11 +79,12 @@ class Uploader:
         return Upload(file, name, await self._send(name, packing.as_array(data)))
 
     async def send_warm_start(
-        self, job: str, modes: Sequence[str], rows: Mapping[str, EarlierRows]
+        self, job: str, modes: Sequence[str], rows: Mapping[str, EarlierRows], sums: Sums | None
     ) -> WarmStart:
         path = f"{job}/warm"
-        stored = await self._send(f"{path}/0", packing.pack(dict(rows)))
-        return WarmStart(tuple(modes), Folder(path, (stored,)))
+        files = [packing.pack(dict(rows)), *([packing.pack(sums)] if sums else [])]
+        stored = [await self._send(f"{path}/{index}", data) for index, data in enumerate(files)]
+        return WarmStart(tuple(modes), Folder(path, tuple(stored)))
 
     async def _send(self, name: str, data: Array) -> Stored:
         turn, stall = self._start + self._sent_bytes // BYTES_A_TURN, _Stall()

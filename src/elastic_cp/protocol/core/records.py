@@ -29,6 +29,8 @@ RENEW_HOLD_S = 60.0
 KEPT_VERSIONS = 2
 """The latest, beside the best. A job that has succeeded keeps only each rank's last."""
 LONGEST_HISTORY = 2000
+PUBLIC_NOTE = "public"
+"""The note of a `Spec` that lists, as JSON, the modes that `--public` names."""
 
 
 class Upload(msgspec.Struct, frozen=True):
@@ -44,7 +46,7 @@ class WarmStart(msgspec.Struct, frozen=True):
     modes: tuple[str, ...]
     """The names of all modes of the earlier result."""
     rows: Folder
-    """One file: `EarlierRows` by mode name."""
+    """`EarlierRows` by mode name, and in a second file any earlier sums by day, for the export."""
 
 
 class Spec(msgspec.Struct, frozen=True, kw_only=True):
@@ -162,6 +164,7 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     layer_sizes: tuple[tuple[int, ...], ...]
     """By mode, then layer."""
     dictionaries: Folder
+    """One file for each shard, and then the sums by day that `load/sums.py` describes."""
     content_hashes: tuple[int, ...] = ()
     """By block, to know a rebuilt one by. Empty in a record from before they were kept."""
     alike: bool = False

@@ -1,7 +1,8 @@
 """A node's part in loading once the shuffle has ended: agreeing on the labels, and finishing its blocks.
 
 Blocks offer their labels to the shards' owners. An owner merges a shard's offers when it has them all, and
-hands the dictionary out while it is still saving it. Both ways lead through the mesh.
+hands the dictionary out while it is still saving it. Both ways lead through the mesh. A block's sums by day
+go along with one of its offers, as `sums.py` explains.
 """
 
 import asyncio
@@ -17,16 +18,17 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.ports import Refused
-from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load import sums
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.post import Post, grouped
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.tensor.blocks.builder import Built, content_hash
 from elastic_cp.tensor.blocks.draft import Draft
-from elastic_cp.tensor.labelling.dictionary import Dictionary, Offer, common_labels, merge_offers
+from elastic_cp.tensor.labelling.dictionary import Dictionary, common_labels, merge_offers
 from elastic_cp.tensor.layout.grid import Sharding
 
 
@@ -35,7 +37,7 @@ class Labeller:
         self._session = session
         self._shuffler = shuffler
         self._drafts = drafts
-        self._offers: dict[int, dict[int, Offer]] = defaultdict(dict)
+        self._offers: dict[int, dict[int, m.Offered]] = defaultdict(dict)
         """By shard and block."""
         self._dictionaries: dict[int, Dictionary] = {}
         """Those merged here, and those fetched for this node or its peers."""
@@ -52,7 +54,7 @@ class Labeller:
         self._refuse_if_ended()
         for each in self._post.own(request.offers):
             if each.shard not in self._dictionaries:
-                self._offers[each.shard].setdefault(each.block, each.offer)
+                self._offers[each.shard].setdefault(each.block, each)
         self._changed.notify()
         await self._post.pass_on(request.offers)
 
@@ -62,7 +64,8 @@ class Labeller:
         async def save(shard: int) -> m.SavedDictionary:
             blocks, received = request.sharding.blocks_of(shard), self._offers[shard]
             await self._changed.until(lambda: len(received) == len(blocks))
-            offers = [received[block] for block in blocks]
+            offers = [received[block].offer for block in blocks]
+            packed = [own for block in blocks if (own := received[block].sums) is not None]
 
             def merge() -> tuple[Dictionary, dict[int, bool], dict[int, bytes]]:
                 merged = merge_offers(plan.form.schema, plan.form.grid, request.sharding, shard, offers)
@@ -75,9 +78,12 @@ class Labeller:
             self._dictionaries[shard] = dictionary
             self._changed.notify()
             del self._offers[shard]
-            stored = await session.save(f"{request.folder}/{shard}", dictionary)
+            stored, summed = await both(
+                session.save(f"{request.folder}/{shard}", dictionary),
+                sums.save(session, request, shard, packed),
+            )
             rows = {mode: len(labels) for mode, labels in dictionary.labels.items()}
-            return m.SavedDictionary(stored, rows, integers, common)
+            return m.SavedDictionary(stored, rows, integers, common, summed)
 
         return dict(zip(request.shards, await every(map(save, request.shards)), strict=True))
 
@@ -102,14 +108,17 @@ class Labeller:
     async def build(self, request: m.Build) -> list[m.BuiltBlock]:
         session, sharding, owners = self._session, request.sharding, request.owners
 
-        def offers_of(draft: Draft) -> dict[int, Offer]:
+        def offers_of(block: int, draft: Draft) -> list[m.Offered]:
             with draft.whole() as builder:
-                return builder.offers(sharding)
+                offers, summed = builder.offers(sharding), builder.sums()
+            packed = {sums.shard_of(sharding, block): packing.pack(summed)} if summed else {}
+            return [m.Offered(owners[s], s, block, offer, packed.get(s)) for s, offer in offers.items()]
 
         with span("offer"):
             for block, draft in list(self._drafts.by_block.items()):
-                offers = await session.threads.compute(functools.partial(offers_of, draft))
-                await self._post.send(m.Offered(owners[s], s, block, offer) for s, offer in offers.items())
+                await self._post.send(
+                    await session.threads.compute(functools.partial(offers_of, block, draft))
+                )
         if request.only_offers:
             return []
         with span("fetch dictionaries"):

@@ -17,7 +17,7 @@ from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs import durability
 from elastic_cp.protocol.epochs.view import Recover, View, by_node
 from elastic_cp.protocol.listing.readers import check_readers
-from elastic_cp.protocol.load import gridding, judging, opening, room, shuffling
+from elastic_cp.protocol.load import gridding, judging, opening, room, shuffling, sums
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.protocol.load.fixed_modes import fixed_modes
@@ -97,7 +97,7 @@ async def load(view: View, inputs: Inputs) -> None:
     memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape, problem.totals.nnz)
     measured = await view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem, masked.unobserved))
-    dictionaries = await durability.secured(view, dictionaries)
+    dictionaries = await durability.secured(view, sums.folder_with_sums(view, path, saved))
     terms = list(itertools.chain(*measured.values()))
     baseline = Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms))
     layout = Layout(

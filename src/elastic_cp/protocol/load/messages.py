@@ -173,6 +173,8 @@ class SavedDictionary(msgspec.Struct, frozen=True):
     """By mode: whether every label is a plain integer."""
     common: dict[int, bytes] = {}
     """As `common_labels` gives them."""
+    sums: Stored | None = None
+    """Where the shard's owner has added up some blocks' sums."""
 
 
 class SaveDictionaries(Request[dict[int, SavedDictionary]], frozen=True):
@@ -295,6 +297,8 @@ class Offered(msgspec.Struct, frozen=True, array_like=True):
     shard: int
     block: int
     offer: Offer
+    sums: np.ndarray | None = None
+    """The block's, packed. They go to one of its shards."""
 
 
 class Offers(Request[None], frozen=True):

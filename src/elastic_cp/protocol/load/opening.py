@@ -16,6 +16,7 @@ from elastic_cp.protocol.epochs.view import View, by_node
 from elastic_cp.protocol.load import shuffling
 from elastic_cp.protocol.load.messages import Prepare
 from elastic_cp.protocol.load.opener import OpenWindow
+from elastic_cp.protocol.load.sums import with_sums
 from elastic_cp.protocol.windows import progress, ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles
 from elastic_cp.protocol.windows.versions import tile_files
@@ -49,7 +50,7 @@ async def open_blocks(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[i
         {block: view.blocks[block] for block in blocks},
     )
     assert holding is not None
-    form = RowFormat(inputs.schema, grid, Settling.ADD_EQUALS, 1, 0)
+    form = with_sums(RowFormat(inputs.schema, grid, Settling.ADD_EQUALS, 1, 0), spec)
     question = Question(holding, inputs.schema, spec.options, spec.settings.loss)
     drafted, rows = shuffling.drafted(view)[grid], shuffling.rows_of(inputs)
     lacking = [

@@ -20,6 +20,7 @@ from elastic_cp.protocol.load.late_pieces import UnderWay
 from elastic_cp.protocol.load.newcomers import leave_for_newcomers
 from elastic_cp.protocol.load.resending import Resending
 from elastic_cp.protocol.load.room import bundles_at_once, memory_shortage
+from elastic_cp.protocol.load.sums import with_sums
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid
@@ -118,6 +119,7 @@ async def shuffle(
     if (earlier := await _earlier_vocabularies(view, grid)) is not None:
         vocabularies = earlier
     form = replace(RowFormat.for_rows(inputs.schema, grid, pieces, rows), vocabularies=vocabularies or {})
+    form = with_sums(form, view.spec)
     placed = {block: view.blocks[block] for block in blocks}
     keeps = _keeps_chunks(view, grid, rows)
     holders: dict[int, Member] = {}

@@ -15,7 +15,7 @@ from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs import durability
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, by_node
 from elastic_cp.protocol.listing.readers import check_readers, note_blind, readers
-from elastic_cp.protocol.load import copies, loading, room
+from elastic_cp.protocol.load import copies, loading, room, sums
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.train.restoring import lost_labels, lost_version
 from elastic_cp.protocol.windows.versions import job_inputs
@@ -67,5 +67,5 @@ async def _from_input(view: View, layout: Layout, inputs: Inputs) -> Folder:
         return m.SaveDictionaries(epoch, sharding, tuple(shards[node]), path, expected=expected)
 
     _, saved = await both(view.each(blocks, build), view.each(shards, save))
-    made = view.folder(path, ({shard: each.stored for shard, each in own.items()} for own in saved.values()))
+    made = sums.folder_with_sums(view, path, {shard: own[shard] for own in saved.values() for shard in own})
     return await durability.secured(view, made)

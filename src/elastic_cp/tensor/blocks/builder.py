@@ -23,6 +23,7 @@ from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.layout.needs import LANE_BYTES, SHARE_FOR_LANES, Extent
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.sums.tables import Sums
 from elastic_cp.tensor.tiles.lanes import Lanes
 from elastic_cp.tensor.tiles.long_keys import LanesWithLongKeys
 from elastic_cp.tensor.tiles.waiting import Bucket, WaitingTiles
@@ -116,6 +117,10 @@ class BlockBuilder:
                 if mode in counted:
                     offers[shard].users[mode] = counted[mode][start:stop]
         return offers
+
+    def sums(self) -> Sums | None:
+        with self._lock:
+            return self._open().sums
 
     def _count_users(self, opened: Opened) -> dict[int, Array]:
         """First before the block is renumbered, while its rows are those of its own labels."""

@@ -72,6 +72,19 @@ class GiantCell:
             rows += np.bincount(own := codes.astype(np.intp), minlength=len(rows))
             amounts += np.bincount(own, np.abs(values), len(rows))
 
+    def summed_by(self, coded: int, size: int) -> Array:
+        """The sums of the rows by their codes in a field. In the field -1, all have the code 0."""
+
+        def pairs_of(tile: Tile) -> Callable[[Array, Field], Array]:
+            return lambda _, field: np.stack([field(max(coded, 0)) * (coded >= 0), _values(tile, field)])[
+                :, self._are_live(field)
+            ]
+
+        pairs = self._numbers(self._tiles, pairs_of)
+        return sum(
+            (np.bincount(codes.astype(np.intp), values, size) for codes, values in pairs), np.zeros(size)
+        )
+
     def as_one_row(self, value: float) -> Tile:
         tile = next(dealing.pieces(next(iter(self._tiles)), self._at_once))
         ranges, fields = tile.ranges.copy(), range(tile.ranges[0])

@@ -27,6 +27,8 @@ from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.repeats.superseded import NONE, Superseded
 from elastic_cp.tensor.scatter.row_format import NO_TEXTS, RowFormat, Settling
 from elastic_cp.tensor.source import MOST_MODES, Mode
+from elastic_cp.tensor.sums.tables import Sums
+from elastic_cp.tensor.sums.tally import NativeSums, SumsTally
 from elastic_cp.tensor.tiles import dealing
 from elastic_cp.tensor.tiles.dealing import Field
 from elastic_cp.tensor.tiles.tile import Tile
@@ -69,6 +71,7 @@ class Opened(msgspec.Struct, frozen=True, eq=False):
     margins: list[Array]
     claim: Claim | None = None
     """For the block's memory, so that the node's next block leaves room for it."""
+    sums: Sums | None = None
 
 
 def _integers(*names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
@@ -92,6 +95,7 @@ class _Native(ctypes.Structure):
         *_integers("value_type", "count", "repeats", "equal_rows", "superseded", "void_rows"),
         *((name, ctypes.c_double) for name in ("total", "absolute", "squares", "largest")),
         ("buffers", ctypes.c_int64 * 10),
+        ("sums", NativeSums),
     )
 
 
@@ -183,6 +187,10 @@ class BlockOpener(_Opener):
             self._quarters = labels_of(field).values
         self._dated = [np.zeros(len(self._quarters), kind) for kind in (np.int64, np.int64, np.float64)]
         native.dated_ones, native.dated_rows, native.dated_amounts = map(address, self._dated)
+        self._sums: SumsTally | None = None
+        if form.summed is not None:
+            firsts = [own[0] for own in self._labels]
+            self._sums = SumsTally(form, firsts, self._quarters, rows, native.sums)
 
     def open(self, bucket: Sequence[Tile] | Bucket) -> None:
         rows = bucket.rows if isinstance(bucket, Bucket) else sum(tile.rows for tile in bucket)
@@ -263,9 +271,14 @@ class BlockOpener(_Opener):
         native.void_rows += cell.rows - rows
         native.repeats += max(0, addends - 1)
         if rows:
-            native.settling, native.dated_field = Settling.ADD_EQUALS, -1
-            self._open_part([cell.as_one_row(total)], labels)
-            native.settling, native.dated_field = settling, dated
+            tile, tables = cell.as_one_row(total), native.sums.count
+            if self._sums:
+                (indices,) = dealing.numbers(tile, partial(self._indices_of, labels), 1)
+                by_mode = np.insert(indices[1:, 0], self._slice_mode, indices[0, 0]).tolist()
+                self._sums.add_cell(by_mode, cell.summed_by(dated, len(self._sums.stamps)))
+            native.settling, native.dated_field, native.sums.count = Settling.ADD_EQUALS, -1, 0
+            self._open_part([tile], labels)
+            native.settling, native.dated_field, native.sums.count = settling, dated, tables
 
     def _open_part(self, tiles: Sequence[Tile], labels: Labels) -> None:
         slices = Labels.concatenate([tile.labels for tile in tiles]).positions_in(labels).astype(np.uint32)
@@ -292,6 +305,8 @@ class BlockOpener(_Opener):
     def _begin(self, labels: Labels) -> None:
         self._extend(self._slice_mode, labels)
         self._ends.append(np.zeros(len(labels), np.int64))
+        if self._sums:
+            self._sums.begin(labels)
 
     @contextlib.contextmanager
     def _room_for(self, rows: int) -> Iterator[object]:
@@ -330,7 +345,8 @@ class BlockOpener(_Opener):
         ones, others, amounts = self._dated
         hours = hours_of_quarters(self._quarters, ones + others, ones + amounts)
         tally = Tally(native.repeats, native.superseded, native.void_rows, equals, hours)
-        return Opened(block, totals, tally, self._rows, labels, margins, self.entries.claim)
+        sums = self._sums.finish() if self._sums else None
+        return Opened(block, totals, tally, self._rows, labels, margins, self.entries.claim, sums)
 
     def _extend(self, mode: int, labels: Labels) -> None:
         margins, has_zeros = np.zeros(len(labels)), np.zeros(len(labels), np.bool_)

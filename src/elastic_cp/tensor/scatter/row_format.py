@@ -68,6 +68,8 @@ class RowFormat(msgspec.Struct, frozen=True, eq=False, dict=True):
     """By mode: labels that every node has been told, which therefore travel as numbers."""
     is_stored: bool = False
     """Whether the rows go into a dataset, which keeps their times to the second."""
+    summed: tuple[int, ...] | None = None
+    """The modes by whose labels a block sums each day's rows. None where no result will keep such sums."""
 
     @staticmethod
     def for_rows(schema: Schema, grid: Grid, pieces: int, rows: int) -> "RowFormat":

@@ -34,10 +34,11 @@ class WindowOpener(BlockOpener):
         super().__init__(form, lambda field: window.lists[self._fields[field] or 0], rows, binary, pool)
         self._dated_column = question.column_of(form.schema.dated_mode) if form.schema.dated_mode else None
         call("events_can_open", has_vectors := np.zeros(1, np.bool_))
-        are_events = not (binary or question.schema.value)
+        are_events = not (binary or question.schema.value or (self._sums and self._sums.needs_slices))
         self._parts = self._parts_of_keys(form) if are_events and has_vectors[0] else None
         self._parts_by_file: dict[int, dict[int, Array]] = {}
         self._dated_by_file: dict[int, Array] = {}
+        self._stamps_by_file: dict[int, Array] = {}
 
     def open_cuts(self, coming: Iterator[tuple[int, Cut]]) -> None:
         """Those of one bucket, each with the number of its file."""
@@ -91,6 +92,10 @@ class WindowOpener(BlockOpener):
         if (dated := self._dated_column) is not None:
             by_column[dated] = by_column.pop(dated)
             self._dated_by_file.setdefault(file, np.zeros(len(by_column[dated]), np.int64))
+            if self._sums and len(self._sums.stamps):
+                self._stamps_by_file[file] = self._sums.stamps.take(
+                    self._window.codes[file][dated], mode="clip"
+                )
         return by_column
 
     def _open_events(
@@ -103,7 +108,7 @@ class WindowOpener(BlockOpener):
             parts = self._parts_by_file[file]
             columns = np.array([(*cut.packed[at], address(own)) for at, own in parts.items()], np.int64)
             is_kept, its_live = self._window.marks(file, cut)
-            own = plain(cut.lengths), is_kept, self._dated_by_file.get(file)
+            own = plain(cut.lengths), is_kept, self._dated_by_file.get(file), self._stamps_by_file.get(file)
             described.append((address(columns), len(columns), len(cut.lengths), cut.size, *map(address, own)))
             arrays.append((columns, own))
             live += its_live

@@ -20,6 +20,7 @@ typedef struct {
     const uint32_t *lengths;
     const uint8_t *is_kept; /* or NULL */
     int64_t *dated_rows;    /* by the last column's numbers, or NULL */
+    const uint32_t *stamps; /* likewise, as in sums.h */
 } Events;
 
 typedef struct {
@@ -64,8 +65,30 @@ static void add_margins(const KeyLayout *layout) {
     }
 }
 
+/* A strip of keys, with their numbers in the last column. */
+INLINE void tally_sums(const Opening *opening, const KeyLayout *layout, const Events *events, const uint32_t *keys,
+                       const uint32_t *numbers, int count, int lacking) {
+    SumsStrip strip;
+    uint32_t kept[STRIP];
+    if (events->stamps)
+        look_up(events->stamps + events->columns[events->column_count - 1].column.least, numbers, count, strip.stamps);
+    else
+        memset(strip.stamps, 0, sizeof strip.stamps);
+    if (lacking) {
+        for (int i = 0, at = 0; i < count; at += keys[i++] != LEFT_OUT)
+            kept[at] = keys[i], strip.stamps[at] = strip.stamps[i];
+        keys = kept, count -= lacking;
+    }
+    for (int other = 0; other < layout->others; other++) {
+        uint32_t *rows = strip.rows[other + (other >= opening->slice_mode)];
+        for (int i = 0; i < count; i++) rows[i] = keys[i] >> layout->modes[other].shift & layout->modes[other].mask;
+    }
+    for (int i = 0; opening->sums.has_floats && i < count; i++) strip.values[i] = 1;
+    add_to_sums(&opening->sums, &strip, opening->modes, count);
+}
+
 /* Returns how many are LEFT_OUT. */
-INLINE int64_t make_keys(const Events *events, uint32_t *restrict keys) {
+INLINE int64_t make_keys(const Opening *opening, const KeyLayout *layout, const Events *events, uint32_t *restrict keys) {
     int64_t left_out = 0;
     for (int64_t start = 0; start < events->rows; start += STRIP, keys += STRIP) {
         int count = smaller(STRIP, events->rows - start), lacking = 0;
@@ -81,6 +104,7 @@ INLINE int64_t make_keys(const Events *events, uint32_t *restrict keys) {
             for (int i = 0; i < count; i++) keys[i] |= events->is_kept[start + i] ? 0 : LEFT_OUT;
         for (int i = 0; i < count; i++) lacking += keys[i] == LEFT_OUT;
         left_out += lacking;
+        if (opening->sums.count) tally_sums(opening, layout, events, keys, numbers, count, lacking);
         if (!events->dated_rows) continue;
         int64_t *dated = events->dated_rows + events->columns[events->column_count - 1].column.least;
         if (lacking)
@@ -91,9 +115,8 @@ INLINE int64_t make_keys(const Events *events, uint32_t *restrict keys) {
     return left_out;
 }
 
-INLINE void gather_keys(const Events *events, const uint32_t *slices, uint32_t *restrict keys, uint32_t *restrict ends,
-                        uint32_t *restrict gathered) {
-    bool are_all_kept = !make_keys(events, keys);
+INLINE void gather_keys(const Events *events, const uint32_t *slices, const uint32_t *keys, bool are_all_kept,
+                        uint32_t *restrict ends, uint32_t *restrict gathered) {
     for (int64_t label = 0; label < events->labels; keys += events->lengths[label++]) {
         uint32_t *to = gathered + ends[slices[label]], length = events->lengths[label], kept = 0;
         if (label + LABELS_AHEAD < events->labels)
@@ -207,7 +230,7 @@ VECTORISED Status events_open(Opening *opening, const Events *events, int64_t co
     SCRATCH(gathered, &buffers[GATHERED], room);
     for (const Events *own = events; own < events + count; slices += own++->labels) {
         SCRATCH(keys, &buffers[KEYS], own->rows + COPIED_KEYS);
-        gather_keys(own, slices, keys, ends, gathered);
+        gather_keys(own, slices, keys, !make_keys(opening, &layout, own, keys), ends, gathered);
     }
     int64_t most_keys = BATCH_KEYS + longest + 3 * WIDE_LANES;
     SCRATCH(sorted, &buffers[SORTED], 3 * most_keys);

@@ -115,6 +115,22 @@ INLINE void tally_dates(Opening *opening, const Layout *layout, const uint64_t *
     }
 }
 
+INLINE void tally_sums(const Opening *opening, const Layout *layout, const uint64_t *rows, int64_t count, int words) {
+    SumsStrip strip;
+    for (; count > 0; count -= STRIP, rows += STRIP * words) {
+        int own = smaller(STRIP, count);
+        uint32_t codes[STRIP];
+        Place dated = opening->dated_field < 0 ? (Place){0} : layout->fields[opening->dated_field];
+        for (int i = 0; i < own; i++) codes[i] = field_in(rows + i * words, dated);
+        look_up(opening->sums.stamps, codes, own, strip.stamps);
+        for (int mode = 0; mode < opening->modes; mode++)
+            for (int i = 0; i < own; i++) strip.rows[mode][i] = field_in(rows + i * words, layout->modes[mode]);
+        for (int i = 0; opening->sums.has_floats && i < own; i++)
+            strip.values[i] = value_of(field_in(rows + i * words, layout->fields[VALUE]), layout->value_type);
+        add_to_sums(&opening->sums, &strip, opening->modes, own);
+    }
+}
+
 INLINE void write_slices(Opening *opening, Layout *layout, const uint32_t *ends, int words) {
     uint64_t *gathered = opening->buffers[GATHERED].data, *sorted = opening->buffers[SORTED].data;
     uint32_t *marks = opening->buffers[MARKS].data;
@@ -131,6 +147,7 @@ INLINE void write_slices(Opening *opening, Layout *layout, const uint32_t *ends,
         if ((waiting += count) < WRITTEN_ROWS && slice + 1 < slices && slice - place->base < place->mask) continue;
         if (opening->settling == COUNT_EQUALS) count_equals(opening, layout, sorted, waiting, gathered, marks);
         if (opening->dated_field >= 0) tally_dates(opening, layout, sorted, waiting, words);
+        if (opening->sums.count) tally_sums(opening, layout, sorted, waiting, words);
         write_cells(opening, layout, sorted, waiting);
         waiting = 0, place->base = slice + 1;
     }

@@ -3,6 +3,7 @@
 
 #include "radix.h"
 #include "rows.h"
+#include "sums.h"
 
 /* What opening does with a field of the bodies, besides making modes of it. */
 typedef enum { UNUSED, CARRIED, COMPARED, ORDERING } Use;
@@ -31,6 +32,7 @@ typedef struct {
     int64_t value_type, count, repeats, equal_rows, superseded, void_rows;
     double total, absolute, squares, largest;
     Buffer buffers[5];
+    Sums sums;
 } Opening;
 
 /* An opened row is its slice, its other indices in order, its value, and then the fields that are not UNUSED.

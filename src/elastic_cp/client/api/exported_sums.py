@@ -1,0 +1,68 @@
+"""The sums by day and label that an export takes from the nodes: the job's own, and its warm start's."""
+
+import asyncio
+import math
+from collections.abc import Collection
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from elastic_cp.client.results import kept_sums
+from elastic_cp.client.results.sum_files import EARLIER, OWN, write_sums
+from elastic_cp.client.results.summary import Summary
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.fetching import fetch
+from elastic_cp.protocol.access.patience import Patience
+from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.stored import Folder
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.load.sums import files_of, total_of
+from elastic_cp.tensor.labelling import left_out
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.sums.tables import Sums
+
+
+async def fetched_sums(
+    control: Control, record: JobRecord, summary: Summary, patience: Patience
+) -> dict[str, Sums]:
+    """By whose they are. `summary` is the whole one."""
+    layout, warm, origin = record.layout, record.warm_start, summary.warm_start
+    assert layout
+    assert record.spec
+
+    async def packed(folder: Folder, index: int) -> Array:
+        data = await fetch(control, record.id, folder, index, "the sums by day and label", patience)
+        patience.moved()
+        return data
+
+    if not (parts := await every(map(partial(packed, layout.dictionaries), files_of(layout)))):
+        return {}
+    own = await asyncio.to_thread(total_of, parts, math.prod(layout.grid.counts))
+    found = {OWN: await asyncio.to_thread(kept_sums.as_exported, own, summary)}
+    if (
+        warm
+        and origin
+        and len(warm.rows.files) > 1
+        and not kept_sums.has_own_past(summary.dates, origin.dates)
+    ):
+        earlier = packing.unpack(await packed(warm.rows, 1), Sums)
+        found[EARLIER] = earlier.lacking(partial(_are_left_out, record.spec.options))
+    return found
+
+
+def _are_left_out(options: InputOptions, mode: str, labels: Labels) -> Array:
+    lists = (listed for name, listed in options.leave_out if name == mode)
+    found = [left_out.among(labels.to_arrow(), listed, but_for_zeros=options.strip_zeros) for listed in lists]
+    return np.asarray(np.any([np.zeros(len(labels), bool), *found], axis=0))
+
+
+def keep_sums(folder: Path, sums: dict[str, Sums], summary: Summary, omit: Collection[str]) -> None:
+    """`summary` is the exported one, which may lack dates."""
+    for whose, own in sums.items():
+        dated = summary.dates and (whose == OWN or (summary.warm_start and summary.warm_start.dates))
+        if kept := kept_sums.without_modes(own, omit, has_dates=bool(dated)):
+            write_sums(folder, whose, kept)

@@ -1,0 +1,123 @@
+"""The tables that a block fills while its tiles are opened. `native/blocks/sums.h` adds the rows."""
+
+import ctypes
+import math
+from collections.abc import Collection, Sequence
+
+import numpy as np
+
+from elastic_cp.libraries import address
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.days.calendar import HOURS_A_DAY
+from elastic_cp.tensor.days.hours import QUARTER_S
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.shown import is_kept_though_long
+from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.source import MOST_MODES, Schema
+from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Axes, Sums, Table, planned, total
+
+HOUR_BITS = 5
+"""A stamp has the row of a time's day above so many bits, and the row of its hour in them."""
+_HOUR_S = 3600
+
+
+def summed_modes(schema: Schema, slice_mode: int, public: Collection[str]) -> tuple[int, ...]:
+    """Those that get an axis. The long mode's labels may be riders, unless its name or the user says not."""
+    dated, named = schema.dated_mode, {name.strip().lower() for name in public}
+    return tuple(
+        at
+        for at, mode in enumerate(schema.modes)
+        if not (dated and mode.time_part and mode.sources == dated.sources)
+        and (at != slice_mode or is_kept_though_long(mode.name.lower(), named))
+    )
+
+
+class NativeSums(ctypes.Structure):
+    """As in sums.h."""
+
+    _fields_ = (
+        ("count", ctypes.c_int64),
+        ("has_floats", ctypes.c_int64),
+        ("stamps", ctypes.c_void_p),
+        ("tables", ctypes.c_void_p),
+    )
+
+
+class SumsTally:
+    """Keeps `native` pointed at its tables. Where the long mode has an axis, each bucket extends it."""
+
+    def __init__(
+        self, form: RowFormat, labels: Sequence[Labels], quarters: Array, rows: int, native: NativeSums
+    ) -> None:
+        """`labels` are by mode. `quarters` are the dated column's, by code."""
+        assert form.summed is not None
+        self._native, self._blocks = native, form.grid.blocks
+        self._modes = {form.schema.modes[at].name: at for at in form.summed}
+        self._long = next((name for name, at in self._modes.items() if at == form.grid.slice_mode), None)
+        self._labels, self.stamps = dict[str, Labels](), np.zeros(1, np.uint32)
+        if form.schema.dated_mode:
+            days, hours = (
+                np.unique(own, return_inverse=True)
+                for own in np.divmod(quarters // (_HOUR_S // QUARTER_S), HOURS_A_DAY)
+            )
+            self._labels = {DAY: Labels(days[0]), HOUR: Labels(hours[0])}
+            self.stamps = (days[1] << HOUR_BITS | hours[1]).astype(np.uint32)
+        self._labels |= {name: labels[at] for name, at in self._modes.items()}
+        native.has_floats, native.stamps = bool(form.schema.value or rows >> 32), address(self.stamps)
+        self._parts: list[Sums] = []
+        self._tables: dict[Axes, list[Array]] = {}
+        self._slices, self._slice_count = list[Labels](), 0
+        self._prepare(labels[form.grid.slice_mode])
+
+    @property
+    def needs_slices(self) -> bool:
+        return self._long is not None
+
+    def begin(self, slices: Labels) -> None:
+        """For each bucket in turn."""
+        if self.needs_slices:
+            self._prepare(slices)
+
+    def add_cell(self, rows: Sequence[int], by_code: Array) -> None:
+        """One cell of the tensor, with its row in each mode, and its sums by the dated column's code."""
+        places = {DAY: self.stamps >> HOUR_BITS, HOUR: self.stamps % (1 << HOUR_BITS)}
+        places |= {name: np.full(len(by_code), rows[at]) for name, at in self._modes.items()}
+        for axes, (*_, cells) in self._tables.items():
+            first = np.zeros(len(by_code), int)
+            np.add.at(cells[None], (first, *(places[axis] for axis in axes)), by_code.astype(cells.dtype))
+
+    def finish(self) -> Sums:
+        self._end_part()
+        parts, self._parts = self._parts, []
+        return total(parts, self._blocks).used().narrowed()
+
+    def _prepare(self, slices: Labels) -> None:
+        self._slice_count += len(slices)
+        sizes = {axis: len(own) for axis, own in self._labels.items()}
+        plan = planned(sizes | ({self._long: self._slice_count} if self._long else {}), self._blocks)
+        if plan != list(self._tables):
+            self._end_part()
+            self._tables = {axes: [] for axes in plan}
+        if self._long and any(self._long in axes for axes in plan):
+            self._slices.append(slices)
+            sizes[self._long] = len(slices)
+        self._described = np.zeros((len(plan), 1 + len(TIME) + MOST_MODES), np.int64)
+        for described, (axes, arrays) in zip(self._described, self._tables.items(), strict=True):
+            shape = [sizes[axis] for axis in axes]
+            if self._long in axes or not arrays:
+                arrays.append(np.zeros(shape, np.float64 if self._native.has_floats else np.uint32))
+            described[0] = address(arrays[-1])
+            for at, axis in enumerate(axes):
+                place = TIME.index(axis) if axis in TIME else len(TIME) + self._modes[axis]
+                described[1 + place] = math.prod(shape[at + 1 :])
+        self._native.count, self._native.tables = len(plan), address(self._described)
+
+    def _end_part(self) -> None:
+        tables = [
+            Table(axes, np.concatenate(arrays, axes.index(self._long)) if self._long in axes else arrays[0])
+            for axes, arrays in self._tables.items()
+        ]
+        if tables:
+            long = {self._long: Labels.concatenate(self._slices)} if self._long and self._slices else {}
+            self._parts.append(Sums.of(self._labels | long, tables))
+        self._tables, self._slices = {}, []
