@@ -12,7 +12,9 @@ from elastic_cp.protocol.access.summing import sum_on_nodes
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.nodes.messages import Leave
 from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.sums.tables import Sums, Table
 from tests.simulation import counting, inputs
 from tests.simulation.checkers import Violation, rest
 from tests.simulation.checkers.center import LABELS, as_labels
@@ -22,6 +24,9 @@ from tests.simulation.checkers.records import FINISHED
 PATIENCE_S = 180.0
 """For anything that must come true without faults. It spans a node's time set aside, and a late sweep."""
 EXPORT_STALL_S = 10.0
+
+
+_EARLIER_SUMS = Sums({"fare": Labels(np.arange(3))}, (Table(("fare",), np.ones(3)),))
 
 
 async def submit(
@@ -54,7 +59,7 @@ async def submit(
     world.submitting += 1
     try:
         return await world.control.submit(
-            spec, inputs.all_files() if upload else (), _earlier() if warm else None
+            spec, inputs.all_files() if upload else (), *((_earlier(), _EARLIER_SUMS) if warm else ())
         )
     finally:
         world.submitting -= 1

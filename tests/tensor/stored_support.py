@@ -37,6 +37,7 @@ from elastic_cp.tensor.stored.batches import batches
 from elastic_cp.tensor.stored.columns import range_grid, stored_form
 from elastic_cp.tensor.stored.rewriting import Plan
 from elastic_cp.tensor.stored.window import Question
+from elastic_cp.tensor.sums.tally import summed_modes
 
 EPOCH, SALT = Epoch("job", 1), bytes(range(16))
 ME = Member(
@@ -117,6 +118,7 @@ class HeldDataset:
         form = RowFormat(
             inputs.schema, range_grid(len(inputs.schema.modes), long_mode, count), Settling.ADD_EQUALS, 1, 0
         )
+        form = replace(form, summed=summed_modes(inputs.schema, long_mode, ()))
         for block, own in enumerate(ranges.by_range(tile_files(inputs.sources), count)):
             request = OpenWindow(
                 EPOCH,

@@ -1,8 +1,9 @@
 """P1 to P5, judged at every write of a job's record, every deletion of a file, and every export."""
 
+import itertools
 import math
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.protocol.train.predicting import GRACE_S
 from elastic_cp.tensor.labelling.dictionary import Dictionary
+from elastic_cp.tensor.sums.tables import Sums, total
 from tests.simulation import counting, inputs
 from tests.simulation.checkers.center import ORIGIN
 from tests.simulation.checkers.numbers import kept_numbers
@@ -86,6 +88,10 @@ class RecordChecker:
             if record.layout.dataset:
                 self._center.tensors[record.spec.settings.seed] = self.tensor_of_dataset(record)
             self._check_layout(record.layout)
+        if record.layout and (
+            not old.layout or old.layout.dictionaries.path != record.layout.dictionaries.path
+        ):
+            self._check_sums(record.layout)
         if record.layout and old.layout and record.layout.blocks:
             self._check_new_copies(old.layout.blocks, record.layout.blocks)
         if record.layout and old.layout and record.layout.loaded > old.layout.loaded:
@@ -167,6 +173,22 @@ class RecordChecker:
             self._complain(f"loading: found {found} (nonzeros, total, repeats, shape), and not {wanted}")
         self._check_durable(layout.dictionaries, "a dictionary")
 
+    def _check_sums(self, layout):
+        """Whether they were loaded or made again, they count each row once."""
+        parts = self._load(layout.dictionaries, Sums, slice(layout.sharding.count, None))
+        if not parts or None in parts:
+            return self._complain("loading: the sums by label are committed, and were never written")
+        sums, entries = total(parts), self._center.tensor_of(layout.problem).entries
+        modes = [at for at, mode in enumerate(layout.schema.modes) if mode.name in sums.labels]
+        wanted, cells = Counter(), sums.over(*(layout.schema.modes[at].name for at in modes))
+        for cell, value in entries.items():
+            wanted[tuple(cell[at] for at in modes)] += value
+        labels = [sums.labels[layout.schema.modes[at].name].to_list() for at in modes]
+        found = Counter(dict(zip(itertools.product(*labels), cells.ravel().tolist(), strict=True)))
+        if found != wanted or len(modes) < len(layout.schema.modes) - 1:
+            self._complain("loading: the sums by label do not count each row once")
+        return None
+
     def _check_new_copies(self, old, new):
         for name in sorted(folder_files(new).keys() - (folder_files(old) if old else {})):
             if len({file.place.machine for file in self._copies(name, folder_files(new)[name])}) < 2:
@@ -205,7 +227,8 @@ class RecordChecker:
     def _check_version(self, record, manifest):
         layout, what = record.layout, f"version {manifest.version}"
         self._check_durable(manifest.shards, what)
-        shards, dictionaries = self._load(manifest.shards, Shard), self._load(layout.dictionaries, Dictionary)
+        shards = self._load(manifest.shards, Shard)
+        dictionaries = self._load(layout.dictionaries, Dictionary, slice(layout.sharding.count))
         if None in shards:
             return
         pieces, center = [], [[] for _ in inputs.MODES]
@@ -331,8 +354,8 @@ class RecordChecker:
             if file.durable_at < math.inf and xxhash.xxh3_64_intdigest(file.data) == stored.checksum
         ]
 
-    def _load(self, folder, kind):
-        copies = (self._copies(name, stored) for name, stored in folder_files(folder).items())
+    def _load(self, folder, kind, part=slice(None)):
+        copies = (self._copies(name, stored) for name, stored in list(folder_files(folder).items())[part])
         return [packing.unpack(packing.as_array(files[0].data), kind) if files else None for files in copies]
 
 

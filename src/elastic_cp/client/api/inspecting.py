@@ -69,9 +69,7 @@ def _without_private_labels(
     for mode in found.modes:
         part, labels = names.made_from(mode.name)[1], partial(text_array, mode.busiest)
         is_public = privacy.is_public(mode.name, part, mode.size, labels, named)
-        common = (
-            _surely_common(mode, longest) if has_riders and is_public_by_name(mode.name, ()) else ()
-        )
+        common = _surely_common(mode, longest) if has_riders and is_public_by_name(mode.name, ()) else ()
         modes.append(mode if is_public else replace(mode, busiest=common, is_private=not common))
     dates = [datetime.date.fromisoformat(day) for day in found.rows_by_day]
     shows_dates = any(

@@ -29,7 +29,7 @@ _LET_GO = (
 async def without_erased(
     control: Control, dataset: DatasetRecord, spec: Spec, rows: Mapping[str, EarlierRows], sums: Sums | None
 ) -> tuple[Spec, Mapping[str, EarlierRows], Sums | None]:
-    """Also for a warm start's rows and sums. If the erasures are out of reach, `dataset show` lists the job."""
+    """`rows` and `sums` are a warm start's. If erasures are out of reach, `dataset show` lists the job."""
     assert dataset.schema
     if not (rows or spec.options.unknown or any(own.labels for own in spec.options.where)):
         return spec, rows, sums
