@@ -138,8 +138,9 @@ def test_the_sums_of_a_datasets_window_are_exact(tmp_path, value):
 
 
 def test_a_full_window_has_three_small_tables():
-    sizes = {DAY: 56, HOUR: 24, "station": 12_000, "fare": 5}
+    sizes = {DAY: 56, HOUR: 24, "station": 12_000, "fare": 9}
     assert set(planned(sizes, 32)) == {(DAY, "station", "fare"), (HOUR, "station"), (DAY, HOUR, "fare")}
+    assert planned(sizes, 512) == planned(sizes, 32, has_outages=False)
     assert set(planned(sizes, 512)) == {(DAY, "station"), (HOUR, "station"), (DAY, HOUR, "fare")}
 
 

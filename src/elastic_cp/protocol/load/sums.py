@@ -28,7 +28,8 @@ def with_sums(form: RowFormat, spec: Spec) -> RowFormat:
     if form.is_stored or spec.assigns:
         return form
     public = msgspec.json.decode(spec.notes.get(PUBLIC_NOTE, "[]"), type=list[str])
-    return msgspec.structs.replace(form, summed=summed_modes(form.schema, form.grid.slice_mode, public))
+    summed = summed_modes(form.schema, form.grid.slice_mode, public)
+    return msgspec.structs.replace(form, summed=summed, has_outages=spec.options.unknown is not None)
 
 
 def shard_of(sharding: Sharding, block: int) -> int:

@@ -70,6 +70,7 @@ class RowFormat(msgspec.Struct, frozen=True, eq=False, dict=True):
     """Whether the rows go into a dataset, which keeps their times to the second."""
     summed: tuple[int, ...] | None = None
     """The modes by whose labels a block sums each day's rows. None where no result will keep such sums."""
+    has_outages: bool = False
 
     @staticmethod
     def for_rows(schema: Schema, grid: Grid, pieces: int, rows: int) -> "RowFormat":

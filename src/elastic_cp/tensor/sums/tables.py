@@ -20,8 +20,8 @@ from elastic_cp.tensor.labelling.labels import Labels
 DAY, HOUR = TIME = "%day", "%hour"
 """Their labels are days from 1970 and hours from midnight, in rising order. Undated rows have neither."""
 
-MOST_CELLS, MOST_HOURLY_CELLS = 1 << 22, 1 << 20
-"""Of one table. A full window of 12,000 stations and five fares has 3.4 million cells without its hours."""
+MOST_CELLS, MOST_HOURLY_CELLS = 1 << 23, 1 << 20
+"""Of one table. A full window of 12,000 stations and nine fares has 6 million cells without its hours."""
 USUAL_BLOCKS = 32
 """Every block sends its tables, so with more of them a table of several modes must be smaller."""
 
@@ -163,11 +163,15 @@ def _type_of_sums(*addends: Array) -> type[np.generic]:
     return np.uint64 if all(map(_are_counts, addends)) else np.float64
 
 
-def planned(sizes: Mapping[str, int], blocks: int = 1) -> list[Axes]:
-    """The finest tables of axes that have these sizes."""
+def planned(sizes: Mapping[str, int], blocks: int = 1, has_outages: bool = True) -> list[Axes]:
+    """The finest tables of axes that have these sizes.
+
+    A table of all modes leaves a dark station out of the fares too, so it may be larger beside outages.
+    """
     time, modes = tuple(axis for axis in TIME if axis in sizes), [axis for axis in sizes if axis not in TIME]
     day, hour, share = time[:1], time[1:], min(1.0, USUAL_BLOCKS / blocks)
-    limits = [((*time, *modes), share * MOST_HOURLY_CELLS), ((*day, *modes), share * MOST_CELLS)]
+    joint = MOST_CELLS if has_outages else MOST_HOURLY_CELLS
+    limits = [((*time, *modes), share * MOST_HOURLY_CELLS), ((*day, *modes), share * joint)]
     for mode in modes:
         limits += [((*time, mode), share * MOST_HOURLY_CELLS), ((*hour, mode), MOST_HOURLY_CELLS)]
         limits += [((*day, mode), MOST_CELLS), ((mode,), MOST_CELLS)]

@@ -52,6 +52,7 @@ class SumsTally:
         """`labels` are by mode. `quarters` are the dated column's, by code."""
         assert form.summed is not None
         self._native, self._blocks = native, form.grid.blocks
+        self._has_outages = form.has_outages
         self._modes = {form.schema.modes[at].name: at for at in form.summed}
         self._long = next((name for name, at in self._modes.items() if at == form.grid.slice_mode), None)
         self._labels, self.stamps = dict[str, Labels](), np.zeros(1, np.uint32)
@@ -65,7 +66,8 @@ class SumsTally:
         self._labels |= {name: labels[at] for name, at in self._modes.items()}
         native.has_floats, native.stamps = bool(form.schema.value or rows >> 32), address(self.stamps)
         self._parts: list[Sums] = []
-        self._tables: dict[Axes, list[Array]] = {}
+        self._tables: dict[Axes, list[tuple[Array, Array]]] = {}
+        """The parts of each, as its cells and their low bytes."""
         self._slices, self._slice_count = list[Labels](), 0
         self._prepare(labels[form.grid.slice_mode])
 
@@ -82,7 +84,7 @@ class SumsTally:
         """One cell of the tensor, with its row in each mode, and its sums by the dated column's code."""
         places = {DAY: self.stamps >> HOUR_BITS, HOUR: self.stamps % (1 << HOUR_BITS)}
         places |= {name: np.full(len(by_code), rows[at]) for name, at in self._modes.items()}
-        for axes, (*_, cells) in self._tables.items():
+        for axes, (*_, (cells, _)) in self._tables.items():
             first = np.zeros(len(by_code), int)
             np.add.at(cells[None], (first, *(places[axis] for axis in axes)), by_code.astype(cells.dtype))
 
@@ -94,29 +96,33 @@ class SumsTally:
     def _prepare(self, slices: Labels) -> None:
         self._slice_count += len(slices)
         sizes = {axis: len(own) for axis, own in self._labels.items()}
-        plan = planned(sizes | ({self._long: self._slice_count} if self._long else {}), self._blocks)
+        plan = planned(
+            sizes | ({self._long: self._slice_count} if self._long else {}), self._blocks, self._has_outages
+        )
         if plan != list(self._tables):
             self._end_part()
             self._tables = {axes: [] for axes in plan}
         if self._long and any(self._long in axes for axes in plan):
             self._slices.append(slices)
             sizes[self._long] = len(slices)
-        self._described = np.zeros((len(plan), 1 + len(TIME) + MOST_MODES), np.int64)
+        self._described = np.zeros((len(plan), 2 + len(TIME) + MOST_MODES), np.int64)
         for described, (axes, arrays) in zip(self._described, self._tables.items(), strict=True):
             shape = [sizes[axis] for axis in axes]
             if self._long in axes or not arrays:
-                arrays.append(np.zeros(shape, np.float64 if self._native.has_floats else np.uint32))
-            described[0] = address(arrays[-1])
+                kind = np.float64 if self._native.has_floats else np.uint32
+                arrays.append((np.zeros(shape, kind), np.zeros(shape, np.uint8)))
+            described[:2] = list(map(address, arrays[-1]))
             for at, axis in enumerate(axes):
                 place = TIME.index(axis) if axis in TIME else len(TIME) + self._modes[axis]
-                described[1 + place] = math.prod(shape[at + 1 :])
+                described[2 + place] = math.prod(shape[at + 1 :])
         self._native.count, self._native.tables = len(plan), address(self._described)
 
     def _end_part(self) -> None:
-        tables = [
-            Table(axes, np.concatenate(arrays, axes.index(self._long)) if self._long in axes else arrays[0])
-            for axes, arrays in self._tables.items()
-        ]
+        tables = []
+        for axes, parts in self._tables.items():
+            arrays = [np.add(cells, low_bytes, out=cells) for cells, low_bytes in parts]
+            whole = np.concatenate(arrays, axes.index(self._long)) if self._long in axes else arrays[0]
+            tables.append(Table(axes, whole))
         if tables:
             long = {self._long: Labels.concatenate(self._slices)} if self._long and self._slices else {}
             self._parts.append(Sums.of(self._labels | long, tables))

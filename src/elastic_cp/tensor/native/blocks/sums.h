@@ -8,6 +8,7 @@ enum { HOUR_BITS = 5 /* of a stamp, below its day */ };
 /* A stride is 0 for an axis that the table lacks. */
 typedef struct {
     void *cells;
+    uint8_t *low_bytes; /* Of counts, which carry into `cells`. They are small enough to stay in the cache. */
     int64_t day_stride, hour_stride, strides[MAX_MODES];
 } SumsTable;
 
@@ -35,9 +36,11 @@ INLINE void add_to_sums(const Sums *sums, const SumsStrip *strip, int modes, int
         }
         double *restrict floats = table->cells;
         uint32_t *restrict counts = table->cells;
+        uint8_t *restrict low_bytes = table->low_bytes;
         if (sums->has_floats)
             for (int i = 0; i < count; i++) floats[cells[i]] += strip->values[i];
         else
-            UNROLLED for (int i = 0; i < count; i++) counts[cells[i]]++;
+            UNROLLED for (int i = 0; i < count; i++)
+                if (__builtin_expect(!++low_bytes[cells[i]], 0)) counts[cells[i]] += 256;
     }
 }
