@@ -24,8 +24,8 @@ from elastic_cp.client.api.result import Result
 from elastic_cp.client.indices import counted_as, renumbered
 from elastic_cp.client.input_names import dataset_in, paths_in
 from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, with_list_read
-from elastic_cp.client.status import Node, Status, too_few_machines
 from elastic_cp.client.results.kept_sums import to_hand_on
+from elastic_cp.client.status import Node, Status, too_few_machines
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
 from elastic_cp.cluster import local
