@@ -4,7 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from elastic_cp import InputError, anomalies, assign, fit, score, verify
+from elastic_cp import InputError, anomalies, assign, expected, fit, score, verify
 from tests.cli.alike_weeks import MODES, at, period, week
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -12,6 +12,35 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 def assigned(result, data, cluster, out, **options):
     return pd.read_parquet(assign(result, data, out=out, cluster=cluster, **options))["count"].sum()
+
+
+def test_a_number_beside_single_events_is_no_count_once_that_is_said(cluster, tmp_path):
+    result, taps = fit(week(0, cards=60), 1, cluster=cluster, modes=MODES), week(1, cards=60)
+    later, said = taps.assign(rides_left=taps.index % 10), {"count_rows": True}
+    assert assigned(result, later, cluster, tmp_path / "out", **said) == pytest.approx(len(taps))
+    assert list(anomalies(result, later, ["station"], **said)) == list(anomalies(result, taps, ["station"]))
+    assert sum(expected(result, "station", beside=later, **said)["observed"].to_pylist()) == len(taps)
+    assert score(result, later, cluster=cluster, **said).total == len(taps)
+    warm = fit(later, cluster=cluster, warm_start=result, **said)
+    assert assigned(warm, later, cluster, tmp_path / "again") == pytest.approx(len(taps))
+
+
+def test_rows_are_counted_beside_a_result_of_counts_but_not_of_amounts(cluster, tmp_path):
+    before, taps = week(0, cards=60), week(1, cards=60)
+    result = fit(before.assign(count=1), 1, cluster=cluster, modes=MODES)
+    assert not anomalies(result, taps, ["station"], count_rows=True)
+    assert assigned(result, taps, cluster, tmp_path / "out", count_rows=True) == pytest.approx(len(taps))
+    result = fit(before.assign(cents=250), 1, cluster=cluster, modes=MODES, value="cents", value_is="amount")
+    with pytest.raises(InputError, match="sums of 'cents'"):
+        anomalies(result, taps, ["station"], count_rows=True)
+
+
+def test_a_dataset_remembers_that_a_new_number_is_no_count(cluster, tmp_path):
+    weeks, dataset = [week(number, cards=20) for number in range(3)], cluster.dataset(tmp_path.name)
+    dataset.add(weeks[0], modes=["card", "station", "time", "fare"])
+    dataset.add(weeks[1].assign(rides_left=weeks[1].index % 10), count_rows=True)
+    dataset.add(weeks[2].assign(rides_left=weeks[2].index % 10))
+    assert fit(dataset, 1, cluster=cluster).summary.total == sum(map(len, weeks))
 
 
 def test_a_new_number_beside_exact_times_is_refused_with_words_that_work(cluster, tmp_path):

@@ -53,9 +53,6 @@ def test_files_have_their_datasets_period_under_another_start_of_the_day(cluster
     assert fit(taps, cluster=cluster, warm_start=stored).summary.dates == stored.summary.dates
 
 
-@pytest.mark.xfail(
-    strict=True, reason="journal/bugs/cards-issued-on-the-day-set-the-clock.md", raises=AssertionError
-)
 def test_anomalies_do_not_go_by_days_of_issue_that_are_mostly_the_rows_own(cluster):
     def issued(taps):
         cards = pd.factorize(taps.card, sort=True)[0]

@@ -4,21 +4,12 @@ import pytest
 
 from elastic_cp import anomalies, fit
 from tests.cli.alike_weeks import MODES, Outage, at, week
-from tests.client.test_report import what_changed
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
 def still(entry):
     return pytest.mark.xfail(strict=True, reason=f"journal/bugs/{entry}.md", raises=AssertionError)
-
-
-@still("weekdays-from-sunday-are-misnamed")
-def test_weekdays_that_are_numbered_from_sunday_are_not_misnamed(cluster):
-    before, after = (week(n).assign(weekday=lambda own: (own.time.dt.day_of_week + 1) % 7) for n in (0, 1))
-    first = fit(before, 1, cluster=cluster, modes=["card", "station", "weekday"])
-    later = fit(after.query("weekday != 1 or index % 2 == 0"), cluster=cluster, warm_start=first)
-    assert "Tuesday" not in what_changed(later)
 
 
 @still("a-filter-can-empty-an-unnamed-end")

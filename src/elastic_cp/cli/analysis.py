@@ -27,6 +27,7 @@ def expected(
     unknown: later_input.Unknown = None,
     where: later_input.Where = None,
     multiline: later_input.Multiline = False,
+    count_rows: later_input.CountRows = False,
     cluster: Annotated[Path | None, Option(help="Have this cluster's nodes read --beside.")] = None,
     as_json: p.Json = False,
 ) -> None:
@@ -46,6 +47,7 @@ def expected(
             unknown=unknown,
             where=where or None,
             multiline=multiline,
+            count_rows=count_rows,
             cluster=cluster,
         )
     for note in notes:

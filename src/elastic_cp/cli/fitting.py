@@ -91,7 +91,9 @@ def demo(out: p.Out = "demo-result", overwrite: p.Overwrite = False) -> None:
         generated = elastic_cp.generate(folder, _DEMO_RIDERS, _DEMO_STATIONS)
         say(f"generated {generated.nnz:,} nonzeros (--riders {_DEMO_RIDERS} --stations {_DEMO_STATIONS})")
         with watching(None) as on_status:
-            result = elastic_cp.fit(folder, _DEMO_RANK, out, overwrite=overwrite, on_status=on_status)
+            result = elastic_cp.fit(
+                folder, _DEMO_RANK, out, week_starts="monday", overwrite=overwrite, on_status=on_status
+            )
     page = result.report()
     announce(result.summary, out, as_json=False)
     answer(f"report: {page}")

@@ -11,6 +11,9 @@ Unknown = Annotated[
     str | None, Option(metavar="FILE", help="What was not observed of INPUT, such as outages.")
 ]
 Multiline = Annotated[bool, Option("--multiline", help="Quoted CSV cells of INPUT may hold line breaks.")]
+CountRows = Annotated[
+    bool, Option("--count-rows", help="Each row of INPUT counts 1, whatever its columns are named.")
+]
 Where = Annotated[
     list[str] | None,
     Option(metavar="COLUMN=LABELS", help="In place of the result's filters. '' applies none."),

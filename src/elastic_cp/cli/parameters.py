@@ -159,6 +159,13 @@ class ReadingFlags:
     day_starts: Annotated[
         str | None, _input(metavar="HH:MM", help="Earlier times of day count for the date before.")
     ] = None
+    week_starts: Annotated[
+        str | None,
+        _input(
+            metavar="DAY",
+            help="Where numbered days or hours of the week begin, such as monday, or sunday=1.",
+        ),
+    ] = None
 
     def options(self) -> Options:
         # A switch that is not given is not turned off: a warm start may have it from the earlier result.

@@ -181,6 +181,7 @@ def anomalies(
     unknown: later_input.Unknown = None,
     where: later_input.Where = None,
     multiline: later_input.Multiline = False,
+    count_rows: later_input.CountRows = False,
     value_is: Annotated[
         Literal["count", "amount"] | None, Option(help="What the value is, unless the result records that.")
     ] = None,
@@ -194,7 +195,7 @@ def anomalies(
     as_json: p.Json = False,
 ) -> None:
     """List where INPUT departs from what a result expects, worst first."""
-    from elastic_cp.client.results.modes import label_text, time_of
+    from elastic_cp.client.results.modes import label_text, numbering_of, time_of
     from elastic_cp.tensor.days.calendar import DAY_NAMES
 
     result, names = elastic_cp.Result(result_dir), by.split(",")
@@ -212,6 +213,7 @@ def anomalies(
             unknown=unknown,
             where=where or None,
             multiline=multiline,
+            count_rows=count_rows,
             value_is=value_is,
             earlier=earlier or None,
             read_alike=read_alike,
@@ -225,12 +227,14 @@ def anomalies(
         answer("no anomalies in what could be judged" if is_partial else "no anomalies")
     else:
         times = {name: time_of(result, name) if name in result.modes else "weekday" for name in names}
+        numberings = {name: numbering_of(result, name) for name in (*names, "weekday")}
 
         def cells(labels: dict[str, Any]) -> list[str]:
             if None in labels.values():
-                whole = DAY_NAMES[labels["weekday"]] if "weekday" in labels else "the input"
+                day = labels.get("weekday")
+                whole = "the input" if day is None else DAY_NAMES[numberings["weekday"].place(day, "weekday")]
                 return [f"all of {whole}", *[""] * (len(names) - 1)]
-            return [label_text(label, times[name]) for name, label in labels.items()]
+            return [label_text(label, times[name], numberings[name]) for name, label in labels.items()]
 
         rows = [
             [*cells(each.labels), f"{each.observed:,.0f}", f"{each.expected:,.1f}", f"{each.score:.1f}"]

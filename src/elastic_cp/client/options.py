@@ -59,6 +59,7 @@ class Options(TypedDict, total=False):
     leave_out: Mapping[str, Location | Iterable[object]] | None
     where: Where
     day_starts: time | str | None
+    week_starts: str | None
     unknown: Any
     """A file, or a table in any form that `fit` takes."""
     absent: Literal["zero", "unknown"] | None
@@ -87,6 +88,7 @@ _CHECKED_AS: dict[str, Any] = {
     "where": list[Condition] | None,
     "day_starts": str | None,
 }
+_DAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
 _RANGES = {
     "rank": (1, MAX_RANK),
     "period": (1, 2**31 - 1),
@@ -129,6 +131,7 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
 
                 days = spelled_out(_listed(value), values.get("since"), values.get("until"))
                 plain = [_day(flag, day) for day in days]
+            plain = _week_start(value) if value is not None and name == "week_starts" else plain
             plain = _listed(value) if value is not None and name in ("key", "public", "fix") else plain
             plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())
             values[name] = msgspec.convert(plain, _CHECKED_AS.get(name, int))
@@ -192,6 +195,18 @@ def _day(flag: str, given: object) -> object:
     if re.search("[1-9]", found[2] or ""):
         raise InputError(f"{flag} takes a date without a time of day, such as {found[1]}, not {given}")
     return found[1]
+
+
+def _week_start(given: object) -> str:
+    """In one spelling, like `sunday` or `sunday=1`."""
+    day, sign, number = (each.strip() for each in str(given).lower().partition("="))
+    days = [name for name in _DAYS if day in (name, name[:3])]
+    if not days or sign + number not in ("", "=0", "=1"):
+        raise InputError(
+            "--week-starts takes the day with which the numbers begin, such as monday or sunday, and perhaps "
+            f"its number, as in sunday=0 or sunday=1; not {given!r}"
+        )
+    return days[0] + sign + number
 
 
 def _has_controls(text: str) -> bool:

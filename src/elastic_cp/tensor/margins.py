@@ -14,9 +14,11 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.days.calendar import (
     EPOCH,
+    FROM_MONDAY,
     HOURS_A_DAY,
     HOURS_A_WEEK,
     DayHours,
+    Numbering,
     Time,
     hours_of,
     joined_hours,
@@ -48,6 +50,8 @@ class Clock(msgspec.Struct, frozen=True):
     """A mode of the day's hours."""
     slots: int
     """Into how many equal parts the week is cut."""
+    numbering: Numbering = FROM_MONDAY
+    """Of `days`."""
 
     @property
     def modes(self) -> list[str]:
@@ -66,8 +70,9 @@ class Clock(msgspec.Struct, frozen=True):
 
     def _labelled(self, batch: Batch, mode: str, time: Time) -> Array:
         labels, codes = encode_column(batch.labels[self.modes.index(mode)])
-        if (hours := hours_of(arrow := labels.to_arrow(), time)) is None:
-            odd = (arrow[row] for row in range(len(arrow)) if hours_of(arrow[row : row + 1], time) is None)
+        if (hours := hours_of(arrow := labels.to_arrow(), time, self.numbering)) is None:
+            each = (arrow[row : row + 1] for row in range(len(arrow)))
+            odd = (one[0] for one in each if hours_of(one, time, self.numbering) is None)
             raise InputError(f"the input has the {mode} {next(odd, arrow[0])}, which is no {time}")
         return hours.take(codes)
 

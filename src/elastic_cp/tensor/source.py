@@ -150,6 +150,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Of a dataset: what erasures took out of its filters, as `unlisting.py` keeps it."""
     day_starts: str | None = None
     """Like `04:00`. An earlier time of day counts for the date before."""
+    week_starts: str | None = None
+    """Like `sunday` or `sunday=1`: how numbered days and hours of the week count. It changes no label."""
     unknown: Unknown | None = None
     """Cells and times that were not observed."""
     keeps_times: bool = False
@@ -395,10 +397,6 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The columns of dates that are no modes, where a period must be held against them."""
     same_dates: tuple[str, ...] = ()
     """Once all rows are read: the modes of other columns that have each row's date, and so its outages."""
-    near_dates: str | None = None
-    """Likewise, where no mode tells a row's date: the first that has that date in most rows."""
-    far_dates: tuple[str, ...] = ()
-    """Likewise the modes that have it in at most half of the rows, as days of issue do."""
     keeps_zeros: bool = False
     """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 
@@ -418,11 +416,6 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         """The first mode whose column tells a row's date."""
         dated = (mode for mode in self.modes if mode.time_part and not mode.undated)
         return next((mode for mode in dated if self.dated_by in (None, mode.name)), None)
-
-    @property
-    def period_mode(self) -> Mode | None:
-        """The mode whose times lie in the tensor's period."""
-        return self.mode_called(self.near_dates) if self.near_dates else self.dated_mode
 
 
 class Numerals(msgspec.Struct, frozen=True, array_like=True):

@@ -20,7 +20,7 @@ from elastic_cp.client.changes.verdict import CLOSED
 from elastic_cp.client.changes.weeks import Weeks
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
-from elastic_cp.client.results.modes import has_the_dates
+from elastic_cp.client.results.modes import has_the_dates, numbering_of
 from elastic_cp.client.results.observed import Doubts, doubts_of
 from elastic_cp.client.results.withheld import may_be_withheld
 from elastic_cp.errors import InputError
@@ -112,9 +112,10 @@ def findings(
     found = judged(asked, cells, shape[:asked_for], is_counted=all(own.is_counted for own in earlier))
 
     _name_the_doubts(found)
+    days = numbering_of(results[0], WEEKDAY)
     anomalies = [
         Anomaly(
-            dict.fromkeys(asked.by) | ({} if day is None else {WEEKDAY: day}),
+            dict.fromkeys(asked.by) | ({} if day is None else {WEEKDAY: days.label(day, "weekday")}),
             _rounded(after),
             _rounded(before),
             score,
@@ -261,7 +262,7 @@ def _times(asked: Question, result: ResultFolder, now: Period) -> Sequence[Any]:
         return [_one_date(asked.clock.days, own) for own in now.timeline.by_weekday()]
     labels = result.labels(asked.clock.days)
     if (weekdays := named_weekdays(labels)) is None:
-        return range(HOURS_A_WEEK)
+        return [asked.clock.numbering.label(place, asked.clock.time) for place in range(HOURS_A_WEEK)]
     names = dict(zip(weekdays.tolist(), labels.to_pylist(), strict=True))
     return [names.get(day, name) for day, name in enumerate(DAY_NAMES)]
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client.anomalies.periods import Axis, Period
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import has_the_dates
+from elastic_cp.client.results.modes import has_the_dates, numbering_of
 from elastic_cp.client.results.observed import UNOBSERVED, folding_of, own_doubts_at
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import decoded
@@ -80,7 +80,7 @@ def _observed(
         time = times.get(name)
         if name in numbers:
             indices[numbers[name]] = rows
-        elif time and (hours := hours_of(own, time)) is not None:
+        elif time and (hours := hours_of(own, time, numbering_of(result, name))) is not None:
             hours %= HOURS_A_WEEK
             lost = lost / np.bincount(hours)[hours[rows]]
             indices |= {} if time == "hour" else {day: hours[rows] // HOURS_A_DAY}
@@ -108,7 +108,9 @@ def known(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, like:
         labels = np.outer(labels, own_doubts_at(result, axis.mode, axis.texts) < UNOBSERVED).ravel()
     times: dict[str | None, Time] = {clock.hours: "hour", clock.days: clock.time} if clock else {}
     for mode in (mode for mode in result.exported_modes if mode in times):
-        if (hours := hours_of(own := result.labels(mode), times[mode])) is not None:
+        if (
+            hours := hours_of(own := result.labels(mode), times[mode], numbering_of(result, mode))
+        ) is not None:
             days, hours = np.divmod(
                 hours[own_doubts_at(result, mode, own) >= UNOBSERVED] % HOURS_A_WEEK, HOURS_A_DAY
             )

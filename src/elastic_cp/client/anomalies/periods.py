@@ -13,7 +13,7 @@ import pyarrow as pa
 from elastic_cp.client.anomalies.days import Timeline, spread_over_hours
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.modes import has_the_dates, is_of_dates
+from elastic_cp.client.results.modes import has_the_dates, is_of_dates, numbering_of
 from elastic_cp.client.results.strays import without_strays
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -145,7 +145,7 @@ def _by_day(cells: Array, slots: int) -> Array:
 
 
 def _by_hour(result: ResultFolder, mode: str, time: Time, hours: int) -> Array:
-    if (places := hours_of(result.labels(mode), time)) is None:
+    if (places := hours_of(result.labels(mode), time, numbering_of(result, mode))) is None:
         raise InputError(f"{result.location} has labels of {mode!r} that are no {time}")
     parts = without_strays(result, [mode] * (time != "hour")).get(mode, np.ones(1))
     return _summed(result.matrix(mode) * parts[:, None], places % hours, hours)

@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 import msgspec
 
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import has_other_dates, mode_of_days, time_of
+from elastic_cp.client.results.modes import has_other_dates, mode_of_days, numbering_of, time_of
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK
 from elastic_cp.tensor.margins import MOST_CELLS, Clock, check_size
@@ -101,7 +101,9 @@ def question(result: ResultFolder, by: Sequence[str]) -> Question:
     has_hours = kind == "hour-of-week" or (hours is not None and hours not in modes)
     if has_hours and modes and 4 * HOURS_A_WEEK * math.prod(sizes) <= MOST_CELLS:
         slots = HOURS_A_WEEK
-    clock = Clock(tuple(modes), days, kind, None if kind == "hour-of-week" else hours, slots)
+    clock = Clock(
+        tuple(modes), days, kind, None if kind == "hour-of-week" else hours, slots, numbering_of(result, days)
+    )
     return Question(list(by), modes, time, clock, is_by_hour, hour)
 
 

@@ -159,7 +159,7 @@ class Cluster:
         rows = (earlier.modes, warm.rows_of(earlier, settings, assigned, named)) if earlier else None
         reading = warm.reading_as(earlier, values) if earlier else InputOptions.for_new_job(values)
         if earlier and assigned:
-            sayable = "multiline", "since", "until", "closed", "unknown", "where"
+            sayable = "multiline", "count_rows", "value", "since", "until", "closed", "unknown", "where"
             own = {name: getattr(reading, name) for name in sayable}
             reading = msgspec.structs.replace(earlier.summary.reading(), **own)
         notes = public.notes_on(named, reading.modes, earlier)

@@ -19,7 +19,13 @@ from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days, time_of
+from elastic_cp.client.results.modes import (
+    has_the_dates,
+    hours_at,
+    is_of_dates,
+    mode_of_days,
+    time_of,
+)
 from elastic_cp.client.results.observed import WHOLE, Doubts, doubts_at
 from elastic_cp.client.results.old_closed_dates import doubtful_dates, is_cut_elsewhere
 from elastic_cp.client.results.strays import doubts_of_filling, without_strays
@@ -31,7 +37,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, days_of, hours_of, weekdays_of
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, days_of, weekdays_of
 from elastic_cp.tensor.factor_files import require_a_match
 from elastic_cp.tensor.margins import MOST_CELLS, Margin, check_size
 
@@ -61,6 +67,7 @@ def expected(
     unknown: Any = None,
     where: Where = None,
     multiline: bool = False,
+    count_rows: bool = False,
     cluster: Cluster | Location | None = None,
 ) -> "pa.Table | Path":
     """The model's mean summed over the modes that `by` does not name, in the column `expected`.
@@ -90,7 +97,7 @@ def expected(
             raise InputError(f"{result.location} expects cells with a 1, which --beside's sums do not count")
         check_size([result.shape[result.mode_index(mode)] for mode in modes])
         stated = Options(since=since, until=until, closed=closed, unknown=unknown, where=where)
-        options = later_reading(result, stated, multiline)
+        options = later_reading(result, stated, multiline, count_rows)
         beside = given_cells(beside) if result.summary.only_given else beside
         with as_paths(counted_as(result, beside)) as paths:
             margin = margin_of(result, paths, options, Question(modes, modes, None, None), cluster)
@@ -125,7 +132,7 @@ def _axes(result: ResultFolder, names: list[str]) -> list[_Axis]:
         return axes
     days, parts = mode_of_days(result), {}
     time = time_of(result, days) if days and days not in own else None
-    if days and time and (hours := hours_of(result.labels(days), time)) is not None:
+    if days and time and (hours := hours_at(result, days)) is not None:
         parts["weekday"] = hours // HOURS_A_DAY % DAYS_A_WEEK
         parts |= {"hour": hours % HOURS_A_DAY} if time == "hour-of-week" else {}
     for name in set(names).difference(parts):
@@ -172,8 +179,7 @@ def _for_one_week(result: ResultFolder, by: Sequence[str]) -> tuple[float, Scale
             raise InputError(f"an average week has no {mode}; leave it out of --by, or omit --per-week")
     if len(distinct := np.unique(counts[counts > 0])) == 1:
         return 1 / float(distinct[0]), {}
-    time = time_of(result, days) if days and has_the_dates(result, days) else None
-    if not (days and time) or (hours := hours_of(result.labels(days), time)) is None:
+    if not (days and has_the_dates(result, days)) or (hours := hours_at(result, days)) is None:
         raise InputError(
             f"{result.location} has more of some weekdays than of others, and no mode that tells them apart, "
             "which --per-week needs; fit whole weeks"

@@ -13,6 +13,7 @@ from elastic_cp.client.api.warm_start import require_lists
 from elastic_cp.client.input_names import cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, checked, with_list_read
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.days.closed_dates import require_dates
 from elastic_cp.tensor.input import manifests
@@ -25,7 +26,7 @@ from elastic_cp.tensor.source import InputFile, InputOptions
 from elastic_cp.tensor.stored.precedence import filters_of_warm_start
 
 
-def later_reading(result: ResultFolder, stated: Options, multiline: bool) -> InputOptions:
+def later_reading(result: ResultFolder, stated: Options, multiline: bool, count_rows: bool) -> InputOptions:
     """The result's options, with the stated period and kind of value."""
     own, options = (
         InputOptions.for_new_job(checked(result.rank, with_list_read(stated, result.summary.reading()))),
@@ -40,6 +41,13 @@ def later_reading(result: ResultFolder, stated: Options, multiline: bool) -> Inp
         value_is=own.value_is or options.value_is,
         multiline=multiline or options.multiline,
     )
+    if count_rows:
+        if options.value and (own.value_is or result.summary.value_is) != "count":
+            raise InputError(
+                f"--count-rows: {result.location} has the sums of {options.value!r}, which may not be "
+                "counts; if they are, say --value-is count to `anomalies` or to the fit"
+            )
+        options = replace(options, count_rows=True, value=None)
     if stated.get("where") is not None:
         options = replace(options, where=filters_of_warm_start(own.where, options.where))
     require_lists(result, options)

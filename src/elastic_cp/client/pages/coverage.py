@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import DAYS, has_the_dates, mode_of_days, time_of
+from elastic_cp.client.results.modes import DAYS, has_the_dates, hours_at, mode_of_days, time_of
 from elastic_cp.client.results.summary import stand_for_months
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import (
@@ -20,7 +20,6 @@ from elastic_cp.tensor.days.calendar import (
     date_of,
     day_of,
     days_of,
-    hours_of,
 )
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, time_labels
 from elastic_cp.tensor.labelling.left_out import among
@@ -99,7 +98,7 @@ def _labelled_dates(result: ResultFolder, mode: str | None) -> list[datetime.dat
 def _empty_weekdays(result: ResultFolder, mode: str | None, dates: list[datetime.date]) -> set[int]:
     """A week's first or last day leaves no gap between dates, and many inputs have no dates."""
     time = time_of(result, mode) if mode else None
-    if not mode or not time or time == "date" or (hours := hours_of(result.labels(mode), time)) is None:
+    if not mode or not time or time == "date" or (hours := hours_at(result, mode)) is None:
         return set()
     if dates and has_the_dates(result, mode):
         return set(range(DAYS_A_WEEK)) - {date.weekday() for date in dates}

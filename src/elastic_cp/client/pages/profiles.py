@@ -9,9 +9,9 @@ import pyarrow.compute as pc
 from elastic_cp.client.results.comparison import Comparison
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import shown_as
-from elastic_cp.client.results.modes import Kind, kind_of, label_text, time_of
+from elastic_cp.client.results.modes import Kind, hours_at, kind_of, label_text, numbering_of, time_of
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import HOURS_A_WEEK, named_weekdays
+from elastic_cp.tensor.days.calendar import HOURS_A_WEEK
 
 TOP_LABELS = 6
 MOVERS = 3
@@ -64,17 +64,16 @@ def profiles(result: ResultFolder, mode: str, signs: Array, compared: Comparison
 
 
 def _in_order(result: ResultFolder, mode: str, kind: Kind) -> list[tuple[list[str], list[float]]]:
-    labels, matrix = result.labels(mode), result.matrix(mode)
+    labels, matrix, time = result.labels(mode), result.matrix(mode), time_of(result, mode)
     if kind == "week":
         week = np.zeros((HOURS_A_WEEK, result.rank))
-        week[labels.to_numpy()] = matrix
-        ordered, matrix = list[object](range(HOURS_A_WEEK)), week
+        week[hours_at(result, mode)] = matrix
+        texts, matrix = [label_text(hour, time) for hour in range(HOURS_A_WEEK)], week
     else:
-        weekdays = named_weekdays(labels)
+        weekdays = hours_at(result, mode) if time == "weekday" else None
         order = pc.sort_indices(labels).to_numpy() if weekdays is None else np.argsort(weekdays)
-        ordered, matrix = shown_as(result, mode, labels.take(order)), matrix[order]
-    time = time_of(result, mode)
-    texts = [label_text(label, time) for label in ordered]
+        numbering, matrix = numbering_of(result, mode), matrix[order]
+        texts = [label_text(label, time, numbering) for label in shown_as(result, mode, labels.take(order))]
     return [(texts, column.tolist()) for column in matrix.T]
 
 

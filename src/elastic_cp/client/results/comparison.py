@@ -11,13 +11,13 @@ from elastic_cp.client.results.first_selves import as_stored_beside, first_selve
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import WITHHELD, were_rare, were_shown
 from elastic_cp.client.results.lookup import rows_among
-from elastic_cp.client.results.modes import is_of_dates, label_text, time_of
+from elastic_cp.client.results.modes import is_of_dates, label_text, numbering_of, time_of
 from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, doubts_at, own_doubts_at, weekdays_at
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.withheld import may_be_withheld, sizes_of
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
-from elastic_cp.tensor.days.calendar import Time, hours_of
+from elastic_cp.tensor.days.calendar import FROM_MONDAY, Numbering, Time, hours_of
 from elastic_cp.tensor.factor_files import LABEL
 
 LEAST_SIMILARITY = 0.9
@@ -48,6 +48,7 @@ class Comparison:
     returned: Array
     """Of each component, the part that was observed now at labels for which the earlier one had no level."""
     time: Time | None = None
+    numbering: Numbering = FROM_MONDAY
     are_all_new: bool = False
     """The labels are dates, so a row says nothing of a change."""
 
@@ -58,7 +59,7 @@ class Comparison:
 
     def name(self, row: int) -> str:
         label = self.labels[row] if row < len(self.labels) else self.gone[row - len(self.labels)]
-        return label_text(label.as_py(), self.time) if self.is_shown[row] else WITHHELD
+        return label_text(label.as_py(), self.time, self.numbering) if self.is_shown[row] else WITHHELD
 
     def compared_labels(self) -> set[str]:
         texts = [text for each in (self.labels, self.gone) for text in label_tables.texts_of(each)]
@@ -67,7 +68,7 @@ class Comparison:
     def hours(self) -> Array | None:
         """When each row begins, counted from a Monday's midnight. None unless all are times."""
         labels = pa.concat_arrays([each.cast(pa.large_string()) for each in (self.labels, self.gone)])
-        return hours_of(labels, self.time) if self.time else None
+        return hours_of(labels, self.time, self.numbering) if self.time else None
 
 
 def with_similarities(result: ResultFolder) -> Summary:
@@ -111,7 +112,10 @@ def _cosines_with_first(result: ResultFolder, compared: Comparison) -> Array:
 def compare(result: ResultFolder, mode: str) -> Comparison | None:
     found = _aligned(result, mode)
     return found and dataclasses.replace(
-        found, time=time_of(result, mode), are_all_new=is_of_dates(result, mode)
+        found,
+        time=time_of(result, mode),
+        numbering=numbering_of(result, mode),
+        are_all_new=is_of_dates(result, mode),
     )
 
 

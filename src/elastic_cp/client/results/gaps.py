@@ -8,7 +8,7 @@ import numpy as np
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import shown_as
-from elastic_cp.client.results.modes import label_text, named, plural, time_of
+from elastic_cp.client.results.modes import label_text, named, numbering_of, plural, time_of
 from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, Doubts, doubts_of
 from elastic_cp.client.results.overlap import LEAST_CHANGE
 from elastic_cp.tensor.arrays import text_array
@@ -28,7 +28,7 @@ def gaps(
         if mode in hidden:
             names += [f"{len(labels):,} of the {plural(result, mode)}"] * bool(labels)
         elif (time := time_of(result, mode)) and all(map(str.isdecimal, labels)):
-            numbers = sorted(map(int, labels))
+            numbers = sorted(numbering_of(result, mode).place(int(label), time) for label in labels)
             names += (
                 _runs_of_hours(numbers) if time == "hour-of-week" else [label_text(n, time) for n in numbers]
             )

@@ -3,8 +3,9 @@
 Rules, in this order:
 - A mode that was made from timestamps is what `--modes` asked for.
 - Labels that are dates, or the names of days, are those under any name.
-- Plain integers are times only by the mode's name. Hours are those of a week if the name says so, or if they
-  pass the end of a second day and no other mode tells the day. Weekdays need a 0, since many count from 1.
+- Plain integers are times only by the mode's name. Days and hours of the week also need `--week-starts`.
+- Hours are those of a week if the name says so, or if they pass the end of a second day and no other mode
+  tells the day. Days need a 0 or a 7 among them, unless `--week-starts` gives the first one's number.
 """
 
 from collections.abc import Sequence
@@ -16,8 +17,17 @@ import pyarrow.compute as pc
 
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.names import is_among, subject, words_of
+from elastic_cp.model.block import Array
 from elastic_cp.tensor.days import calendar
-from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time
+from elastic_cp.tensor.days.calendar import (
+    DAY_NAMES,
+    DAYS_A_WEEK,
+    FROM_MONDAY,
+    HOURS_A_DAY,
+    HOURS_A_WEEK,
+    Numbering,
+    Time,
+)
 from elastic_cp.tensor.factor_files import LABEL
 
 DAYS = tuple(name[:3] for name in DAY_NAMES)
@@ -29,6 +39,7 @@ Kind = Literal["week", "series", "mix", "top"]
 
 _OF_DAYS: tuple[Time, ...] = ("hour-of-week", "weekday", "date")
 _BIRTH = frozenset(("birth", "birthday", "birthdate", "born", "dob"))
+_WEEKDAY_NAMES = ("weekday", "dayofweek", "dow", "isodow", "wday")
 _NO_CLOCK = frozenset(("quarter", "half", "month", "year"))
 
 
@@ -39,9 +50,8 @@ def time_of(result: ResultFolder, mode: str) -> Time | None:
     if time := _certain_time(result, mode):
         return time
     name, words = mode.lower(), words_of(mode)
-    if name == "weekday":
-        is_from_0 = _largest(result, mode) < DAYS_A_WEEK and pc.min(result.labels(mode)).as_py() == 0
-        return "weekday" if is_from_0 else None
+    if "".join(words) in _WEEKDAY_NAMES:
+        return None if _first_number(result, mode) is None else "weekday"
     says_week = "hour" in name and "week" in name.replace("weekday", "").replace("weekend", "")
     if not (says_week or (subject(mode) in ("hour", "hr") and _NO_CLOCK.isdisjoint(words))):
         return None
@@ -49,7 +59,36 @@ def time_of(result: ResultFolder, mode: str) -> Time | None:
     if largest < 2 * HOURS_A_DAY and not says_week:
         return "hour"
     has_days = "day" in words or any(_tells_days(result, other) for other in result.modes if other != mode)
-    return "hour-of-week" if largest < HOURS_A_WEEK and (says_week or not has_days) else None
+    is_of_week = largest < HOURS_A_WEEK and (says_week or not has_days)
+    return "hour-of-week" if is_of_week and result.summary.options.get("week_starts") else None
+
+
+def numbering_of(result: ResultFolder, mode: str) -> Numbering:
+    """How its labels count, if they are days or hours of the week."""
+    said = result.summary.options.get("week_starts")
+    if not said or mode not in result.exported_modes or _certain_time(result, mode):
+        return FROM_MONDAY
+    first = _first_number(result, mode) if time_of(result, mode) == "weekday" else 0
+    return Numbering(calendar.WEEKDAYS[said.partition("=")[0]], first or 0)
+
+
+def hours_at(result: ResultFolder, mode: str, labels: pa.Array | None = None) -> Array | None:
+    """When its labels, or these, begin, counted from a Monday's midnight. None unless all are times."""
+    if not (time := time_of(result, mode)):
+        return None
+    return calendar.hours_of(
+        result.labels(mode) if labels is None else labels, time, numbering_of(result, mode)
+    )
+
+
+def _first_number(result: ResultFolder, mode: str) -> int | None:
+    """That of the week's first day, in a mode of numbered days. None unless it is certain."""
+    said = result.summary.options.get("week_starts")
+    if not said or (largest := _largest(result, mode)) > DAYS_A_WEEK:
+        return None
+    least, stated = pc.min(result.labels(mode)).as_py(), said.partition("=")[2]
+    possible = [n for n in ([int(stated)] if stated else (0, 1)) if n <= least and largest < n + DAYS_A_WEEK]
+    return possible[0] if len(possible) == 1 else None
 
 
 def mode_of_days(result: ResultFolder, among: Sequence[str] | None = None) -> str | None:
@@ -57,7 +96,8 @@ def mode_of_days(result: ResultFolder, among: Sequence[str] | None = None) -> st
     modes = [
         mode
         for mode in result.exported_modes
-        if mode in (among or result.modes) and not (_is_of_births(result, mode) or is_of_months(result, mode))
+        if mode in (result.modes if among is None else among)
+        and not (_is_of_births(result, mode) or is_of_months(result, mode))
     ]
     times = {time_of(result, mode): mode for mode in reversed(modes)}
     return next((times[time] for time in _OF_DAYS if time in times), None)
@@ -69,19 +109,22 @@ def has_the_dates(result: ResultFolder, mode: str) -> bool:
     dated = summary.dated_by or next(
         (each for each in result.modes if summary.made_from(each)[1] or is_of_dates(result, each)), mode
     )
-    own, theirs = (summary.made_from(each)[0].partition("+")[0].lower() for each in (mode, dated))
+    columns = summary.made_from(mode)[0], _dating_column(result) or summary.made_from(dated)[0]
+    own, theirs = (each.partition("+")[0].strip().lower() for each in columns)
     return own == theirs
 
 
 def has_other_dates(result: ResultFolder, mode: str) -> bool:
-    """Whether its dates are not those of `--dated-by`. The fit has not compared those that were only text."""
+    """Whether `--dated-by` names another column, which alone is the rows' clock."""
+    return bool(_dating_column(result)) and not has_the_dates(result, mode)
+
+
+def _dating_column(result: ResultFolder) -> str | None:
+    """That of `--dated-by`. One that was only borrowed from other input may be none of this input's."""
     summary = result.summary
-    if mode in summary.of_other_dates:
-        return True
-    if not (summary.options.get("dated_by") and summary.dates) or summary.made_from(mode)[1]:
-        return False
-    days = calendar.days_of(result.labels(mode)) if time_of(result, mode) == "date" else None
-    return days is not None and bool(np.isin(days, list(map(calendar.day_of, summary.dates))).mean() < 0.5)
+    if summary.dated_by and "dated_by" in summary.options.get("borrowed", ()):
+        return summary.made_from(summary.dated_by)[0]
+    return summary.options.get("dated_by")
 
 
 def is_of_dates(result: ResultFolder, mode: str) -> bool:
@@ -140,16 +183,17 @@ def kind_of(result: ResultFolder, mode: str) -> Kind:
     return "mix" if size <= MOST_IN_A_MIX and result.nonnegative else "top"
 
 
-def label_text(label: Any, time: Time | None) -> str:
+def label_text(label: Any, time: Time | None, numbering: Numbering = FROM_MONDAY) -> str:
     if not isinstance(label, int):
         return str(label).removesuffix("-01") if time == "month" else str(label)
+    label = numbering.place(label, time)
     if time == "15min":
         return f"{label // 4:02d}:{label % 4 * 15:02d}"
     if time == "hour-of-week" and 0 <= label < HOURS_A_WEEK:
         day, hour = divmod(label, HOURS_A_DAY)
         return f"{DAYS[day]} {hour:02d}:00"
     if time == "weekday" and 0 <= label < DAYS_A_WEEK:
-        return DAYS[label]
+        return DAYS[int(label)]
     return f"{label:02d}:00" if time == "hour" else str(label)
 
 

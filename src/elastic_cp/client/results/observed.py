@@ -18,7 +18,7 @@ import pyarrow as pa
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.modes import has_the_dates, mode_of_days, time_of
+from elastic_cp.client.results.modes import has_the_dates, hours_at, mode_of_days
 from elastic_cp.client.results.privacy import is_public_by_name
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
@@ -28,7 +28,6 @@ from elastic_cp.tensor.days.calendar import (
     HOURS_A_DAY,
     MOST_DATES,
     day_of,
-    hours_of,
 )
 from elastic_cp.tensor.input.unknown.folding import Folding
 from elastic_cp.tensor.source import InputOptions
@@ -126,6 +125,6 @@ def own_doubts_at(result: ResultFolder, mode: str, labels: pa.Array) -> Array:
 
 def weekdays_at(result: ResultFolder, mode: str, labels: pa.Array) -> Array | None:
     """None unless the mode tells the weekdays of the result's period."""
-    time = time_of(result, mode) if mode == mode_of_days(result) and has_the_dates(result, mode) else None
-    hours = hours_of(labels, time) if time and len(labels) else None
+    is_of_days = mode == mode_of_days(result) and has_the_dates(result, mode)
+    hours = hours_at(result, mode, labels) if is_of_days and len(labels) else None
     return None if hours is None else hours // HOURS_A_DAY % DAYS_A_WEEK

@@ -8,7 +8,7 @@ import numpy as np
 
 from elastic_cp.client.results.comparison import Comparison, compare
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import has_the_dates, mode_of_days, time_of
+from elastic_cp.client.results.modes import has_the_dates, hours_at, mode_of_days
 from elastic_cp.client.results.summary import (
     Origin,
     Summary,
@@ -79,6 +79,8 @@ def periods(result: ResultFolder, shown: Summary) -> Periods:
 def dates_tell_length(result: ResultFolder) -> bool:
     """Where no mode of days has the result's dates: whether they are still its period's, and not births."""
     summary = result.summary
+    if summary.options.get("dated_by") and not summary.dated_by:
+        return True
     part = summary.made_from(summary.dated_by)[1] if summary.dated_by else None
     return part in (*calendar.PARTS_OF_A_DAY, "week", "month") or stand_for_months(summary.dates)
 
@@ -133,8 +135,8 @@ def _growth(result: ResultFolder, mode: str, ratios: Array) -> Array | None:
         return (
             None if hours is None else _mean_by(compared.before, ratios[hours // HOURS_A_DAY % DAYS_A_WEEK])
         )
-    time = time_of(result, mode)  # The long mode's earlier rows are not kept.
-    if not (time and ratios.all()) or (hours := calendar.hours_of(result.labels(mode), time)) is None:
+    # The long mode's earlier rows are not kept.
+    if not ratios.all() or (hours := hours_at(result, mode)) is None:
         return None
     return 1 / _mean_by(result.matrix(mode), 1 / ratios[hours // HOURS_A_DAY % DAYS_A_WEEK])
 

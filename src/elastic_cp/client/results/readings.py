@@ -98,6 +98,7 @@ def reading_of(summary: Summary) -> dict[str, str]:
         "--key": sorted(name.strip().lower() for name in options.key or ()),
         "--drop-incomplete": options.drop_incomplete and sorted(options.missing or ()),
     }
+    said |= {"--week-starts": options.week_starts} if options.week_starts else {}
     said |= {_DATASET: summary.dataset.name} if summary.dataset else {}
     digests = {name: hashlib.sha256(msgspec.json.encode(own)).hexdigest()[:16] for name, own in said.items()}
     return digests | ({} if (share := summary.incomplete_share) is None else {_INCOMPLETE: str(share)})

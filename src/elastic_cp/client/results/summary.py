@@ -243,7 +243,6 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     date_orders: dict[str, DateOrder] = {}
     dates: list[datetime.date] = []
     dated_by: str | None = None
-    of_other_dates: list[str] = []
     on_service_days: list[str] = []
     slight_dates: list[datetime.date] = []
     has_partial_days: bool = False

@@ -178,7 +178,7 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
         """None unless both periods have whole days, in other numbers, and a mode tells their weekdays."""
         bounds, dated = (
             weekday_bounds(self.days, self.slight_days, self.partial_days),
-            self.schema.period_mode,
+            self.schema.dated_mode,
         )
         if not (earlier and earlier.weekdays and bounds and dated) or self.partial_days:
             return None

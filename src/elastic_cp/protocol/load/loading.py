@@ -81,7 +81,7 @@ async def load(view: View, inputs: Inputs) -> None:
         spec.options.require_lists_used(unsent.seen)
     schema = with_same_dates(inputs.schema, unsent.seen) if spec.options.dated_by else inputs.schema
     days = joined_hours(day for tally in tallies for day in tally.hours)
-    days = unsent.seen.day_hours if schema.near_dates else days
+    days = days if schema.dated_mode else unsent.seen.day_hours or days
     tensor = Loaded(schema, problem, sharding, dictionaries, layer_sizes, list(dict(days)))
     masked = await masking(view, tensor, unsent.seen)
     parts = [schema.modes[mode].time_part for mode in modes_of_time(schema)]

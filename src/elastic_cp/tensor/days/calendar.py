@@ -52,6 +52,33 @@ class Day(NamedTuple):
     """The sum of the sizes of their values, so that a table of counts weighs what its single events would."""
 
 
+class Numbering(NamedTuple):
+    """How numbered days and hours of the week count."""
+
+    start: int = 0
+    """The weekday with which they begin."""
+    first: int = 0
+    """The number of that day. Hours always begin with 0."""
+
+    def label(self, place: int, time: Time | None) -> int:
+        """Of a weekday or an hour of the week, whose `place` is counted from Monday."""
+        if time == "weekday":
+            return (place - self.start) % DAYS_A_WEEK + self.first
+        return (place - self.start * HOURS_A_DAY) % HOURS_A_WEEK if time == "hour-of-week" else place
+
+    def place(self, label: int, time: Time | None) -> int:
+        """Undoes `label`. Any other number stays as it is."""
+        if time == "weekday" and 0 <= label - self.first < DAYS_A_WEEK:
+            return (label - self.first + self.start) % DAYS_A_WEEK
+        if time == "hour-of-week" and 0 <= label < HOURS_A_WEEK:
+            return (label + self.start * HOURS_A_DAY) % HOURS_A_WEEK
+        return label
+
+
+FROM_MONDAY = Numbering()
+"""That of every mode which is made from timestamps."""
+
+
 class Rescaling(NamedTuple):
     """How an earlier result's rows get a later period's calendar."""
 
@@ -140,7 +167,7 @@ def rescaled(rows: Array, hours: Array, ratios: Array) -> Array:
     return np.asarray(scaled / np.maximum(scaled.sum(axis=0), np.finfo(np.float32).tiny))
 
 
-def hours_of(labels: pa.Array, time: Time) -> Array | None:
+def hours_of(labels: pa.Array, time: Time, numbering: Numbering = FROM_MONDAY) -> Array | None:
     """The hour at which each label begins, counted from a Monday's midnight. None if one is no such time."""
     if time in ("15min", "week", "month"):
         return None
@@ -152,5 +179,8 @@ def hours_of(labels: pa.Array, time: Time) -> Array | None:
     texts = [str(label) for label in labels[:MOST_DATES].to_pylist()]
     if not all(re.fullmatch(r"[0-9]{1,3}", text) for text in texts):
         return None
-    hours = np.array(list(map(int, texts)), np.int64) * (HOURS_A_DAY if time == "weekday" else 1)
-    return None if (hours >= HOURS_A_WEEK).any() else hours % HOURS_A_DAY if time == "hour" else hours
+    hours = np.array(list(map(int, texts)), np.int64)
+    hours = (hours - numbering.first) * HOURS_A_DAY if time == "weekday" else hours
+    if ((hours < 0) | (hours >= HOURS_A_WEEK)).any():
+        return None
+    return (hours + numbering.start * HOURS_A_DAY) % (HOURS_A_DAY if time == "hour" else HOURS_A_WEEK)

@@ -30,15 +30,15 @@ def dates_seen(schema: Schema, seconds: Sequence[Array]) -> Seen:
 def dates_seen_with_gaps(schema: Schema, own: Array, is_empty: Array, seconds: Sequence[Array]) -> Seen:
     """Where the dated column is no mode, and `own` has the times of only its filled cells.
 
-    The other rows go by the mode that has that date in most rows. Without a filled cell they go by the only
-    column of times, or else by the only one whose hours are fitted.
+    The other rows go by a mode that has every filled cell's date, or else by one whose hours are fitted.
     """
     modes, seen = other_times(schema), dates_seen(schema, [own, *(each[~is_empty] for each in seconds)])
+    clocked = [mode for mode in modes if mode.time_part in CLOCK_PARTS]
     if len(own):
-        name = with_same_dates(schema, seen).near_dates
-        near = [mode for mode in modes if mode.name == name]
+        same = with_same_dates(schema, seen).same_dates
+        near = ([mode for mode in modes if mode.name in same] or clocked)[:1]
     else:
-        near = [mode for mode in modes if mode.time_part in CLOCK_PARTS] or modes
+        near = clocked or modes
     if not near:
         return seen
     if len(names := dict.fromkeys("+".join(mode.sources) for mode in near)) > 1:
@@ -62,10 +62,7 @@ def with_same_dates(schema: Schema, seen: Seen) -> Schema:
     """`seen` is of the whole input. An outage is spread over any other dates, as it is over the riders."""
     rows, *counts = seen.rows_on_their_date or (0,)
     same = (mode.name for mode, count in zip(other_times(schema), counts, strict=False) if count == rows)
-    far = [mode.name for mode, count in zip(other_times(schema), counts, strict=False) if count <= rows / 2]
-    near = (mode.name for mode in other_times(schema)[: len(counts)] if mode.name not in far)
-    near_dates = None if schema.dated_mode else next(near, None)
-    return replace(schema, same_dates=tuple(same), near_dates=near_dates, far_dates=tuple(far))
+    return replace(schema, same_dates=tuple(same))
 
 
 def require_placed(schema: Schema, seen: Seen, dated_by: str, *, are_whole_days: bool) -> None:

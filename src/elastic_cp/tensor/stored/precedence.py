@@ -38,11 +38,11 @@ _EDITIONS = ("reader_edition", "dataset_edition")
 _OF_ONE_JOB = ("leave_out", "keeps_times", "unlisted")
 _BORROWED = ("dated_by", "day_starts", "key", "timezone")
 _OF_THE_CELLS = (*_SAID_WHEN_NEEDED, "columns")
-_GATHERED = ("closed", "unknown", "dated_by", "emptied", "unlisted")
+_GATHERED = ("closed", "unknown", "dated_by", "week_starts", "emptied", "unlisted")
 HANDED_ON = (
     *_SAID_WHEN_NEEDED,
     *("timezone", "drop_incomplete", "exact_labels", "strip_zeros", "key", "multiline", "trust_quotes"),
-    *("trust_lone_quotes", "where", "day_starts", "unknown"),
+    *("trust_lone_quotes", "where", "day_starts", "week_starts", "unknown"),
 )
 """What a warm start takes from a result, unless its command says otherwise."""
 HANDED_ON_WITH_THE_MODES = ("modes", "columns", "first_index", "shape", "dated_by")

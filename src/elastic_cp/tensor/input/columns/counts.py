@@ -85,7 +85,7 @@ def of_later_input(doubt: str) -> str | None:
     """A result settles no doubt of `among_unfitted`: one that had such a column would record the answer."""
     advice = (
         "The result counted its rows: rename it to `count` if it is to be added up; "
-        "or else remove it, or use a result that was fitted with --count-rows"
+        "or say --count-rows (count_rows=True in Python) to count each row as 1"
     )
     return f"{doubt.rpartition(' Make it the value')[0]} {advice}" if doubt.endswith(_OF_UNFITTED) else None
 
